@@ -180,13 +180,17 @@ impl Out {
         let root = self.root.try_clone()?;
         let mut paths = Paths::beside_oddments(&root)?;
         for salvaged in examination.salvage() {
-            let (folder, name, text) = match salvaged {
-                Salvaged::Document { name, text } if prefix.is_empty() => ("", name.to_string(), text),
-                Salvaged::Document { name, text } => (ODDMENTS, format!("{prefix}{name}"), text),
-                Salvaged::Loose { name, text } => (ODDMENTS, format!("{prefix}{name}"), text),
-                Salvaged::Raw { name, bytes } => (ODDMENTS, format!("{prefix}{name}.fragments"), fragments(&bytes)),
+            let (name, text) = match salvaged {
+                Salvaged::Document { name, identity, text } if prefix.is_empty() => {
+                    let file = self.write(&mut paths, "", &name, &text)?;
+                    Bases::mark_as_salvaged(&root, &file, &identity).context("cannot note a document's identity")?;
+                    continue;
+                }
+                Salvaged::Document { name, text, .. } => (format!("{prefix}{name}"), text),
+                Salvaged::Loose { name, text } => (format!("{prefix}{name}"), text),
+                Salvaged::Raw { name, bytes } => (format!("{prefix}{name}.fragments"), fragments(&bytes)),
             };
-            self.write(&mut paths, folder, &name, &text)?;
+            self.write(&mut paths, ODDMENTS, &name, &text)?;
         }
         if examination.loss.is_some() { self.write_fragments_of(data, prefix) } else { Ok(()) }
     }
@@ -196,27 +200,31 @@ impl Out {
         let mut texts = disk::raw_contents(data).map(|(name, bytes)| (name, fragments(&bytes)));
         texts.try_for_each(|(name, text)| match text.is_empty() {
             true => Ok(()),
-            false => self.write(&mut Paths::new(&root), ODDMENTS, &format!("{prefix}{name}.fragments"), &text),
+            false => {
+                self.write(&mut Paths::new(&root), ODDMENTS, &format!("{prefix}{name}.fragments"), &text).map(drop)
+            }
         })
     }
 
     /// Under another name, if a file of this one says something else.
-    fn write(&mut self, paths: &mut Paths, folder: &str, name: &str, text: &str) -> Result<()> {
+    fn write(&mut self, paths: &mut Paths, folder: &str, name: &str, text: &str) -> Result<PathBuf> {
         let mut write = |name: &str| {
             let path = paths.below(folder.into(), name)?;
             self.root.create_dir_all(Path::new(".").join(path.parent().unwrap_or(&path)))?;
             match self.root.open_with(&path, OpenOptions::new().write(true).create_new(true)) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(self.root.read(&path)? == text.as_bytes()),
-                file => file.and_then(|mut file| file.write_all(text.as_bytes()).and(file.sync_all())).map(|()| true),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    Ok((self.root.read(&path)? == text.as_bytes()).then_some(path))
+                }
+                file => {
+                    file.and_then(|mut file| file.write_all(text.as_bytes()).and(file.sync_all())).map(|()| Some(path))
+                }
             }
         };
-        for spelling in std::iter::once(name.into()).chain((2..).map(|number| format!("{name} ({number})"))) {
-            if write(&spelling).with_context(|| format!("cannot write {}", harmless(name)))? {
-                break;
-            }
-        }
+        let mut spellings = std::iter::once(name.into()).chain((2..).map(|number| format!("{name} ({number})")));
+        let written =
+            spellings.find_map(|spelling| write(&spelling).transpose()).expect("there are always more numbers");
         self.files += 1;
-        Ok(())
+        written.with_context(|| format!("cannot write {}", harmless(name)))
     }
 }
 

@@ -172,7 +172,8 @@ async fn a_salvage_has_crossed_lines_of_a_trashed_document_in_their_order() {
 #[tokio::test]
 async fn a_salvage_brings_back_no_document_that_was_deleted_or_renamed() {
     let [mut ada] = fleet(["ada"], "Secret\n").await;
-    write(&ada, "plan", "South\n").await;
+    write(&ada, "sketch", "South\n").await;
+    ada.says("mv sketch plan");
     ada.stop();
     ada.says("doctor --salvage out");
     ada.start().await;

@@ -34,6 +34,8 @@ pub enum Salvaged {
     Document {
         /// The document's.
         name: String,
+        /// As the API gives it.
+        identity: String,
         /// All of it.
         text: String,
     },
@@ -181,11 +183,12 @@ impl Examination {
         });
         let copy = documents.fleet_copy(env, doc);
         let fleets = copy.map_or_else(|| readable_text(&mut env.store, doc, Vec::new()), |copy| copy.text());
+        let identity = pinned(documents.identity(doc)).into();
         match own {
             Some(text) if text != fleets => {
-                vec![Salvaged::Document { name: name.clone(), text }, Salvaged::Loose { name, text: fleets }]
+                vec![Salvaged::Document { name: name.clone(), identity, text }, Salvaged::Loose { name, text: fleets }]
             }
-            _ => vec![Salvaged::Document { name, text: fleets }],
+            _ => vec![Salvaged::Document { name, identity, text: fleets }],
         }
     }
 

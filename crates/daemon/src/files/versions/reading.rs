@@ -191,6 +191,13 @@ impl Versions {
 
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
     fn surely_had(&self, loaded: &Comparison, file: &Lines) -> u32 {
+        // Two editors may type the same line. One that has several lines from before that save does not follow it.
+        let had = HashSet::<_>::from_iter(self.hashes_of(&loaded.lines));
+        let older = self.entries.iter().filter(|it| it.born < loaded.version && !it.is_deleted).map(|it| it.hash);
+        let older = HashSet::<_>::from_iter(older.filter(|hash| !had.contains(hash)));
+        if file.all.iter().filter(|line| line.says_something() && older.contains(&hash(line))).count() > 1 {
+            return 0;
+        }
         let kept = loaded.pairs.iter().filter(|&&(_, line)| file.all[line].says_something());
         let kept = kept.map(|&(line, _)| self.entries[loaded.lines[line]]);
         // One of those may be chance.

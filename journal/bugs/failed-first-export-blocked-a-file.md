@@ -11,3 +11,5 @@
 **Cause.** The note that a file has been exported was written first, and outlived the attempt.
 
 **Fix.** It is written after the new base, and removed with that. It costs nothing.
+
+**Elsewhere.** A stopped move could block its document too, by a file under the one name to which that steps aside. The name now has a counter.

@@ -116,7 +116,8 @@ impl Exporter<'_> {
     async fn move_all(&self, documents: &[Listed], moving: &[&Known], layout: &mut Layout) {
         let mut aside = HashMap::new();
         for Known { file, identity, .. } in moving {
-            let place = file.with_file_name(format!("renamed-{}", hex(&digest(identity)[..8])));
+            let mut places = (1..).map(|n| file.with_file_name(format!("renamed-{}-{n}", hex(&digest(identity)[..8]))));
+            let place = places.find(|it| it == file || !self.root.exists(it)).expect("there are always more numbers");
             let moved = if place == *file { Ok(()) } else { self.step_aside(identity, file, &place) };
             match layout.try_to("move", file, moved) {
                 Some(()) => drop(aside.insert(identity, (file, place))),

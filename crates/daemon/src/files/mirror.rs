@@ -279,6 +279,11 @@ impl Watch {
             }
             self.documents.insert(identity.clone(), place);
         }
+        // A file with no base may have been left to a document that has gone since.
+        let given = HashSet::<_>::from_iter(self.documents.values().filter_map(|(_, path)| path.as_ref()));
+        for (path, file) in self.files.iter_mut().filter(|(path, _)| !given.contains(path)) {
+            file.is_imported &= exporter.bases.knows(path);
+        }
         let troubles = HashSet::from_iter(layout.troubles);
         troubles.difference(&self.troubles.0).for_each(|trouble| warn(trouble));
         self.troubles = (troubles, Instant::now());
@@ -321,13 +326,14 @@ impl File {
         let end = last + 1 + usize::from(last % 2 == 0 && save.bytes.get(last + 1) == Some(&0));
         *is_whole = self.restless == 0 && end == save.bytes.len();
         save.bytes.truncate(end);
-        let is_rewritten = || match bases.get(path) {
-            Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => {
-                versions.has_lost_any_of(&String::from_utf8_lossy(&save.bytes))
-            }
-            Ok(Some(base)) => !base.is_start_of(&save.bytes),
-            _ => bases.vacated(path).is_some(),
-        };
+        let is_rewritten =
+            || match bases.proposed(path).and_then(|it| it.map_or_else(|| bases.get(path), |it| Ok(Some(it)))) {
+                Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => {
+                    versions.has_lost_any_of(&String::from_utf8_lossy(&save.bytes))
+                }
+                Ok(Some(base)) => !base.is_start_of(&save.bytes),
+                _ => bases.vacated(path).is_some(),
+            };
         Ok((!may_finish || !is_rewritten()).then_some(Save { is_unfinished: true, ..save }))
     }
 

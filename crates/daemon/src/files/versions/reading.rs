@@ -241,14 +241,15 @@ impl Versions {
                 };
             }
         }
-        // A line is not gone if its twin is there, and only lines that the editor may never have had lie between them.
+        // A line is not gone if its twin is there, among the neighbours that the editor may never have had.
         let is_old = |line: usize| self.entries[loaded.lines[line]].born <= surely_had;
         let is_kept = |line: &usize| loaded.pairs.binary_search_by_key(line, |it| it.0).is_ok();
         let hash_of = |line: usize| self.entries[loaded.lines[line]].hash;
-        for line in (0..all.len()).filter(|line| is_old(*line) && !is_kept(line)) {
-            let (above, below) = ((0..line).rev(), line + 1..all.len());
+        for Stretch { old, .. } in loaded.hunks().into_iter().filter(|it| it.old.clone().any(is_old)) {
+            let (above, below) = ((0..old.start).rev(), old.end..all.len());
             let near = above.take_while(|&it| !is_old(it)).chain(below.take_while(|&it| !is_old(it)));
-            all[line] = near.filter(is_kept).all(|twin| hash_of(twin) != hash_of(line));
+            let mut twins = HashSet::<_>::from_iter(near.filter(is_kept).map(hash_of));
+            old.filter(|&line| is_old(line) && twins.remove(&hash_of(line))).for_each(|line| all[line] = false);
         }
         // What a logger added just after a save was taken for part of that.
         if self.entries.iter().any(|it| it.source == Source::Appended && it.born > loaded.version) {

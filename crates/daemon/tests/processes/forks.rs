@@ -40,6 +40,8 @@ async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
         replace(&bo, old, new).await;
     }
     write(&bo, "ice", "3/10").await;
+    bo.client().put::<Value>("/v1/docs/scrap", &()).await.unwrap();
+    bo.says("rm scrap");
     cy.shows("Wind 40 kn. Ice very thin. End.").await;
     bo.reaches("it is cleaned up", |status| status.markers == 0).await;
     bo.stop();
@@ -51,6 +53,7 @@ async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
     for line in ["log: added \" kn\"\n", "log: added \" very\", moved", "log: deleted \" Fuel low.\"", "4 edits"] {
         assert!(said.contains(line), "{said}");
     }
+    assert!(!said.contains("scrap"), "{said}");
     assert_eq!(ada.read("ice").await.unwrap().text, "3/10");
     ada.shows("Wind 40 kn. very End.").await;
     replace(&ada, " very", "").await;

@@ -4,7 +4,7 @@ use super::access::{self, Use};
 use super::replica::Replica;
 use super::{Peer, filing};
 use crate::abandoned;
-use crate::api::{AbandonedCopy, Filing, Rejection, Reply};
+use crate::api::{AbandonedCopy, Filing, Known, Rejection, Reply};
 use crate::clients::edit;
 use crate::naming::{FORKS, Identity};
 
@@ -27,7 +27,7 @@ pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply,
     if names.is_emptied(&identity) || is_new && copy.is_trashed && copy.text.is_empty() {
         return match abandoned::has_news(env, documents, docs, copy)? {
             true => Err(Rejection::Emptied),
-            false => Ok(Reply::BroughtHome(names.known(&identity), Vec::new())),
+            false => Ok(Reply::BroughtHome(Known { is_trashed: true, ..names.known(&identity) }, Vec::new())),
         };
     }
     if is_new {

@@ -51,10 +51,10 @@ test("a request that the council cannot decide promises nothing, and Escape does
   await page.getByRole("button", { name: "Retire", exact: true }).click();
   await page.getByRole("dialog", { name: "Retire bo?" }).getByText("cannot be cancelled").waitFor();
   await page.keyboard.press("Escape");
-  await page
-    .locator(".notices")
-    .getByText(/Retire bo: .*cannot be cancelled/)
-    .waitFor();
+  const notice = page.locator(".notices").getByText(/Retire bo: .*cannot be cancelled/);
+  await notice.waitFor();
+  await page.reload();
+  await notice.waitFor();
 });
 
 test("an invitation's command has a name and a site, and its days have a limit", async () => {

@@ -108,7 +108,7 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   const [preview, setPreview] = useState("Working out what this would free…");
   useEffect(() => {
     void ask<Expelled>("POST", `/fleet/${way}`, { names: keys, preview: true })
-      .then(describe, explain)
+      .then((it) => describe(it) + (way === "revoke" ? describeInvited(it) : ""), explain)
       .then(setPreview);
   }, [way, who]);
   const request = `${label} ${names(who.map(({ name }) => name))}`;
@@ -129,9 +129,11 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   const submit = { label, busyLabel: WAITING, busyNote: NO_WAY_BACK, isGrave: true, run };
   return (
     <Dialog title={`${request}?`} submit={submit} isPastCancelling={!!decision} onClose={close}>
-      <p class="notice calm" role="status">
-        {preview}
-      </p>
+      {!decision && (
+        <p class="notice calm" role="status">
+          {preview}
+        </p>
+      )}
       <p>{about}</p>
       <label>
         Reason, for them and for the record
@@ -139,6 +141,11 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
       </label>
     </Dialog>
   );
+}
+
+function describeInvited({ invited }: Expelled): string {
+  if (invited.length === 0) return "";
+  return ` Those whom they invited stay in the fleet, with their own guests: ${names(invited)}.`;
 }
 
 function describe({ frees, still_blocking, obstacle }: Expelled): string {

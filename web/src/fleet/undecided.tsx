@@ -1,9 +1,9 @@
-// A request that has gone to the council cannot be taken back. If its dialog is closed before the answer comes, a line
-// above every page says so.
+// A request that has gone to the council cannot be taken back. The peer's warnings show it until it is decided. If it
+// fails after its dialog is closed, a line above every page says so.
 
 import { signal } from "@preact/signals";
 import { Sentence } from "../parts/sentence";
-import { explain } from "../peer/api";
+import { explain, Problem } from "../peer/api";
 
 export const NO_WAY_BACK = "The council has been asked, and that cannot be cancelled. It takes effect once they agree.";
 
@@ -18,11 +18,10 @@ function say(request: string, words?: string): void {
 }
 
 export function followUndecided(request: string, decision: Promise<unknown>): void {
-  say(request, NO_WAY_BACK);
-  decision.then(
-    () => say(request),
-    (error) => say(request, explain(error)),
-  );
+  say(request);
+  decision.catch((error) => {
+    if (!(error instanceof Problem && error.code === "undecided")) say(request, explain(error));
+  });
 }
 
 export function Undecided() {

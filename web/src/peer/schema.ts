@@ -134,7 +134,8 @@ export type Topic =
   | "conflicts"
   | "reports"
   | "collisions"
-  | "budget";
+  | "budget"
+  | "orders";
 
 export interface Abandoned {
   copy: string;
@@ -353,11 +354,13 @@ export interface Expel {
   preview?: boolean;
   reason?: string;
   sites?: string[];
+  with_invited?: boolean;
 }
 
 export interface Expelled {
   epoch: number;
   frees: Cost;
+  invited: string[];
   names: string[];
   obstacle: string | null;
   still_blocking: string[];

@@ -147,13 +147,23 @@ pub struct Expel {
     /// Only say what it would free
     #[arg(long)]
     preview: bool,
+    /// Also those who joined by their tickets, and by the tickets of those
+    #[arg(long)]
+    // Off, since an operator has mostly invited honest members. Use it after a theft, if `--preview` names none of those.
+    // There is no gain to measure. See journal/bugs/a-thief-s-guests-outlast-it.md.
+    with_invited: bool,
     #[command(flatten)]
     wait: Wait,
 }
 
 /// `verb` is "remove", "retire" or "revoke".
-pub async fn expel(peer: &Client, Expel { names, sites, reason, preview, wait }: Expel, verb: &str) -> Result<()> {
-    let done: Expelled = peer.post(&wait.path(verb), &operate::Expel { names, sites, reason, preview }).await?;
+pub async fn expel(
+    peer: &Client,
+    Expel { names, sites, reason, preview, with_invited, wait }: Expel,
+    verb: &str,
+) -> Result<()> {
+    let done: Expelled =
+        peer.post(&wait.path(verb), &operate::Expel { names, sites, reason, preview, with_invited }).await?;
     let (who, frees) = (list(&done.names), count(done.frees.markers, "marker"));
     say(match preview {
         true => {
@@ -161,6 +171,12 @@ pub async fn expel(peer: &Client, Expel { names, sites, reason, preview, wait }:
         }
         false => format!("The council has {verb}d {who}, in epoch {}. That frees about {frees} here.", done.epoch),
     })?;
+    if verb == "revoke" && !done.invited.is_empty() {
+        say(format!(
+            "Invited by {who}, or by those in turn, and still in the fleet: {}. Add --with-invited to revoke them too.",
+            list(&done.invited)
+        ))?;
+    }
     done.obstacle.map_or(Ok(()), say)?;
     match &done.still_blocking[..] {
         [] => Ok(()),

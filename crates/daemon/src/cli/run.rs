@@ -98,7 +98,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         tokio::spawn(announce_once_there_is_room(Folder::new(folder.path()), running))
     });
     let limits = Limits::USUAL.within(platform::allow_open_files);
-    tokio::spawn(http::serve(listener, http::router(handle, guard, run.adjustable_clock), limits));
+    tokio::spawn(http::serve(listener, http::router(handle, folder.clone(), guard, run.adjustable_clock), limits));
 
     // As a task it queues behind the requests that arrived together, and so commits them together.
     let outcome = tokio::spawn(engine.run(async { drop(stop.await) })).await;

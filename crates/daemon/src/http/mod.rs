@@ -15,6 +15,7 @@ pub mod losses;
 mod metrics;
 pub mod names;
 pub mod operate;
+mod orders;
 pub mod page;
 pub(crate) mod proof;
 pub mod reorderings;
@@ -39,6 +40,7 @@ use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, middleware, routing::get};
+use driftline_node::Folder;
 use driftline_node::engine::Handle;
 use driftline_node::live::FromPeer;
 use driftline_node::problem::{Code, Problem};
@@ -56,6 +58,7 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 struct App {
     engine: Handle,
     guard: Arc<Guard>,
+    orders: Arc<orders::Orders>,
     shown_trash: names::Shown,
 }
 
@@ -69,8 +72,13 @@ type Answer<T> = Result<Json<T>, Problem>;
 )]
 struct Description;
 
-pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Router {
-    let app = App { engine, guard: Arc::new(guard), shown_trash: Default::default() };
+/// Also takes up the orders that the last run left undecided.
+pub(crate) fn router(engine: Handle, folder: Folder, guard: Guard, adjustable_clock: bool) -> Router {
+    let (orders, undecided) = orders::Orders::load(folder);
+    let app = App { engine, orders: Arc::new(orders), guard: Arc::new(guard), shown_trash: Default::default() };
+    for order in undecided {
+        tokio::spawn(operate::pursue(app.clone(), order, None));
+    }
     let mut api = api();
     if adjustable_clock {
         api = api.routes(routes!(status::set_clock));

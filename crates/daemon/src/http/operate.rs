@@ -1,6 +1,7 @@
 //! What operators ask of the council. It is the ledger that judges who may ask, not this.
 
 use super::fleet::{Cost, Policy};
+use super::orders::Order;
 use super::waits::waits;
 use super::whom::{self, Whom};
 use super::{Answer, App, Body, cleanup};
@@ -16,8 +17,11 @@ use driftline_protocol::ledger::{EpochKind, Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
 use utoipa::{IntoParams, ToSchema};
 
+/// Between tries at an order, while this peer itself is failing.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 const WAIT_SECONDS: u32 = 60;
 /// A restoration first listens for a minute and a half, so the usual wait would always give it up.
 const RESTORE_WAIT_SECONDS: u32 = 180;
@@ -58,7 +62,7 @@ pub(super) async fn ask<T>(
 /// Returns what is left of the `wait`.
 pub(super) async fn catch_up(app: &App, wait: Wait) -> Result<Wait, Problem> {
     let began = Instant::now();
-    let nothing = app.engine.submit(Motion::Remove { peers: Vec::new(), reason: String::new() });
+    let nothing = app.engine.submit(no_change());
     ask(app, wait, nothing, "so nothing is changed, and you must ask again").await?;
     Ok(Wait { wait: Some(wait.wait.unwrap_or(WAIT_SECONDS).saturating_sub(began.elapsed().as_secs() as u32)) })
 }
@@ -145,6 +149,9 @@ pub struct Expel {
     pub reason: String,
     /// Only say what it would do.
     pub preview: bool,
+    /// Also those who joined by their tickets, and by the tickets of those.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub with_invited: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -154,6 +161,10 @@ pub struct Expelled {
     /// An estimate, for this peer.
     pub frees: Cost,
     pub still_blocking: Vec<String>,
+    /// Those who stay in the fleet, and whom `with_invited` would take too.
+    #[serde(default)]
+    #[schema(required)]
+    pub invited: Vec<String>,
     /// In a preview: why it cannot be done now, in a sentence.
     pub obstacle: Option<String>,
 }
@@ -194,31 +205,88 @@ pub(super) async fn revoke(
     expel(app, wait, it, EpochKind::Revoked).await
 }
 
-async fn expel(app: App, mut wait: Wait, it: Expel, event: EpochKind) -> Answer<Expelled> {
-    let Expel { names, sites, reason, preview } = it;
+async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expelled> {
+    let Expel { names, sites, reason, preview, with_invited } = it;
     let whom = Whom { names, sites, event };
-    let look = |whom: Whom, earlier: Option<Vec<PeerId>>| {
-        app.engine.inspect(move |node| {
-            let peers = whom.find(node.ledger()?.roster(), earlier.as_deref())?;
-            Ok((foresee(node, node.ledger()?, &peers), peers))
-        })
-    };
-    let (mut expelled, mut peers) = look(whom.clone(), None).await?;
+    let look = app.engine.inspect(move |node| {
+        let ledger = node.ledger()?;
+        let peers = whom.find(ledger.roster(), None)?;
+        let foreseen = foresee(node, ledger, &whom::widened(ledger, node.peer.me(), &peers, with_invited));
+        Ok((Order { whom, peers, names: foreseen.names.clone(), with_invited, reason }, foreseen))
+    });
+    let (order, foreseen) = look.await?;
     if preview {
-        return Ok(Json(expelled));
+        return Ok(Json(foreseen));
     }
+    let unsaved = |error| Code::DiskFailed.because(format!("nothing is changed, and you must ask again; {error:#}"));
+    let outlook = "though it may still agree: this peer goes on asking, and `driftline status` shows the order";
+    if !app.orders.accept(&order).await.map_err(unsaved)? {
+        return ask(&app, wait, put_to_council(&app, &order), outlook).await.map(Json);
+    }
+    let (tell, told) = oneshot::channel();
+    tokio::spawn(pursue(app.clone(), order, Some(tell)));
+    let decision = async { told.await.unwrap_or_else(|_| Err(Code::Undecided.because("this peer is stopping"))) };
+    ask(&app, wait, decision, outlook).await.map(Json)
+}
+
+/// Asks until the order is decided. Its request, if that lasts, is told how the first try ended.
+pub(super) async fn pursue(app: App, order: Order, mut request: Option<oneshot::Sender<Result<Expelled, Problem>>>) {
+    loop {
+        let outcome = put_to_council(&app, &order).await;
+        let refusal = outcome.as_ref().err().filter(|problem| problem.status < 500);
+        let is_decided = outcome.is_ok() || refusal.is_some();
+        let waiting = request.take().filter(|request| !request.is_closed());
+        if is_decided {
+            let now = app.engine.glance(|node| Ok(node.clock.wall().unix_seconds)).await.unwrap_or(u64::MAX);
+            let untold = refusal.filter(|_| waiting.is_none()).map(|problem| (problem.detail.clone(), now));
+            app.orders.close(order.clone(), untold).await;
+        }
+        if let Some(waiting) = waiting {
+            let _ = waiting.send(outcome);
+        }
+        if is_decided {
+            return;
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn put_to_council(app: &App, order: &Order) -> Result<Expelled, Problem> {
+    let Order { whom, peers, with_invited, reason, .. } = order.clone();
+    let event = whom.event;
     if !whom.are_all_keys() {
-        wait = catch_up(&app, wait).await?;
-        (expelled, peers) = look(whom, Some(peers)).await?;
+        app.engine.submit(no_change()).await?;
     }
-    let motion = match event {
-        EpochKind::Revoked => Motion::Revoke { peers, reason },
-        EpochKind::Retired => Motion::Retire { peers, reason },
-        _ => Motion::Remove { peers, reason },
+    let look = app.engine.inspect(move |node| {
+        let ledger = node.ledger()?;
+        // An earlier try may have been agreed, after which the words mean nobody, or an heir.
+        if !whom.is_done_for_good(ledger.roster(), &peers) {
+            whom.find(ledger.roster(), Some(&peers))?;
+        }
+        let peers = whom::widened(ledger, node.peer.me(), &peers, with_invited);
+        Ok((foresee(node, ledger, &peers), peers))
+    });
+    let (expelled, peers) = look.await?;
+    let motion = match (event, peers.clone()) {
+        (EpochKind::Revoked, peers) => Motion::Revoke { peers, reason },
+        (EpochKind::Retired, peers) => Motion::Retire { peers, reason },
+        (_, peers) => Motion::Remove { peers, reason },
     };
-    let _ = submit(&app, wait, motion).await?;
-    let epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
-    Ok(Json(Expelled { epoch, obstacle: None, ..expelled }))
+    app.engine.submit(motion).await?;
+    let after = app.engine.inspect(move |node| {
+        let ledger = node.ledger()?;
+        Ok((ledger.epoch(), node.names_of(&whom::invited_by(ledger, node.peer.me(), &peers))))
+    });
+    let (epoch, invited) = after.await?;
+    if with_invited && !invited.is_empty() {
+        // These joined while the council was deciding.
+        return Box::pin(put_to_council(app, order)).await;
+    }
+    Ok(Expelled { epoch, obstacle: None, invited, ..expelled })
+}
+
+fn no_change() -> Motion {
+    Motion::Remove { peers: Vec::new(), reason: String::new() }
 }
 
 /// Markers have piled up since the first blocker fell silent, and cleanup would go on until the first that remains.
@@ -235,6 +303,7 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
     Expelled {
         obstacle: (!awaited.is_empty()).then_some(obstacle),
         names: node.names_of(peers),
+        invited: node.names_of(&whom::invited_by(ledger, node.peer.me(), peers)),
         epoch: ledger.epoch(),
         frees: Cost::of((node.peer.health().markers_in_documents as f64 * freed_share) as u64),
         still_blocking: remaining.iter().map(|blocker| node.name_of(blocker.peer)).collect(),

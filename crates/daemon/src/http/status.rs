@@ -145,7 +145,9 @@ pub(super) struct Detail {
 /// This peer's health
 #[utoipa::path(get, path = "/v1/status", params(Detail), responses((status = OK, body = Status)))]
 pub(super) async fn status(extract::State(app): extract::State<App>, Query(detail): Query<Detail>) -> Answer<Status> {
-    app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await.map(Json)
+    let mut status = app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await?;
+    status.warnings.extend(app.orders.warnings(status.now).await);
+    Ok(Json(status))
 }
 
 impl Status {

@@ -24,6 +24,8 @@ pub enum Topic {
     Reports,
     Collisions,
     Budget,
+    /// To remove, retire or revoke: undecided, or refused after the request had ended.
+    Orders,
 }
 
 impl Topic {
@@ -35,7 +37,9 @@ impl Topic {
             Topic::Conflicts => Some("driftline conflicts"),
             Topic::Budget => Some("driftline usage"),
             Topic::Reports => Some("driftline reports"),
-            Topic::Problem | Topic::Damaged | Topic::LastCopy | Topic::Carried | Topic::ReadsWait => None,
+            Topic::Problem | Topic::Orders | Topic::Damaged | Topic::LastCopy | Topic::Carried | Topic::ReadsWait => {
+                None
+            }
         }
     }
 }

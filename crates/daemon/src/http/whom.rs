@@ -4,10 +4,11 @@
 use driftline_node::hex;
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::identity::{PeerId, looks_like_a_key};
-use driftline_protocol::ledger::{EpochKind, Member, Roster, Standing};
+use driftline_protocol::ledger::{EpochKind, Ledger, Member, Roster, Standing};
+use serde::{Deserialize, Serialize};
 
 /// Those who are to be removed, retired or revoked, in the operator's words.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Whom {
     pub names: Vec<String>,
     pub sites: Vec<String>,
@@ -18,6 +19,16 @@ impl Whom {
     /// Only a key means the same in every roster.
     pub fn are_all_keys(&self) -> bool {
         self.sites.is_empty() && self.names.iter().all(|name| looks_like_a_key(name))
+    }
+
+    /// Whether they have all been retired or revoked, whichever this asks for.
+    pub fn is_done_for_good(&self, roster: &Roster, peers: &[PeerId]) -> bool {
+        peers.iter().all(|&peer| {
+            matches!(
+                (self.event, roster.get(peer).map(|it| it.standing)),
+                (EpochKind::Retired, Some(Standing::Retired)) | (EpochKind::Revoked, Some(Standing::Revoked))
+            )
+        })
     }
 
     /// `earlier` is whom the same words meant in an older roster.
@@ -55,6 +66,23 @@ impl Whom {
         }
         Ok(peers)
     }
+}
+
+/// The others who came in by these peers' tickets, at any remove, and are neither retired nor revoked. That leaves out
+/// `me`, who gives the order, and so its own guests.
+pub(super) fn invited_by(ledger: &Ledger, me: Option<PeerId>, peers: &[PeerId]) -> Vec<PeerId> {
+    let mut invited = Vec::new();
+    for epoch in ledger.history().iter().filter(|epoch| epoch.event == EpochKind::Joined) {
+        if epoch.by.is_some_and(|by| peers.contains(&by) || invited.contains(&by)) {
+            invited.extend(epoch.peers.iter().filter(|&&peer| Some(peer) != me));
+        }
+    }
+    invited.retain(|id| !peers.contains(id) && ledger.roster().get(*id).is_some_and(|it| !it.standing.is_final()));
+    invited
+}
+
+pub(super) fn widened(ledger: &Ledger, me: Option<PeerId>, peers: &[PeerId], with_invited: bool) -> Vec<PeerId> {
+    if with_invited { [peers, &invited_by(ledger, me, peers)].concat() } else { peers.to_vec() }
 }
 
 /// The peer with this key or this name. If others had the name before, it must be a laptop that joined to replace them.

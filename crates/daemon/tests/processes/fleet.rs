@@ -222,7 +222,7 @@ async fn a_lost_council_is_restored_and_cleanup_still_waits_for_everyone() {
     cy.kill();
     ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 6, ""]]})).await.unwrap();
     ada.reaches("it misses them", |status| status.in_contact == 1).await;
-    ada.refuses("revoke bo cy --wait 1s", "no contact with bo and cy");
+    ada.refuses("voters ada --wait 1s", "no contact with bo and cy");
     ada.refuses("restore-council --reason fire", "--yes");
     ada.says("restore-council --reason fire --yes");
     assert_eq!(ada.reaches("they are named", |status| status.blockers.len() == 2).await.markers, 6);

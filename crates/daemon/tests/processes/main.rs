@@ -26,6 +26,7 @@ mod losses;
 mod mirror_days;
 mod mistakes;
 mod names;
+mod orders;
 mod paths;
 mod privacy;
 mod readers;

@@ -35,6 +35,7 @@ const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
 pub(crate) const LINK_RULES: &str = "link-rules.json";
+const ORDERS: &str = "orders.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
 const LEAST_TOKEN_BYTES: usize = 16;
@@ -304,6 +305,16 @@ impl Folder {
 
     fn stand_ins(&self) -> MutexGuard<'_, BTreeMap<&'static str, String>> {
         self.stand_ins.lock().expect("nothing panics under it")
+    }
+
+    /// What [`Folder::save_orders`] last wrote, if anything.
+    pub fn orders(&self) -> Result<Option<String>> {
+        self.path.join(ORDERS).try_exists()?.then(|| self.read(ORDERS)).transpose()
+    }
+
+    /// Keeps the operator's undecided orders, durably.
+    pub fn save_orders(&self, json: &str) -> Result<()> {
+        self.write(ORDERS, json)
     }
 
     pub(crate) fn read(&self, file: &str) -> Result<String> {

@@ -1,0 +1,40 @@
+//! Orders to revoke: they outlast their request, and can take a thief's guests too.
+
+use crate::council::hears_of;
+use crate::fleet::join;
+use crate::station::{fleet, until};
+
+#[tokio::test]
+async fn an_accepted_revocation_outlasts_its_request_and_a_restart() {
+    let [mut ada, mut bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
+    ada.says("voters bo");
+    hears_of(&ada, &["bo"]).await;
+    bo.stop();
+    ada.refuses("revoke cy --wait 1s", "goes on asking");
+    ada.reaches("it misses bo", |status| status.in_contact < 3).await;
+    ada.refuses("revoke cy --wait 1s", "no contact with bo");
+    ada.refuses("revoke ada --wait 1s", "goes on asking");
+    ada.kill();
+    ada.start().await;
+    assert!(ada.says("status").contains("Revoke cy: The council has yet to decide"));
+    bo.start().await;
+    until("both are decided", async || (!ada.says("status").contains("yet to decide")).then_some(())).await;
+    assert!(ada.says("members").lines().any(|line| line.starts_with("cy") && line.contains("revoked")));
+    assert!(ada.says("status").contains("Revoke ada: That was not done"));
+}
+
+#[tokio::test]
+async fn a_revocation_names_a_thief_s_guests_and_can_take_them_too() {
+    let [ada] = fleet(["ada"], "one").await;
+    ada.says("voters ada");
+    let thief = join("thief", &ada.says("invite --operator"), "").await;
+    thief.says("status --wait");
+    let guest = join("guest", &thief.says("invite --operator"), "").await;
+    guest.says("status --wait");
+    let third = join("third", &guest.says("invite"), "").await;
+    third.says("status --wait");
+    assert!(!guest.says("revoke thief --preview").contains("third"), "whoever gives the order is spared");
+    assert!(ada.says("revoke thief").contains("still in the fleet: guest and third"));
+    assert!(ada.says("revoke thief --with-invited").contains("guest and third"));
+    ada.reaches("it is alone", |status| status.member_count == 1).await;
+}

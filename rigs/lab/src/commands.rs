@@ -75,6 +75,11 @@ pub struct Fuzz {
     // The only seeds whose text has words. Off, since it takes the place of the usual faults. Run it too after a change to
     // `seals`. See journal/seals.md.
     corrections: bool,
+    /// Has two changes of any kind cross, and checks each conflict's sides and its settlement.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers", "folders", "bad_disks", "shrink"])]
+    // The only seeds with imports and settlements. Off, since it takes the place of the usual faults. Run it after a change to
+    // `seals`. See journal/proof-in-conflicts.md.
+    crossings: bool,
     /// Has some members only read, while they carry the edits of others.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections"])]
     // The only seeds with readers. Off, since it takes the place of the usual faults. Run it too after a change to `recovery`
@@ -160,6 +165,7 @@ impl Fuzz {
             _ if self.folders => fuzz::run_folders,
             _ if self.corrections => fuzz::run_corrections,
             _ if self.deletions => fuzz::run_deletions,
+            _ if self.crossings => fuzz::run_crossings,
             _ if self.readers => fuzz::run_readers,
             _ => fuzz::run_seed,
         };

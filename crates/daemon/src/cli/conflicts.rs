@@ -7,6 +7,7 @@ use crate::http::conflicts::{Conflict, Settle, Settled, Side};
 use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use driftline_protocol::api::ConflictId;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// How much of each wording a warning quotes.
@@ -61,14 +62,20 @@ impl Conflicts {
             }
             return self.format.print(&all, |all| in_words(all));
         };
-        let conflict = all.iter().find(|conflict| conflict.id == id);
+        let parsed = |id: &str| u64::from_str_radix(id, 16).ok().map(ConflictId);
+        let conflict =
+            all.iter().find(|it| parsed(&it.id).zip(parsed(&id)).is_some_and(|(a, b)| a.is_of_same_passage(b)));
         let conflict =
             conflict.context("no conflict has that id: it may be settled, or its passage may have changed")?;
         let text = match choice.side {
             Some(number) => {
+                ensure!(
+                    conflict.id == id,
+                    "its wordings have changed since that list; see `driftline conflicts` again"
+                );
                 let side = number.checked_sub(1).and_then(|at| conflict.sides.get(at));
                 let side = side.with_context(|| format!("it has {}", count(conflict.sides.len(), "wording")))?;
-                ensure!(!side.partial, "part of that wording has not got here; give all of it with --text");
+                ensure!(!side.partial, "only part of that wording is known; give all of it with --text");
                 Some(side.text.clone())
             }
             None => choice.text,

@@ -48,16 +48,17 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     reports.listen(env, documents);
 }
 
-/// The edit, if one is needed, and the removal of the seals are in one commit.
+/// The edit, which is empty if the passage is kept, its record and the removal of the seals are in one commit.
 pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Result<Reply, Rejection> {
     super::filing::require_standing(peer, false)?;
     advance(peer, Before::Edit);
     let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
-    let Settlement { doc, splice, lines } = seals.reader.settlement(env, documents, id, text)?;
-    if let Some(splice) = splice {
+    let Settlement { doc, splice, place, lines } = seals.reader.settlement(env, documents, id, text)?;
+    if let Some(place) = &place {
         let revision = documents.catalog[doc].revision;
-        let (id, draft) = (format!("settle-{:016x}", revision.0), Draft::Patches(Some(revision), vec![splice]));
-        let issuer = Issuer { recovery, author: Some(&mut seals.author), intent: Intent::Settling };
+        let (id, draft) =
+            (format!("settle-{:016x}", revision.0), Draft::Patches(Some(revision), Vec::from_iter(splice)));
+        let issuer = Issuer { recovery, author: Some(&mut seals.author), intent: Intent::Settling(place) };
         edit::save(env, documents, reports, issuer, doc, Attempt { id, run: None }, draft)?;
     }
     seals::rewrite(&mut Editor { env, documents, recovery }, doc, lines, &[]).map(|()| Reply::Done)

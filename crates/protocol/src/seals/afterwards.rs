@@ -5,7 +5,7 @@
 use super::passage::Origins;
 use super::published::look_at;
 use super::seal::{Demand, Seal};
-use super::sealing::{self, Part};
+use super::sealing::{self, Occasion, Part};
 use super::text::Text;
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, journal, stranded};
@@ -49,7 +49,8 @@ fn seals_of(text: Text, changes: &[Change]) -> Vec<Seal> {
             }),
         }
     }
-    let mut seals = sealing::seals_over(text, parts, &origins, is_first_text, last, seen);
+    let occasion = if is_first_text { Occasion::FirstText } else { Occasion::Edit };
+    let mut seals = sealing::seals_over(text, parts, &origins, occasion, last, seen);
     seals.retain(|seal| seal.demand != Demand::Appended || !seal.passage.ends_its_line());
     seals
 }

@@ -3,13 +3,13 @@
 use super::conflicts::Clash;
 use super::kept::UNCUT;
 use super::passage::{Origin, Run, stand_in_a_row};
+use super::retyping::Gone;
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{Text, covers, hull, touch};
+use super::text::{Text, covers, touch};
 use super::{neighbours, pairs, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
-use driftline_text::{Span, Splice, Version};
-use rustc_hash::FxHashMap;
+use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -69,16 +69,38 @@ fn due(
     let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals));
     let unbroken = seals.iter().enumerate().filter(|(at, _)| !in_conflict.contains(at));
     let is_crowded = BTreeSet::from_iter(unbroken.map(|(_, seal)| seal.author())).len() > MOST_LATE_AUTHORS;
+    let unbroken = seals.iter().enumerate().filter(|(at, seal)| !in_conflict.contains(at) && !seal.is_answer);
     // Shipmates see each other's edits though no checkpoint says so.
-    let strangers = seals.iter().filter(|seal| !seal.is_answer && !is_crew(seal.author()));
-    let by_neighbour =
-        FxHashMap::from_iter(strangers.flat_map(|&seal| seal.passage.neighbours().map(move |id| (id, seal))));
+    let (mut intact, mut gone) = (Vec::new(), Vec::new());
+    for (_, &seal) in unbroken.filter(|(_, seal)| !kept.is_empty() && !is_crew(seal.author())) {
+        match seal.judge(text) {
+            Verdict::Intact(place) => intact.push((seal, place)),
+            _ => gone.extend(Gone::of(text, seal)),
+        }
+    }
+    let is_unmarked = |place: &Range<usize>| !clashes.iter().any(|clash| covers(&clash.extent, place));
+    let settled = Vec::from_iter(seals.iter().filter(|seal| seal.demand == Demand::Settled && !seal.is_answer));
+    let is_settled = |edit, place: &Range<usize>| {
+        settled.iter().any(|it| it.has_seen(edit) && it.place(text).is_some_and(|it| covers(&it, place)))
+    };
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
     for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
         let candidate = match ours.judge(text) {
             Verdict::Intact(extent) => Candidate { ours, cut: *cut, extent, is_broken: false },
             Verdict::Broken(extent) => Candidate { ours, cut: *cut, extent, is_broken: true },
-            Verdict::Spent => continue,
+            Verdict::Spent => {
+                let Some(gone) = Gone::of(text, ours).filter(|_| may_object(*cut)) else { continue };
+                let mut rivals = intact.iter().filter(|(theirs, place)| {
+                    !theirs.demand.only_adds()
+                        && may_have_crossed(ours, *cut, theirs)
+                        && is_unmarked(place)
+                        && !is_settled(ours.edit, place)
+                });
+                due.extend(
+                    rivals.find_map(|(theirs, place)| Some((ours.clone(), gone.dispute_with(text, theirs, place)?))),
+                );
+                continue;
+            }
         };
         let at = clashes.partition_point(|clash| clash.extent.end < candidate.extent.start);
         let clash = clashes.get(at).filter(|clash| touch(&clash.extent, &candidate.extent));
@@ -92,13 +114,20 @@ fn due(
         if let Some(clash) = clash.filter(is_needed) {
             given[at] += 1;
             due.push((ours.clone(), Seal { is_answer: true, ..shortened(ours, text, &clash.extent) }));
+        } else if is_settled(ours.edit, &candidate.extent) {
+            continue;
         } else if may_object(*cut) && (clash.is_none() || sticks_out()) && candidate.objects(text, seals, clash) {
             due.push(objection(shortened(ours, text, &candidate.extent)));
         } else if clash.is_none() && !candidate.is_broken && may_object(*cut) {
-            let beside = ours.passage.neighbours().filter_map(|id| by_neighbour.get(&id));
-            let mut rivals = beside.filter(|theirs| candidate.may_have_crossed(theirs));
-            let pair = rivals.find_map(|theirs| pairs::broken_with(text, ours, &candidate.extent, theirs));
-            due.extend(pair.map(|seal| objection(Seal { context: Default::default(), follows: Vec::new(), ..seal })));
+            let place = &candidate.extent;
+            let beside = intact.iter().filter(|(_, theirs)| pairs::are_near(place, theirs));
+            let mut rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));
+            let pair = rivals.find_map(|(theirs, at)| pairs::broken_with(text, (ours, place), (theirs, at)));
+            let mut undone =
+                gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, place));
+            let seal =
+                pair.map(Seal::without_context).or_else(|| undone.find_map(|it| it.dispute_with(text, ours, place)));
+            due.extend(seal.map(|seal| objection(Seal { follows: Vec::new(), ..seal })));
         }
     }
     let (spent, new) = due.into_iter().rev().unzip();
@@ -123,8 +152,12 @@ fn shortened(ours: &Seal, text: Text, extent: &Range<usize>) -> Seal {
     let [before, after] = &mut seal.context;
     let needed = |runs: &mut dyn Iterator<Item = &Run>| runs.take_while(|run| !is_past(run)).count();
     let left = needed(&mut seal.passage.left.iter().chain(before.iter().rev()));
+    let right = needed(&mut seal.passage.right.iter().chain(&*after));
+    let [has_start, has_end] = seal.bounds.has_text_ends;
+    seal.bounds.has_text_ends = [has_start && left > before.len(), has_end && right > after.len()];
+    seal.bounds.has_subject = false;
     before.drain(..before.len().saturating_sub(left));
-    after.truncate(needed(&mut seal.passage.right.iter().chain(&*after)));
+    after.truncate(right);
     for run in before.iter_mut().chain(after).chain(&mut seal.passage.runs) {
         if stand_in_a_row(text, [&*run], None) {
             run.text = None;
@@ -259,7 +292,7 @@ impl Candidate<'_> {
         let others = (0..seals.len()).filter(|at| beside.is_none_or(|it| !it.seals.contains(at))).map(|at| &seals[at]);
         let mut rivals = others.filter(|theirs| match theirs.demand.is_of_lines() {
             true => theirs.passage.added().any(|ids| merged.touches(ids)) && is_overtaken(theirs),
-            false => theirs.demand != Demand::Settled && meets(theirs),
+            false => meets(theirs),
         });
         rivals.any(|theirs| !has_seen_some(theirs) && self.may_have_crossed(theirs))
     }
@@ -273,42 +306,26 @@ impl Candidate<'_> {
         seal.key() == self.ours.key()
     }
 
-    /// Whether it was made without seeing the edit of `seal`, whose author may not have seen this one.
     fn may_have_crossed(&self, seal: &Seal) -> bool {
-        let is_pasted =
-            |ids: &Span| self.ours.passage.runs.iter().any(|run| run.ids == *ids && run.origin == Origin::Pasted);
-        let names =
-            |seal: &Seal, ids: Span| seal.all_runs().any(|run| run.ids.start < ids.end() && ids.start < run.ids.end());
-        !seal.is_answer
-            && seal.seen < self.cut
-            && !self.ours.follows.contains(&seal.edit)
-            && !seal.newest().is_some_and(|ids| names(self.ours, ids))
-            && seal.author() != self.ours.author()
-            && !self.ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
+        may_have_crossed(self.ours, self.cut, seal)
     }
+}
+
+/// Whether `ours`, which lies in this `cut`, was made without seeing the edit of `seal`, whose author may not have seen it.
+fn may_have_crossed(ours: &Seal, cut: Index, seal: &Seal) -> bool {
+    let is_pasted = |ids: &Span| ours.passage.runs.iter().any(|run| run.ids == *ids && run.origin == Origin::Pasted);
+    let names =
+        |seal: &Seal, ids: Span| seal.all_runs().any(|run| run.ids.start < ids.end() && ids.start < run.ids.end());
+    !seal.is_answer
+        && seal.seen < cut
+        && seal.author() != ours.author()
+        && !ours.has_seen(seal.edit)
+        && !seal.has_seen(ours.edit)
+        && !seal.newest().is_some_and(|ids| names(ours, ids))
+        && !ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
 }
 
 /// Otherwise someone has corrected it since, and it is nobody's wording any longer.
 fn still_stands(text: Text, answer: &Seal) -> bool {
     answer.passage.runs.iter().filter(|run| run.is_added()).all(|run| stand_in_a_row(text, [run], None))
-}
-
-/// Deletes the second copy of a wording with which two readers have settled one conflict. Every peer picks the same.
-pub fn repeated_settlement(text: Text, seal: &Seal) -> Option<Splice> {
-    let Verdict::Broken(extent) = (seal.demand == Demand::Settled).then(|| seal.judge(text))? else { return None };
-    let stretches = Vec::from_iter(seal.passage.added().flat_map(|ids| text.stretches(ids)));
-    let ours = hull(stretches.clone()).filter(|ours| ours.len() == stretches.iter().map(Range::len).sum::<usize>())?;
-    let known = Version::from_iter(seal.all_runs().map(|run| run.ids));
-    let is_a_copy = |start: usize| {
-        let theirs = start..start + ours.len();
-        extent.start <= theirs.start
-            && theirs.end <= extent.end
-            && text.slice(theirs.clone()) == text.slice(ours.clone())
-            && !text.ids(theirs).into_iter().any(|ids| known.touches(ids))
-    };
-    let second = match ours.start.checked_sub(ours.len()).is_some_and(is_a_copy) {
-        true => ours.start,
-        false => Some(ours.end).filter(|&start| is_a_copy(start))?,
-    };
-    Some(Splice { position: second, deleted: ours.len(), inserted: "".into() })
 }

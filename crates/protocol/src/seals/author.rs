@@ -8,20 +8,21 @@ use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::review::Reviews;
 use super::seal::{Demand, Seal};
-use super::sealing::{Sealed, Sealing, sketch_of_edit};
+use super::sealing::{Sealed, Sealing, Word, sketch_of_edit};
 use super::sketch::Sketch;
 use super::text::Text;
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Documents, Patches};
+use crate::documents::{Documents, Patches, shows};
 use crate::env::Env;
 use crate::first::First;
 use crate::identity::{PeerId, PeerSet};
 use crate::recovery::Recovery;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
-use driftline_text::{Span, Splice};
+use driftline_text::{Id, Span, Splice};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// If a document has more, the older ones are published.
@@ -35,6 +36,8 @@ const MANY_DOCUMENTS: usize = 256;
 const REST_FOR_EACH_DOCUMENT: Duration = Duration::from_micros(20);
 /// With more than these, the edits of a turn share one pass. Or else each would cost the more, the further a peer is behind.
 const FEW_DOCUMENTS: usize = 16;
+/// Of others' last edits, in one seal.
+const MOST_SEEN: usize = 8;
 const SAME_TURN: Duration = Duration::from_millis(100);
 
 /// What a client says of its edit.
@@ -44,8 +47,8 @@ pub enum Intent<'a> {
     Plain,
     /// Its author worked on an older text, and meant these passages to read so.
     Late(&'a [Passage]),
-    /// It settles a conflict. Another reader may be doing the same, so its seal is published at once.
-    Settling,
+    /// It settles a conflict, whose wording will stand here. Another reader may be doing the same, so its seal is published at once.
+    Settling(&'a Range<usize>),
     /// It puts deleted text back. So may anyone else who deleted it, and two such lines are never two entries.
     Undoing,
     /// It brings back an earlier text. If another reader does the same, one copy goes, as after two settlements.
@@ -77,7 +80,9 @@ impl Issuer<'_> {
         edit_id: &str,
     ) -> Result<(Revision, Span), Rejection> {
         let Issuer { recovery, author, intent } = self;
-        let Some(author) = author.filter(|_| !patches.splices.is_empty() || matches!(intent, Intent::Late(_))) else {
+        let Some(author) =
+            author.filter(|_| !patches.splices.is_empty() || matches!(intent, Intent::Late(_) | Intent::Settling(_)))
+        else {
             return recovery.issue(env, documents, doc, patches, Some(edit_id));
         };
         author.issue(&mut Editor { env, documents, recovery }, doc, patches, edit_id, intent)
@@ -182,11 +187,21 @@ impl Author {
 
         let (seen, now) = (documents.shown(doc).index, env.now);
         pending.catch_up(documents, doc);
+        let last_seen = last_seen(documents, doc, intent);
         let after = |text: Text| {
             let passages = if let Intent::Late(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
             let as_meant = Vec::from_iter(checked.iter().flatten().cloned());
-            let Sealed { mut new, continued, removed } = sealing.after(text, ids, seen, &published, &as_meant);
+            let word = match intent {
+                Intent::Settling(wording) => Word::Settles(std::slice::from_ref(wording)),
+                Intent::Restoring => Word::Settles(&[]),
+                _ => Word::Vouches(&as_meant),
+            };
+            let Sealed { mut new, continued, removed } = sealing.after(text, ids, seen, &published, word);
+            for seal in new.iter_mut().filter(|_| !last_seen.is_empty()) {
+                seal.follows.extend(&last_seen);
+                seal.bounds.names_the_seen = true;
+            }
             new.extend(checked.into_iter().filter_map(Result::err));
             let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
             let disputed = add_pending(pending, new, &continued, intent, now, due);
@@ -223,6 +238,9 @@ impl Author {
     pub fn note(&mut self, documents: &Documents, doc: DocId, change: Option<&Change>) {
         let Some(pending) = self.pending.get_mut(&doc) else { return };
         self.touched.insert(doc);
+        if let Some(change) = change {
+            pending.seals.iter_mut().for_each(|own| own.note_change(change));
+        }
         match (
             change.map(Change::span).filter(|&ids| !documents.progress.newest().cut.covers(ids)),
             &mut pending.typists,
@@ -277,8 +295,10 @@ impl Author {
                 // Only the first of an author's entries in a row can be run into.
                 let Seal { demand, passage, .. } = &own.seal;
                 let is_own_entry = |ids: Span| ids.start.stream == own.seal.edit.stream && !is_cut(ids);
-                let goes_on =
-                    *demand == Demand::Appended && passage.left.as_ref().is_some_and(|it| is_own_entry(it.ids));
+                let is_headed = || passage.runs.iter().any(|run| run.text.as_ref().is_none_or(|it| it.contains("# ")));
+                let goes_on = *demand == Demand::Appended
+                    && !is_headed()
+                    && passage.left.as_ref().is_some_and(|it| is_own_entry(it.ids));
                 if own.is_late && *demand != Demand::Swap && !(goes_on && passage.ends_its_line()) {
                     env.counts.bump("seal published");
                     late.push(own.seal.brief());
@@ -332,6 +352,22 @@ fn is_in_a_cut(documents: &Documents, ids: Span) -> bool {
     documents.progress.newest().cut.covers(documents.renumberings.current(First(ids)))
 }
 
+/// The last edits of others that `doc` shows, for a seal that is published though this peer may be in contact. No checkpoint need
+/// have them yet, and their authors would take it for a rival.
+fn last_seen(documents: &Documents, doc: DocId, intent: Intent) -> Vec<Id> {
+    if matches!(intent, Intent::Plain) {
+        return Vec::new();
+    }
+    let is_cut = |tip: &Id| documents.shown(doc).cut.contains(*tip);
+    let tips = documents.catalog[doc].journal.tips.iter().copied();
+    let mut seen =
+        Vec::from_iter(tips.filter(|&tip| !documents.is_ours(tip.into()) && shows(documents, doc, First(tip.into()))));
+    seen.retain(|tip| matches!(intent, Intent::Settling(_) | Intent::Restoring) || !is_cut(tip));
+    seen.sort_by_key(is_cut);
+    seen.truncate(MOST_SEEN);
+    seen
+}
+
 /// The `new` seals of one edit take the place of those that it has `continued`. Returns those that are broken from the start.
 fn add_pending(
     pending: &mut Pending,
@@ -341,23 +377,26 @@ fn add_pending(
     now: Time,
     due: Time,
 ) -> Vec<Seal> {
-    let is_late = matches!(intent, Intent::Settling | Intent::Undoing | Intent::Restoring)
+    let is_late = matches!(intent, Intent::Settling(_) | Intent::Undoing | Intent::Restoring)
         || continued.iter().any(|own| own.is_late);
     let mut disputed = Vec::new();
     for mut seal in new {
         match (&seal.demand, intent) {
             (Demand::Swap, _) => {}
-            (Demand::Disputed(_), Intent::Settling) => continue,
+            (Demand::Disputed(_), Intent::Settling(_)) => continue,
             (Demand::Disputed(_), _) => {
                 disputed.push(seal.brief());
                 continue;
             }
-            (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
-            (_, Intent::Restoring) => seal.demand = Demand::Settled,
             (Demand::Appended | Demand::FirstText, Intent::Undoing) => seal.demand = Demand::Lines,
             _ => {}
         }
-        let mut own = Own::new(seal, now, due, is_late);
+        // Nobody watches what comes of an import, so it is never live typing. A new file or a bare entry can garble nothing.
+        let is_bare = matches!(seal.demand, Demand::Appended | Demand::FirstText) && !seal.bounds.has_subject;
+        let is_imported = matches!(intent, Intent::Late(_)) && !is_bare;
+        let is_record = seal.demand == Demand::Settled;
+        let mut own = Own::new(seal, now, if is_record { now } else { due }, is_late || is_imported || is_record);
+        continued.iter().for_each(|it| own.trace.merge(&it.trace));
         own.is_in_doubt = continued.iter().map(|it| it.is_in_doubt).max().flatten();
         pending.seals.push(own);
     }
@@ -369,7 +408,7 @@ fn add_pending(
 }
 
 /// A companion that is damaged or full must not hold up its document.
-fn publish(editor: &mut Editor, doc: DocId, remove: BTreeSet<driftline_text::Id>, add: &[Seal]) {
+fn publish(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Seal]) {
     if published::rewrite(editor, doc, remove, add).is_err() {
         editor.env.counts.bump("seal not written");
     }

@@ -2,7 +2,7 @@
 
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, covers, hull, touch};
-use super::wording::{self, Wording};
+use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
 use crate::identity::PeerId;
 use driftline_text::Version;
@@ -48,6 +48,11 @@ pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
     clashes
 }
 
+/// Where any of `seals` stands but this `dispute`. Its wordings say nothing of that.
+fn changed_by_others(text: Text, seals: &[&Seal], dispute: &Seal) -> Vec<Range<usize>> {
+    seals.iter().filter(|&&seal| seal != dispute).filter_map(|seal| seal.place(text)).collect()
+}
+
 impl Clash {
     /// Each author's wording for all of its extent, in the order in which they were published.
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
@@ -58,8 +63,14 @@ impl Clash {
         for seal in &seals {
             if let (Demand::Disputed(disputed), Verdict::Broken(replaces)) = (&seal.demand, seal.judge(text)) {
                 for Side { author, text: words, is_partial } in disputed.iter().cloned() {
-                    let wording = vec![Wording { replaces: replaces.clone(), text: words, is_partial }];
-                    sides.push((author, wording::join(text, wording, self.extent.clone(), &Version::default())));
+                    let wording = vec![Wording {
+                        replaces: replaces.clone(),
+                        text: words,
+                        is_partial,
+                        has_text_ends: [false; 2],
+                    }];
+                    let unseen = Unseen { changed: changed_by_others(text, &seals, seal), ..Unseen::default() };
+                    sides.push((author, wording::join(text, wording, self.extent.clone(), &unseen)));
                 }
             } else if !authors.contains(&seal.author()) {
                 authors.push(seal.author());
@@ -67,7 +78,8 @@ impl Clash {
             }
         }
         if let Some((Additions { sealed, .. }, longest)) = additions.zip(unsealed.spans().max_by_key(|ids| ids.len)) {
-            let wording = wording::join(text, Vec::new(), self.extent.clone(), &sealed);
+            let wording =
+                wording::join(text, Vec::new(), self.extent.clone(), &Unseen { added: sealed, changed: Vec::new() });
             sides.push((Some(PeerId::author_of(longest.start.stream)), wording));
         }
         let mut distinct = Vec::new();
@@ -85,7 +97,7 @@ impl Clash {
         let seals = self.seals.iter().map(|&at| seals[at]);
         let bounds = |Seal { demand, passage, is_answer, .. }: &Seal| {
             let end = if passage.right.is_none() { text.len() } else { passage.end(text)? };
-            Some(passage.start(text)?..end).filter(|_| *demand == Demand::Inserted && !is_answer)
+            Some(passage.start(text)?..end).filter(|_| demand.only_adds() && *demand != Demand::FirstText && !is_answer)
         };
         hull(seals.clone().map(bounds).collect::<Option<Vec<_>>>()?).filter(|it| covers(it, &self.extent))?;
         let sealed = Version::from_iter(seals.clone().flat_map(|seal| seal.passage.added_with_corrections(text)));
@@ -100,9 +112,10 @@ impl Clash {
         // An answer says most, and the newest has the author's earlier edits in it.
         own.sort_by_key(|seal| !seal.is_answer);
         let known = Version::from_iter(own.iter().flat_map(|seal| seal.all_runs()).map(|run| run.ids));
-        let unseen = others.iter().filter(|seal| !seal.passage.added().any(|ids| known.touches(ids)));
-        let unseen =
-            unseen.flat_map(|seal| seal.passage.added_with_corrections(text)).chain(unsealed.spans()).collect();
+        let others = others.iter().filter(|seal| !seal.passage.added().any(|ids| known.touches(ids)));
+        let added = others.flat_map(|seal| seal.passage.added_with_corrections(text)).chain(unsealed.spans()).collect();
+        let deleters = seals.iter().filter(|seal| !own.contains(seal) && !seal.demand.only_adds());
+        let unseen = Unseen { added, changed: deleters.filter_map(|seal| seal.place(text)).collect() };
         let wordings = own.iter().filter_map(|seal| wording::of_seal(text, seal, &self.extent));
         wording::join(text, wordings.collect(), self.extent.clone(), &unseen)
     }

@@ -5,7 +5,7 @@
 //! the distance from the end of that stream's last run. So a passage within one sentence costs few digits.
 
 use super::passage::{Origin, Passage, Run};
-use super::seal::{Demand, Seal};
+use super::seal::{Bounds, Demand, Seal};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -127,7 +127,10 @@ pub fn write(seal: &Seal) -> String {
         Demand::Inserted => (6, None),
         Demand::Swap => (7, None),
     };
-    out.number(u64::from(seal.was_unique) * 16 + demand * 2 + u64::from(seal.is_answer));
+    let Bounds { has_text_ends: [has_start, has_end], has_cut_the_end, has_subject, names_the_seen } = seal.bounds;
+    let flags = [seal.was_unique, has_start, has_end, has_cut_the_end, has_subject, names_the_seen];
+    let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
+    out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
     if let Some(sides) = sides {
         out.number(sides.len() as u64);
         for side in sides {
@@ -164,6 +167,8 @@ pub fn read(line: &str) -> Option<Seal> {
     };
     let (edit, seen) = (reader.span(1)?.start, Index(reader.number()?));
     let passage = Passage { left: reader.runs()?.pop(), runs: reader.runs()?, right: reader.runs()?.pop() };
+    let [was_unique, has_start, has_end, has_cut_the_end, has_subject, names_the_seen] =
+        std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
         edit,
@@ -171,7 +176,8 @@ pub fn read(line: &str) -> Option<Seal> {
         passage,
         context: [reader.runs()?, reader.runs()?],
         is_answer: head % 2 == 1,
-        was_unique: head >= 16,
+        was_unique,
+        bounds: Bounds { has_text_ends: [has_start, has_end], has_cut_the_end, has_subject, names_the_seen },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })
 }
@@ -203,6 +209,7 @@ mod tests {
                     is_answer: false,
                     was_unique: true,
                     follows: Vec::new(),
+                    bounds: Bounds::default(),
                 };
                 let text = (write(&seal) + line_end).into();
                 let insert = Edit::Insert { id: edit.plus(1), anchor: None, clock: 1, text };

@@ -6,12 +6,12 @@
 //! to the new characters.
 
 use super::conflicts::Clash;
+use super::entries::{self, is_among};
 use super::passage::{Origins, Run};
-use super::seal::{Demand, Seal, Verdict, share_a_line};
+use super::seal::{Bounds, Demand, Seal, Verdict, share_a_line};
 use super::text::{Text, hull, touch};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
-use std::collections::BTreeSet;
 
 /// A longer seal, or one beside a longer change, stays broken.
 const LONGEST_MENDED: u64 = 100_000;
@@ -72,7 +72,14 @@ fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal>
     let range = Some(start..start + expected.len().checked_sub(2)?).filter(|range| range.end <= text.len())?;
     let mut origins = Origins::default();
     origins.add(passage);
-    let new = Seal::new(text, range, &origins, demand.clone(), *edit, *seen);
+    let mut new = Seal::new(text, range.clone(), &origins, demand.clone(), *edit, *seen);
+    if seal.without_subject(text, &range).is_some()
+        || *demand == Demand::Lines && entries::mixed(text, passage, &range).is_some()
+    {
+        return None;
+    }
+    (new.follows, new.bounds) =
+        (seal.follows.clone(), Bounds { has_text_ends: new.bounds.has_text_ends, ..seal.bounds });
     let found = ids_of(&new.passage.runs)?.into_iter().map(Some).chain([id_of(&new.passage.right)]);
     let is_sound = matches!(new.judge(text), Verdict::Intact(_)) && (new.was_unique || !seal.was_unique);
     (found.eq(expected.into_iter().skip(1)) && is_sound).then(|| new.brief())
@@ -120,8 +127,6 @@ fn take_in(text: Text, passage: &mut Vec<Option<Id>>, swap: &Seal) -> Option<()>
 /// `import` also seals the line above each change, since a note means what it does by its item. A correction of that line
 /// leaves it the same item, as long as two of its three words stay.
 fn has_lost_its_subject(seal: &Seal, swap: &Seal, new_lines: &str) -> bool {
-    let words =
-        |line| BTreeSet::from_iter(str::split(line, |c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty()));
     let old = Version::from_iter(swap.passage.runs.iter().map(|run| run.ids));
     let is_old = |run: &&Run| !run.is_added() && old.touches(run.ids);
     let above = seal.passage.runs.split_inclusive(Run::is_added).filter_map(|runs| {
@@ -130,9 +135,7 @@ fn has_lost_its_subject(seal: &Seal, swap: &Seal, new_lines: &str) -> bool {
         Some(String::from_iter(before.iter().filter_map(|run| run.text.as_deref())))
     });
     let above = Vec::from_iter(above);
-    above.iter().filter_map(|lines| lines.lines().next_back()).map(words).any(|old| {
-        !old.is_empty() && !new_lines.lines().any(|new| 3 * old.intersection(&words(new)).count() >= 2 * old.len())
-    })
+    above.iter().filter_map(|lines| lines.lines().next_back()).any(|old| !is_among(old, new_lines))
 }
 
 fn id_of(neighbour: &Option<Run>) -> Option<Id> {

@@ -1,45 +1,64 @@
-//! Two words side by side, of which each author has changed one. "55 psi" and "45 bar" give "55 bar", and break no seal.
+//! Two changes within one sentence. "55 psi" and "45 bar" give "55 bar", and break no seal.
 //!
-//! Seals could name a word more on each side, but then all would be longer. An author's own wording has the rest of its line
-//! already, so it is published with that word more, and only if a late seal stands right beside it.
+//! Seals could name their whole sentence, but then all would be longer. An author's own wording has the rest of its line already,
+//! so it is published with those words more, and only if a late seal stands in the same sentence.
 
 use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{Text, ends_word};
-use driftline_text::{Span, Version};
+use super::text::{LINE_REACH, Text, ends_word, touch};
+use driftline_text::Span;
 use std::ops::Range;
 
-/// A broken seal over the wording `ours`, which is intact in this `place`, and the word of `theirs` beside it.
-pub fn broken_with(text: Text, ours: &Seal, place: &Range<usize>, theirs: &Seal) -> Option<Seal> {
-    let id = |run: &Option<Run>| run.as_ref().map(|run| run.ids.start);
-    let shared = [(&ours.passage.left, &theirs.passage.right), (&ours.passage.right, &theirs.passage.left)];
-    let side = shared.iter().position(|(ours, theirs)| ours.is_some() && id(ours) == id(theirs))?;
-    let between = shared[side].0.as_ref()?;
-    let are_words = [ours, theirs].iter().all(|seal| matches!(seal.demand, Demand::Words | Demand::Inserted));
-    if !are_words || between.text.as_deref() != Some(" ") || !has_changed_its_edge(text, ours, place, side) {
-        return None;
-    }
-    let wider = with_the_next_word(ours, side)?;
-    matches!((theirs.judge(text), wider.judge(text)), (Verdict::Intact(_), Verdict::Broken(_))).then_some(wider)
+/// A seal that is intact, and its place.
+type Placed<'a> = (&'a Seal, &'a Range<usize>);
+
+pub fn are_near(ours: &Range<usize>, theirs: &Range<usize>) -> bool {
+    ours.start <= theirs.end + LINE_REACH && theirs.start <= ours.end + LINE_REACH
 }
 
-/// Whether its outermost word on this `side` is not the one that a rival saw there.
-fn has_changed_its_edge(text: Text, seal: &Seal, place: &Range<usize>, side: usize) -> bool {
-    let at = [place.start, place.end][side];
-    let word = text.to_word_ends(at..at);
-    let added = Version::from_iter(seal.passage.added());
-    if added.is_empty() {
-        text.ids(word.start + side - 1..word.end + side).len() > 1
-    } else {
-        text.ids(word).into_iter().any(|ids| added.touches(ids))
+/// A broken seal that reaches from the wording `ours` to the words of `theirs`, if they are in one sentence.
+pub fn broken_with(text: Text, (ours, here): Placed, (theirs, there): Placed) -> Option<Seal> {
+    let side = usize::from(here.start < there.start);
+    let (first, second) = if side == 1 { (here, there) } else { (there, here) };
+    let are_words = [ours, theirs].iter().all(|seal| matches!(seal.demand, Demand::Words | Demand::Inserted));
+    let has_whole_lines = |place: &Range<usize>| text.slice(place.clone()).contains('\n');
+    let between = text.slice(first.end.saturating_sub(1).max(first.start).min(second.start)..second.start);
+    if !are_words
+        || ends_a_sentence(&between)
+        || has_whole_lines(first) && !has_changed_its_edge(text, if side == 1 { ours } else { theirs }, first)
+    {
+        return None;
     }
+    let mut wider = std::iter::successors(with_the_next_word(ours, side), |seal| with_the_next_word(seal, side));
+    let reaches_theirs = |seal: &Seal| match seal.judge(text) {
+        Verdict::Broken(extent) => touch(&extent, there),
+        _ => false,
+    };
+    let is_bounded = |seal: &Seal| [seal.passage.start(text), seal.passage.end(text)][side].is_some();
+    let nearest = wider.find(reaches_theirs)?;
+    Some(if is_bounded(&nearest) { nearest } else { wider.find(is_bounded).unwrap_or(nearest) })
+}
+
+/// Whether it has added anything in the last line of its `place`. A change to whole lines takes in the next line's first word.
+fn has_changed_its_edge(text: Text, seal: &Seal, place: &Range<usize>) -> bool {
+    let line = text.line_around(place.end..place.end);
+    seal.passage.added().flat_map(|ids| text.stretches(ids)).any(|added| line.start < added.end)
+}
+
+fn ends_a_sentence(words: &str) -> bool {
+    words.contains(['\n', '。', '！', '？']) || [". ", "! ", "? "].iter().any(|end| words.contains(end))
 }
 
 /// None if its context does not reach past that word.
 fn with_the_next_word(seal: &Seal, side: usize) -> Option<Seal> {
     let mut seal = Seal { demand: Demand::Words, ..seal.clone() };
-    let Seal { passage, context: [before, after], .. } = &mut seal;
+    let Seal { passage, context: [before, after], bounds, .. } = &mut seal;
     loop {
+        if [&*before, &*after][side].is_empty() && bounds.has_text_ends[side] {
+            let last = [&mut passage.left, &mut passage.right][side].take()?;
+            passage.runs.insert(side * passage.runs.len(), last);
+            return Some(seal);
+        }
         let next = if side == 0 {
             let run = before.pop()?;
             let [rest, next] = split(&run, run.ids.len - 1)?;

@@ -2,7 +2,8 @@
 
 use super::text::{Text, hull};
 use compact_str::CompactString;
-use driftline_text::{Id, Span, Version};
+use driftline_text::{Span, Version};
+use smallvec::SmallVec;
 use std::ops::Range;
 
 /// The text of a longer run is not copied. It is read from the document, for as long as it stands there.
@@ -103,6 +104,12 @@ impl Run {
         edges.windows(2).filter(|edges| edges[0] < edges[1]).map(part).collect()
     }
 
+    /// Where it stands. A paste has all that has been put inside it.
+    pub fn places(&self, text: Text) -> SmallVec<[Range<usize>; 1]> {
+        let stretches = text.stretches(self.ids);
+        if self.origin == Origin::Pasted { hull(stretches).into_iter().collect() } else { stretches }
+    }
+
     /// If it is a paste, whether its first character has been deleted, and whether its last has.
     pub fn lost_ends(&self, text: Text) -> [bool; 2] {
         [0, self.ids.len - 1]
@@ -147,13 +154,16 @@ impl Passage {
         self.added().chain(pastes).collect()
     }
 
-    pub fn neighbours(&self) -> impl Iterator<Item = Id> {
-        self.left.iter().chain(&self.right).map(|run| run.ids.start)
-    }
-
     /// With its neighbours.
     pub fn found(&self) -> impl Iterator<Item = Span> {
         self.all_runs().filter(|run| !run.is_added()).map(|run| run.ids)
+    }
+
+    /// Whether another's characters stand right beside some that it added.
+    pub fn has_two_wordings(&self, text: Text) -> bool {
+        let known = Version::from_iter(self.all_runs().map(|run| run.ids));
+        let beside = self.added().flat_map(|ids| text.stretches(ids)).map(|it| it.start.saturating_sub(1)..it.end + 1);
+        beside.flat_map(|range| text.ids(range)).any(|ids| !known.covers(ids))
     }
 
     /// False if that cannot be told.
@@ -187,15 +197,25 @@ impl Passage {
 
 /// Whether `runs` all stand, in order and with nothing between them, from `start` on if that is given.
 pub fn stand_in_a_row<'a>(text: Text, runs: impl IntoIterator<Item = &'a Run>, start: Option<usize>) -> bool {
+    stand_in_order(text, runs, start, |gap| gap.start == gap.end)
+}
+
+/// The same, if it `allows` what lies between each character and the next. That range runs backwards if they have changed sides.
+pub fn stand_in_order<'a>(
+    text: Text,
+    runs: impl IntoIterator<Item = &'a Run>,
+    start: Option<usize>,
+    allows: impl Fn(Range<usize>) -> bool,
+) -> bool {
     let mut next = start;
     runs.into_iter().all(|Run { ids, origin, .. }| {
         if *origin == Origin::Pasted {
-            let follows = next.zip(text.position(ids.start)).is_none_or(|(next, first)| next == first);
+            let follows = next.zip(text.position(ids.start)).is_none_or(|(next, first)| allows(next..first));
             next = text.position(ids.start.plus(ids.len - 1)).map(|last| last + 1);
             return follows;
         }
         let stretches = text.stretches(*ids);
         stretches.iter().map(|stretch| stretch.len() as u64).sum::<u64>() == ids.len
-            && stretches.iter().all(|stretch| next.replace(stretch.end).is_none_or(|next| next == stretch.start))
+            && stretches.iter().all(|stretch| next.replace(stretch.end).is_none_or(|next| allows(next..stretch.start)))
     })
 }

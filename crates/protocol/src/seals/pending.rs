@@ -9,12 +9,13 @@
 //!
 //! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
+use super::crossing::{Crossing, Trace};
 use super::line;
 use super::passage::Origins;
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
 use super::text::{Text, touch};
 use crate::api::Revision;
-use crate::change::{DocId, Index};
+use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::identity::PeerSet;
 use crate::store::{Kind, Store};
@@ -33,6 +34,8 @@ const PROMPT_WITHIN: Duration = Duration::from_secs(120);
 const WITHDRAWN: char = '-';
 /// The slot is written anew when it has this many lines more than twice those that count.
 const SPARE_LINES: usize = 64;
+/// Each seal of a change keeps a [`Trace`] of all its edits, if they are no more than these.
+const MOST_TRACED: usize = 64;
 const UNKNOWN: usize = usize::MAX;
 
 /// Whether a peer has the prompt edits of others to a document.
@@ -72,6 +75,9 @@ pub struct Own {
     pub is_in_doubt: Option<bool>,
     /// It was live until an interruption, and no checkpoint has come since.
     may_have_left: bool,
+    pub trace: Trace,
+    /// Of the changes that have come since it last took any in.
+    crossing: Crossing,
 }
 
 impl Own {
@@ -89,6 +95,8 @@ impl Own {
             is_late,
             is_in_doubt: None,
             may_have_left: false,
+            trace: Trace::default(),
+            crossing: Crossing::Unproved,
         }
     }
 
@@ -111,6 +119,16 @@ impl Own {
         // Others may have seen it and gone on with it, which could not be told from a first text of their own.
         if self.is_live() && self.seal.demand == Demand::FirstText {
             self.change_to(Seal { demand: Demand::Appended, ..self.seal.clone() });
+        }
+    }
+
+    /// Must hear of each change to its document, this peer's own too.
+    pub fn note_change(&mut self, change: &Change) {
+        let ids = change.span();
+        if ids.start.stream != self.seal.edit.stream {
+            self.crossing = self.crossing.max(self.trace.crossing(change));
+        } else if ids.end() == self.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
+            self.trace.add(change);
         }
     }
 
@@ -137,7 +155,14 @@ impl Own {
         let verdict = self.seal.judge(text);
         let Verdict::Broken(extent) = verdict else { return };
         let Seal { edit, seen, ref passage, .. } = self.seal;
-        if !(self.is_live() || is_by_crew && now < self.last_key + CREW_TYPING) {
+        // Whoever is still at the keys sees what comes of it. But two wordings of one word are never what either meant.
+        let was_blind = match self.crossing {
+            Crossing::Unproved => false,
+            Crossing::SameText if passage.has_two_wordings(text) => true,
+            Crossing::Blind | Crossing::SameText => self.last_key + TYPING_PAUSE <= now,
+        };
+        self.crossing = Crossing::Unproved;
+        if !(self.is_live() && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING) {
             (self.due, self.is_late) = (now, true);
             return;
         }
@@ -289,6 +314,9 @@ impl Pending {
                 own.find_place(text);
             });
         }
+        // A change that has crossed a seal elsewhere says nothing of the next. But a delete may be followed by its replacement.
+        let unharmed = self.seals.iter_mut().filter(|own| own.crossing == Crossing::Blind);
+        unharmed.for_each(|own| own.crossing = Crossing::Unproved);
     }
 
     /// Follows this peer's own edit in the same way, and places the seals that it has added.

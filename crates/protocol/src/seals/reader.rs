@@ -4,18 +4,22 @@ use super::conflicts;
 use super::published::{Published, companion, look_at, rest_after};
 use super::seal::Seal;
 use super::text::{Text, common_words};
-use crate::api::{Conflict, ConflictId, Rejection, Revision};
+use crate::api::{Conflict, ConflictId, Rejection, Revision, Side};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::naming::sealed_by;
+use crate::store::encode;
 use crate::time::Time;
 use driftline_text::{Id, Splice};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 /// How many conflicts are remembered after they have gone.
 const MOST_REMEMBERED: usize = 256;
+/// Of a conflict's id.
+const SIDE_BITS: u32 = 16;
 const MOST_LOADED_TO_COUNT: usize = 32;
 /// So many can be counted at every call.
 const FEW_SEALS: usize = 20;
@@ -31,6 +35,8 @@ pub struct Settlement {
     pub doc: DocId,
     /// None if the passage reads as it should.
     pub splice: Option<Splice>,
+    /// Where the wording will stand. None if it has been settled so already.
+    pub place: Option<Range<usize>>,
     /// Of its seals.
     pub lines: BTreeSet<Id>,
 }
@@ -105,13 +111,18 @@ impl Reader {
         wording: Option<&str>,
     ) -> Result<Settlement, Rejection> {
         for doc in BTreeSet::from_iter(sealed_docs(documents).into_iter().chain(self.found.keys().copied())) {
-            if let Some((conflict, lines)) = self.look(env, documents, doc).iter().find(|(it, _)| it.id == id) {
+            if let Some((conflict, lines)) =
+                self.look(env, documents, doc).iter().find(|(it, _)| it.id.is_of_same_passage(id))
+            {
                 let splice =
                     wording.filter(|&wording| wording != conflict.text).map(|wording| replace(conflict, wording));
-                return Ok(Settlement { doc, splice, lines: lines.clone() });
+                let place =
+                    Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
+                return Ok(Settlement { doc, splice, place, lines: lines.clone() });
             }
         }
-        let &(_, doc, [after, before]) = self.gone.iter().find(|it| it.0 == id).ok_or(Rejection::NoSuchConflict)?;
+        let &(_, doc, [after, before]) =
+            self.gone.iter().find(|it| it.0.is_of_same_passage(id)).ok_or(Rejection::NoSuchConflict)?;
         let passage = look_at(env, documents, doc, |text| {
             let start = after.map_or(Some(0), |after| Some(text.position(after)? + 1))?;
             let end = before.map_or(Some(text.len()), |before| text.position(before))?;
@@ -122,7 +133,7 @@ impl Reader {
             |it: &Conflict| it.position <= passage.end && passage.start <= it.position + it.text.chars().count();
         match self.conflicts(env, documents, doc).any(is_there) {
             true => Err(Rejection::NoSuchConflict),
-            false => Ok(Settlement { doc, splice: None, lines: BTreeSet::new() }),
+            false => Ok(Settlement { doc, splice: None, place: None, lines: BTreeSet::new() }),
         }
     }
 
@@ -198,7 +209,8 @@ fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(C
         let (position, words) = (clash.extent.start, text.slice(clash.extent.clone()));
         line += text.slice(std::mem::replace(&mut counted, position)..position).matches('\n').count();
         let (after, before) = (position.checked_sub(1).and_then(id_at), id_at(clash.extent.end));
-        let (id, sides) = (id_of(identity, [after, before], &words), clash.sides(text, seals));
+        let sides = clash.sides(text, seals);
+        let id = id_of(identity, [after, before], &words, &sides);
         let lines = clash.seals.iter().map(|&at| lines[at]).collect();
         let around = text.line_around(clash.extent.clone());
         let context = [around.start..position, clash.extent.end..around.end].map(|side| text.slice(side));
@@ -207,10 +219,22 @@ fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(C
     all
 }
 
-/// It changes with the passage, so that nobody replaces text that they have not seen.
-fn id_of(identity: &str, neighbours: [Option<Id>; 2], text: &str) -> ConflictId {
-    let hash = blake3::hash(&crate::store::encode(&(identity, neighbours, text)));
-    ConflictId(u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+/// It changes with the passage, so that nobody replaces text that they have not seen. Its last bits change with the sides, so that
+/// nobody takes another wording than the one that was listed.
+fn id_of(identity: &str, neighbours: [Option<Id>; 2], text: &str, sides: &[Side]) -> ConflictId {
+    let hash =
+        |bytes: &[u8]| u64::from_be_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    let sides = Vec::from_iter(sides.iter().map(|side| (&side.text, side.is_partial)));
+    ConflictId(
+        hash(&encode(&(identity, neighbours, text))) << SIDE_BITS | hash(&encode(&sides)) >> (u64::BITS - SIDE_BITS),
+    )
+}
+
+impl ConflictId {
+    /// Whether the two differ at most in the sides that were listed.
+    pub fn is_of_same_passage(self, other: ConflictId) -> bool {
+        self.0 >> SIDE_BITS == other.0 >> SIDE_BITS
+    }
 }
 
 /// Whole words are replaced, so that two different settlements cannot mix their letters.

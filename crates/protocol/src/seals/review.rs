@@ -3,16 +3,17 @@
 //!
 //! An intact seal may go five minutes after a checkpoint has its edit. Any rival that comes after that is late, and brings a
 //! seal of its own. Removing one leaves markers, so it waits for a moment at which people are editing anyway: a fleet that has
-//! come to rest stays so.
+//! come to rest stays so. The seal of a settlement or a restore also waits until every member has its edit, since it is the proof
+//! by which a second copy may go.
 //!
 //! With no checkpoint for days, seals must still follow the text. So one whose characters have all been deleted goes without
 //! waiting for any.
 
 use super::kept::{OwnWordings, UNCUT};
 use super::published::{self, Editor, Published, look_at};
-use super::seal::Seal;
+use super::seal::{Demand, Seal};
 use super::text::Text;
-use super::{answers, conflicts, line};
+use super::{answers, conflicts, copies, line};
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, shows};
 use crate::env::Env;
@@ -177,9 +178,11 @@ impl Review {
 
         let cut = &documents.progress.newest().cut;
         let own = Vec::from_iter(published.seals.iter().filter(|(_, seal)| is_own(seal)));
-        let in_cut = own
-            .iter()
-            .filter(|(_, seal)| is_fresh && cut.covers(documents.renumberings.current(First(seal.edit.into()))));
+        let edit_of = |seal: &Seal| documents.renumberings.current(First(seal.edit.into()));
+        let in_cut = own.iter().filter(|(_, seal)| is_fresh && cut.covers(edit_of(seal)));
+        let is_needed =
+            |seal: &Seal| seal.demand == Demand::Settled && !documents.progress.purged().cut.covers(edit_of(seal));
+        let records = BTreeSet::from_iter(own.iter().filter(|(_, seal)| is_needed(seal)).map(|(line, _)| *line));
         self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
         let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, First(seal.edit.into()));
         let awaits_an_edit = published.seals.iter().any(is_awaited);
@@ -207,19 +210,19 @@ impl Review {
             let is_gone = |seal: &Seal| !is_fresh && is_own(seal) && seal.is_gone_from(text);
             let gone =
                 BTreeSet::from_iter(lines.iter().zip(&seals).filter(|(_, it)| is_gone(it)).map(|(&line, _)| line));
-            let repeated =
-                seals.iter().filter(|seal| is_own(seal)).find_map(|it| answers::repeated_settlement(text, it));
+            let repeated = copies::spare(text, &seals, is_own);
             (in_conflict, response, repeated, gone)
         };
         let found = look_at(env, documents, doc, |text| text.for_judging(seals.len() + wordings.len(), judge));
         let Ok((in_conflict, response, repeated, mut served)) = found else { return now + LATER };
-        if let Some(splice) = repeated {
+        if !repeated.is_empty() {
             env.counts.bump("settled alike");
-            let is_done = recovery.issue(env, documents, doc, vec![splice].into(), None).is_ok();
+            let is_done = recovery.issue(env, documents, doc, repeated.into(), None).is_ok();
             return if is_done { now } else { now + LATER };
         }
         for (&line, &since) in self.cut.iter().filter(|(line, _)| !in_conflict.contains(line)) {
             match since + SERVED_AFTER <= now {
+                true if records.contains(&line) => next = next.min(now + SERVED_AFTER),
                 true if is_busy => _ = served.insert(line),
                 true => self.has_served = true,
                 false => next = next.min(since + SERVED_AFTER),

@@ -1,6 +1,7 @@
 //! One author's word on how a passage should read, and how a reader checks it.
 
-use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row};
+use super::entries;
+use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
 use crate::api::Side;
 use crate::change::Index;
@@ -14,7 +15,7 @@ pub const LONGEST_REPEATED: u64 = 8;
 /// How many runs of its context, on each side, the published seal of a deletion names.
 const MOST_BEARINGS: usize = 1;
 /// How many runs of its line a seal has on each side.
-const MOST_CONTEXT_RUNS: usize = 8;
+const MOST_CONTEXT_RUNS: usize = 12;
 const NEAR_CONTEXT: usize = 48;
 const SHORTEST_PARAGRAPH: usize = 80;
 const LONGEST_COMPARED: usize = 20_000;
@@ -62,6 +63,19 @@ pub enum Verdict {
     Spent,
 }
 
+/// What a seal says of the text beyond its passage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bounds {
+    /// Its context begins where its author's text did, and ends where that did.
+    pub has_text_ends: [bool; 2],
+    /// Its author deleted the end of the text, so what follows the passage may be left over from there.
+    pub has_cut_the_end: bool,
+    /// Its lines were put under the line above them, and mean something else under another.
+    pub has_subject: bool,
+    /// [`Seal::follows`] has the last edits of others that its author had, and is published.
+    pub names_the_seen: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seal {
     pub demand: Demand,
@@ -76,8 +90,9 @@ pub struct Seal {
     pub is_answer: bool,
     /// What was added did not repeat the text beside it, so a second copy there is a rival's.
     pub was_unique: bool,
-    /// The edits of the broken seals nearby, which its author had seen and is no rival of. They are never published.
+    /// Edits that its author had seen and is no rival of, such as those of the broken seals nearby.
     pub follows: Vec<Id>,
+    pub bounds: Bounds,
 }
 
 impl Seal {
@@ -89,16 +104,38 @@ impl Seal {
             _ => context_within(text, &outer, LINE_REACH),
         };
         let context = [outer.start - before..outer.start, outer.end..outer.end + after];
+        let bounds =
+            Bounds { has_text_ends: [context[0].start == 0, context[1].end == text.len()], ..Bounds::default() };
         let context = context.map(|side| Run::all_in(text, side, &Origins::default()));
         let passage = Passage::of(text, range, origins);
-        let mut seal =
-            Seal { demand, edit, seen, passage, context, is_answer: false, was_unique: false, follows: Vec::new() };
+        let mut seal = Seal {
+            demand,
+            edit,
+            seen,
+            passage,
+            context,
+            is_answer: false,
+            was_unique: false,
+            follows: Vec::new(),
+            bounds,
+        };
         seal.was_unique = seal.repetition(text).is_none();
         seal
     }
 
     pub fn author(&self) -> PeerId {
         PeerId::author_of(self.edit.stream)
+    }
+
+    /// Whether it says that its author had this `edit`.
+    pub fn has_seen(&self, edit: Id) -> bool {
+        self.follows.iter().any(|seen| seen.stream == edit.stream && *seen >= edit)
+    }
+
+    /// With nothing beyond its neighbours.
+    pub fn without_context(self) -> Seal {
+        let bounds = Bounds { has_text_ends: [false; 2], has_subject: false, ..self.bounds };
+        Seal { context: Default::default(), bounds, ..self }
     }
 
     /// The same in every form of one seal.
@@ -124,8 +161,13 @@ impl Seal {
         let most = if passage.added().next().is_none() { MOST_BEARINGS } else { 0 };
         let [before, after] = &self.context;
         let bearings = [&before[before.len().saturating_sub(most)..], &after[..after.len().min(most)]];
-        let context = bearings.map(|side| side.iter().map(|run| Run { text: None, ..*run }).collect());
-        Seal { demand: self.demand.clone(), passage, context, follows: Vec::new(), ..*self }
+        let mut context = bearings.map(|side| Vec::from_iter(side.iter().map(|run| Run { text: None, ..*run })));
+        let mut bounds = Bounds { has_text_ends: [false; 2], ..self.bounds };
+        if bounds.has_subject {
+            (context[0], bounds.has_text_ends[0]) = (before.clone(), self.bounds.has_text_ends[0]);
+        }
+        let follows = if bounds.names_the_seen { self.follows.clone() } else { Vec::new() };
+        Seal { demand: self.demand.clone(), passage, context, follows, bounds, ..*self }
     }
 
     /// From left to right, with its neighbours and its context.
@@ -146,7 +188,7 @@ impl Seal {
         let verdict = match self.demand {
             _ if is_undone => None,
             Demand::Words | Demand::Inserted | Demand::Settled => {
-                judge_words(text, passage).or_else(|| self.judge_by_context(text))
+                self.judge_words(text).or_else(|| self.judge_by_context(text))
             }
             Demand::Lines | Demand::Appended | Demand::FirstText => self.judge_lines(text),
             Demand::Swap => None,
@@ -200,7 +242,7 @@ impl Seal {
         let all = text.slice(added.clone());
         let (words, reach) = (all.trim(), added.len() + SHORTEST_PARAGRAPH);
         let is_paragraph = words.len() >= SHORTEST_PARAGRAPH && all.lines().any(str::is_empty);
-        let is_entry = self.demand == Demand::Appended || self.passage.right.is_none();
+        let is_entry = self.demand == Demand::Appended || self.passage.right.is_none() && !self.bounds.has_cut_the_end;
         if !words.contains(char::is_alphanumeric) || is_entry && !is_paragraph {
             return None;
         }
@@ -226,6 +268,29 @@ impl Seal {
         (!gap.is_empty() || words.start < gap.start && gap.end < words.end).then_some(Verdict::Broken(words))
     }
 
+    fn judge_words(&self, text: Text) -> Option<Verdict> {
+        let passage = &self.passage;
+        let mut place = passage.place(text)?;
+        let is_followed = passage.right.is_none()
+            && place.end < text.len()
+            && !passage.runs.last().is_some_and(|run| run.lost_ends(text)[1]);
+        let may_be_entries = || text.is_line_end(place.end) || text.is_line_start(text.len());
+        if is_followed && (self.demand == Demand::Settled || self.bounds.has_cut_the_end && !may_be_entries()) {
+            place.end = text.len();
+        } else if is_followed && !text.is_line_start(place.end) && !text.is_line_end(place.end) {
+            // Lines may be appended after the last passage of a text, but nothing may go on in its line.
+            place.end = text.line_around(place.clone()).end;
+        } else if stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)) {
+            return Some(Verdict::Intact(place));
+        }
+        Some(Verdict::Broken(text.words_around(place)))
+    }
+
+    /// Like [`entries::without_subject`], if its `lines` depend on the one above.
+    pub fn without_subject(&self, text: Text, lines: &Range<usize>) -> Option<Range<usize>> {
+        entries::without_subject(text, self.bounds.has_subject.then_some(&self.context[0])?, &self.passage, lines)
+    }
+
     fn judge_lines(&self, text: Text) -> Option<Verdict> {
         let passage = &self.passage;
         let (lines, start, end) = (passage.remains(text)?, passage.start(text), passage.end(text));
@@ -247,6 +312,11 @@ impl Seal {
                 start..end
             }));
         }
+        if let Some(extent) =
+            self.without_subject(text, &lines).or_else(|| entries::mixed(text, passage, &lines))
+        {
+            return Some(Verdict::Broken(extent));
+        }
         if self.demand == Demand::Lines {
             // Where a neighbour is gone, a second copy would be within its own length.
             let start = start.unwrap_or(lines.start.saturating_sub(lines.len())).min(lines.start);
@@ -266,32 +336,15 @@ impl Seal {
 fn context_within(text: Text, outer: &Range<usize>, reach: usize) -> (usize, usize) {
     let line = text.line_within(outer.clone(), reach);
     let len = |runs: &mut dyn Iterator<Item = &Span>| runs.take(MOST_CONTEXT_RUNS).map(|it| it.len as usize).sum();
-    let before = len(&mut text.ids(line.start.saturating_sub(1)..outer.start).iter().rev());
-    (before, len(&mut text.ids(outer.end..line.end + 2).iter()))
+    // A conflict takes in the nearest word of the next line, if a line end is deleted.
+    let wide = text.words_around(line.start.saturating_sub(1)..(line.end + 1).min(text.len()));
+    let before = len(&mut text.ids(wide.start.saturating_sub(1)..outer.start).iter().rev());
+    (before, len(&mut text.ids(outer.end..wide.end + 1).iter()))
 }
 
-/// Whether `runs` stand in a row, but for whole lines that others have put between two of them.
+/// Whether `runs` stand in a row, but for whole lines that others have put between two of their lines.
 fn stand_as_lines(text: Text, runs: &[Run]) -> bool {
-    let are_joined = |first: &Run, second: &Run| {
-        let ends = text.position(first.ids.start.plus(first.ids.len - 1)).zip(text.position(second.ids.start));
-        !ends.is_some_and(|(last, next)| text.is_whole_lines(last + 1..next))
-    };
-    stand_in_a_row(text, runs, None) || runs.chunk_by(are_joined).all(|lines| stand_in_a_row(text, lines, None))
-}
-
-fn judge_words(text: Text, passage: &Passage) -> Option<Verdict> {
-    let mut place = passage.place(text)?;
-    // Lines may be appended after the last passage of a text, but nothing may go on in its line.
-    let is_run_into = passage.right.is_none()
-        && !text.is_line_start(place.end)
-        && !text.is_line_end(place.end)
-        && !passage.runs.last().is_some_and(|run| run.lost_ends(text)[1]);
-    if is_run_into {
-        place.end = text.line_around(place.clone()).end;
-    } else if stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)) {
-        return Some(Verdict::Intact(place));
-    }
-    Some(Verdict::Broken(text.words_around(place)))
+    stand_in_order(text, runs, None, |gap| gap.start == gap.end || text.is_whole_lines(gap))
 }
 
 /// Then someone who had seen the passage has edited that end of it, and answers for what stands there.

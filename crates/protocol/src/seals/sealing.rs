@@ -7,7 +7,7 @@ use super::changed::{Changed, Stretch};
 use super::conflicts;
 use super::disputes::Touched;
 use super::passage::{Origin, Origins, Passage, Run};
-use super::seal::{Demand, Seal, Verdict};
+use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
 use super::text::{IdSet, Text, hull};
 use crate::change::Index;
@@ -31,6 +31,23 @@ pub struct Part {
     pub only_adds: bool,
 }
 
+/// What the author of an edit says of the new text, beyond what it has changed.
+#[derive(Clone, Copy)]
+pub enum Word<'a> {
+    /// These stretches read as they were meant to.
+    Vouches(&'a [Range<usize>]),
+    /// It is a settlement of these stretches, or a restore. Its seals are the record of just what it has typed.
+    Settles(&'a [Range<usize>]),
+}
+
+/// What the new seals of an edit are about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    Edit,
+    FirstText,
+    Settlement,
+}
+
 /// A pending seal whose passage the edit goes on with.
 struct Continued {
     /// Its place in the list.
@@ -48,6 +65,7 @@ pub struct Sealing {
     /// Where whole lines will stand in the place of others, with the ids of those.
     swaps: Vec<(Range<usize>, Vec<Span>)>,
     is_first_text: bool,
+    has_cut_the_end: bool,
     origins: Origins,
     /// What the continued seals had found, if another seal may call it pasted.
     found: Version,
@@ -134,13 +152,41 @@ impl Sealing {
         };
         let stretches = changed.0.iter().filter(|_| !is_key).filter(is_lines);
         let swaps = stretches.map(|it| (it.new.clone(), text.ids(it.old.clone()))).collect();
-        Sealing { changed, only_adds, swaps, is_first_text, origins, found, continued, near, conflicts }
+        let has_cut_the_end = changed.0.last().is_some_and(|it| it.old.len() > 1 && it.old.end == text.len())
+            || continued.iter().any(|it| pending[it.at].bounds.has_cut_the_end);
+        Sealing {
+            changed,
+            only_adds,
+            swaps,
+            is_first_text,
+            has_cut_the_end,
+            origins,
+            found,
+            continued,
+            near,
+            conflicts,
+        }
     }
 
-    /// The edit was saved under `ids`. Its author also vouches for the stretches in `also`.
-    pub fn after(self, text: Text, ids: Span, seen: Index, published: &[&Seal], also: &[Range<usize>]) -> Sealed {
-        let Sealing { changed, only_adds, swaps, is_first_text, mut origins, found, continued, near, conflicts } = self;
+    /// The edit was saved under `ids`.
+    pub fn after(self, text: Text, ids: Span, seen: Index, published: &[&Seal], word: Word) -> Sealed {
+        let Sealing {
+            changed,
+            only_adds,
+            swaps,
+            is_first_text,
+            mut has_cut_the_end,
+            mut origins,
+            found,
+            continued,
+            near,
+            conflicts,
+        } = self;
         let edit = ids.start.plus(ids.len - 1);
+        let (also, occasion) = match word {
+            Word::Settles(also) => (also, Occasion::Settlement),
+            Word::Vouches(also) => (also, if is_first_text { Occasion::FirstText } else { Occasion::Edit }),
+        };
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
         for conflict in conflicts {
             if let Some((seals, dispute)) = conflict.after(text, published, edit, seen) {
@@ -165,7 +211,24 @@ impl Sealing {
                     continue;
                 }
                 (Verdict::Broken(_), Verdict::Broken(_)) => continue,
+                (Verdict::Intact(range), _)
+                    if published[at].demand == Demand::Settled && is_appended(text, &changed, &range) =>
+                {
+                    let (start, mut origins) = (changed.around(range.clone()).new.start, Origins::default());
+                    origins.add(&published[at].passage);
+                    let mut record = Seal::new(
+                        text,
+                        start..start + range.len(),
+                        &origins,
+                        Demand::Settled,
+                        edit,
+                        published[at].seen,
+                    );
+                    (record.follows, record.bounds.names_the_seen) = (published[at].follows.clone(), true);
+                    new.push(record);
+                }
                 (Verdict::Intact(range), _) => {
+                    has_cut_the_end |= published[at].bounds.has_cut_the_end;
                     origins.add(&published[at].passage);
                     reworded.extend(published[at].passage.found());
                     parts.push(Part { range: changed.around(range).new, only_adds: published[at].demand.only_adds() });
@@ -185,18 +248,38 @@ impl Sealing {
             parts.push(Part { range, only_adds });
         }
         origins.typed.merge(&origins.pasted.intersection(&reworded));
+        if occasion == Occasion::Settlement {
+            origins = Origins::default();
+        }
         origins.pasted.insert(ids);
-        parts.extend(also.iter().map(|range| Part { range: range.clone(), only_adds: true }));
+        parts.extend(
+            also.iter().map(|range| Part { range: range.clone(), only_adds: occasion != Occasion::Settlement }),
+        );
         parts.extend(
             continued.iter().map(|it| Part { range: changed.around(it.range.clone()).new, only_adds: it.only_adds }),
         );
 
-        let seals = seals_over(text, parts, &origins, is_first_text, edit, seen);
-        new.extend(seals.into_iter().map(|seal| Seal { follows: follows.clone(), ..seal }));
+        for mut seal in seals_over(text, parts, &origins, occasion, edit, seen) {
+            let is_vouched_for = |start: usize| also.iter().any(|it| it.start < start && start < it.end);
+            seal.bounds.has_subject =
+                seal.demand.is_of_lines() && !also.is_empty() && seal.passage.start(text).is_some_and(is_vouched_for);
+            if seal.passage.right.is_none()
+                && (has_cut_the_end && !seal.demand.only_adds() || occasion == Occasion::Settlement)
+            {
+                seal.bounds.has_cut_the_end = true;
+                seal.allow_repetition(text);
+            }
+            new.push(Seal { follows: follows.clone(), ..seal });
+        }
         let swaps = swaps.into_iter().filter(|(lines, _)| text.is_line_start(lines.end));
         new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
         Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed }
     }
+}
+
+/// Whether the edit only goes on after this `range` of the old text, on a new line.
+fn is_appended(text: Text, changed: &Changed, range: &Range<usize>) -> bool {
+    matches!(changed.touching(range), [it] if it.old == (range.end..range.end) && !range.is_empty() && text.is_whole_lines(it.new.clone()))
 }
 
 fn swap(text: Text, lines: Range<usize>, old: Vec<Span>, edit: Id, seen: Index) -> Seal {
@@ -214,6 +297,7 @@ fn swap(text: Text, lines: Range<usize>, old: Vec<Span>, edit: Id, seen: Index) 
         is_answer: false,
         was_unique: false,
         follows: Vec::new(),
+        bounds: Bounds::default(),
     }
 }
 
@@ -253,7 +337,7 @@ pub fn seals_over(
     text: Text,
     parts: Vec<Part>,
     origins: &Origins,
-    is_first_text: bool,
+    occasion: Occasion,
     edit: Id,
     seen: Index,
 ) -> Vec<Seal> {
@@ -265,9 +349,10 @@ pub fn seals_over(
         parts.extend(pieces.drain(pieces.len().min(1)..).rev().map(|range| Part { range, only_adds: true }));
         let lines = pieces.pop();
         let demand = match &lines {
+            _ if occasion == Occasion::Settlement => Demand::Settled,
             None if part.only_adds => Demand::Inserted,
             None => Demand::Words,
-            Some(lines) if is_first_text && lines.start == 0 => Demand::FirstText,
+            Some(lines) if occasion == Occasion::FirstText && lines.start == 0 => Demand::FirstText,
             Some(lines) if is_at_the_end(text, lines) => Demand::Appended,
             Some(_) => Demand::Lines,
         };
@@ -320,7 +405,7 @@ fn is_at_the_end(text: Text, lines: &Range<usize>) -> bool {
 /// Where to divide the passage in `range`, if it has too many runs.
 fn halves(text: Text, seal: &Seal, range: Range<usize>) -> Option<[Range<usize>; 2]> {
     let runs = &seal.passage.runs;
-    if runs.len() <= MOST_RUNS {
+    if runs.len() <= MOST_RUNS || seal.demand == Demand::Settled {
         return None;
     }
     let middle = range.start + runs[..runs.len() / 2].iter().map(|run| run.ids.len as usize).sum::<usize>();

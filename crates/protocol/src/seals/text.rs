@@ -84,6 +84,11 @@ impl<'a> Text<'a> {
         self.stretches(id.into()).first().map(|stretch| stretch.start)
     }
 
+    /// Where a deleted character stood, unless its marker has gone. So it may differ between peers.
+    pub fn marker_position(self, id: Id) -> Option<usize> {
+        self.document.position_of(self.renumberings.current(First(id.into())).start)
+    }
+
     pub fn ids(self, range: Range<usize>) -> Vec<Span> {
         self.renumberings.first_runs(self.document.runs(range))
     }

@@ -2,7 +2,7 @@
 
 use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal};
-use super::text::{Text, ends_word, hull};
+use super::text::{Text, ends_word, hull, touch};
 use driftline_text::Version;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,8 +12,10 @@ use std::ops::Range;
 pub struct Wording {
     pub replaces: Range<usize>,
     pub text: String,
-    /// Some of it has been deleted, and the seal has no copy.
+    /// Some of it may have been deleted, of which the seal has no copy.
     pub is_partial: bool,
+    /// Its author had nothing before it, and nothing after it.
+    pub has_text_ends: [bool; 2],
 }
 
 /// Part of a run.
@@ -40,11 +42,20 @@ fn pieces_of(text: Text, run: &Run) -> Vec<Piece> {
 
 /// What `seal` says of `extent`. None if nothing of it is left to say where it belongs.
 pub fn of_seal(text: Text, seal: &Seal, extent: &Range<usize>) -> Option<Wording> {
-    let pieces = Vec::from_iter(seal.all_runs().flat_map(|run| pieces_of(text, run)));
+    let mut pieces = Vec::from_iter(seal.all_runs().flat_map(|run| pieces_of(text, run)));
     let live = |piece: &Piece| if let Piece::Live(stretch) = piece { Some(stretch.clone()) } else { None };
     let within = |at: usize| at.clamp(extent.start, extent.end);
     let reach = hull(pieces.iter().filter_map(live).chain(seal.passage.place(text)))?;
+    let has_start = seal.passage.left.is_none() || seal.bounds.has_text_ends[0];
+    let has_end = seal.passage.right.is_none() || seal.bounds.has_text_ends[1];
     let replaces = within(reach.start)..within(reach.end);
+    // Whoever deleted the last character that it names may have deleted any amount beyond that.
+    if !has_start && matches!(pieces.first(), Some(Piece::Deleted(_))) {
+        pieces.insert(0, Piece::Unknown);
+    }
+    if !has_end && matches!(pieces.last(), Some(Piece::Deleted(_))) {
+        pieces.push(Piece::Unknown);
+    }
 
     let first = pieces.iter().rposition(|it| live(it).is_some_and(|it| it.end <= extent.start)).map_or(0, |at| at + 1);
     let mut pieces = &pieces[first..];
@@ -71,7 +82,12 @@ pub fn of_seal(text: Text, seal: &Seal, extent: &Range<usize>) -> Option<Wording
         Piece::Deleted(c) => c.to_string(),
         Piece::Unknown => "…".into(),
     });
-    Some(Wording { replaces, text: spelt.collect(), is_partial: pieces.iter().any(|it| matches!(it, Piece::Unknown)) })
+    Some(Wording {
+        replaces,
+        text: spelt.collect(),
+        is_partial: pieces.iter().any(|it| matches!(it, Piece::Unknown)),
+        has_text_ends: [has_start, has_end],
+    })
 }
 
 /// The words of `range` that none of these seals' authors had, as far as the seals tell.
@@ -84,11 +100,11 @@ pub fn strange_words(text: Text, range: Range<usize>, seals: &[&Seal]) -> Vec<(R
             Demand::Disputed(sides) => Vec::from_iter(sides.iter().map(|side| side.text.clone())),
             // Its context may have been copied from a conflict.
             _ => {
-                let mut passage = Seal { context: Default::default(), ..Seal::clone(seal) };
+                let mut passage = Seal::clone(seal).without_context();
                 // A paste that has lost an end would seem to have ended a word there.
                 let cut = passage.passage.runs.iter_mut().filter(|run| run.lost_ends(text).contains(&true));
                 cut.for_each(|run| run.origin = Origin::Typed);
-                Vec::from_iter(of_seal(text, &passage, &extent).map(|wording| wording.text))
+                Vec::from_iter(of_seal(text, &passage, &extent).map(|wording| wording.text.replace('…', " ")))
             }
         };
         let had = BTreeSet::from_iter(had.iter().flat_map(|text| text.split(ends_word)));
@@ -100,9 +116,37 @@ pub fn strange_words(text: Text, range: Range<usize>, seals: &[&Seal]) -> Vec<(R
     words
 }
 
-/// All of `extent`, from one author's `wordings`, of which the earlier prevail. Where they say nothing it is the merged
-/// text, without what the author had not seen.
-pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &Version) -> Wording {
+/// What others have done to a stretch, which one author had not seen.
+#[derive(Default)]
+pub struct Unseen {
+    pub added: Version,
+    /// Where they may have deleted text.
+    pub changed: Vec<Range<usize>>,
+}
+
+impl Unseen {
+    /// The merged text of a `gap` without their additions. None unless that is proved to be what the author had: wherever they
+    /// may have deleted, the characters that are left must have been typed one after the other.
+    fn taken_from(&self, text: Text, gap: Range<usize>) -> Option<String> {
+        let outer = gap.start.saturating_sub(1)..gap.end + 1;
+        let ids = text.ids(outer.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));
+        let all = text.slice(outer.clone());
+        let seen = Vec::from_iter(outer.zip(ids).zip(all.chars()).filter(|&((_, id), _)| !self.added.contains(id)));
+        let is_changed = |joint: Range<usize>| self.changed.iter().any(|it| touch(it, &joint));
+        let (mut next, mut next_id) = (gap.start, None);
+        for &((at, id), _) in &seen {
+            if at >= gap.start && next_id != Some(id) && is_changed(next..at) {
+                return None;
+            }
+            (next, next_id) = (at + 1, Some(id.plus(1)));
+        }
+        let kept = seen.iter().filter(|((at, _), _)| gap.contains(at)).map(|&(_, c)| c);
+        (next > gap.end || !is_changed(next..gap.end)).then(|| kept.collect())
+    }
+}
+
+/// All of `extent`, from one author's `wordings`, of which the earlier prevail.
+pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &Unseen) -> Wording {
     let mut chosen = Vec::<Wording>::new();
     for wording in wordings {
         let Range { start, end } = wording.replaces;
@@ -112,18 +156,22 @@ pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &V
         }
     }
     chosen.sort_by_key(|wording| (wording.replaces.start, wording.replaces.end));
-    let seen_in = |range: Range<usize>| {
-        if !text.ids(range.clone()).into_iter().any(|ids| unseen.touches(ids)) {
-            return text.slice(range);
-        }
-        let ids = text.ids(range.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));
-        String::from_iter(text.slice(range).chars().zip(ids).filter(|&(_, id)| !unseen.contains(id)).map(|(c, _)| c))
+    let has_text_ends =
+        [chosen.first().is_some_and(|it| it.has_text_ends[0]), chosen.last().is_some_and(|it| it.has_text_ends[1])];
+    let fill = |gap: Range<usize>, is_beyond: bool| {
+        if gap.is_empty() || is_beyond { Some(String::new()) } else { unseen.taken_from(text, gap) }
     };
-    let (mut joined, mut at) = (String::new(), extent.start);
+    let (mut parts, mut at) = (Vec::new(), extent.start);
     for wording in &chosen {
-        joined.extend([&*seen_in(at..wording.replaces.start), &wording.text]);
+        let gap = fill(at..wording.replaces.start, parts.is_empty() && has_text_ends[0]);
+        parts.extend([gap, Some(wording.text.clone())]);
         at = wording.replaces.end;
     }
-    joined += &seen_in(at..extent.end);
-    Wording { replaces: extent, text: joined, is_partial: chosen.iter().any(|wording| wording.is_partial) }
+    parts.push(fill(at..extent.end, has_text_ends[1]));
+    let is_partial = parts.contains(&None) || chosen.iter().any(|wording| wording.is_partial);
+    let mut joined = String::from_iter(parts.iter().map(|part| part.as_deref().unwrap_or("…")));
+    while is_partial && joined.contains("……") {
+        joined = joined.replace("……", "…");
+    }
+    Wording { replaces: extent, text: joined, is_partial, has_text_ends }
 }

@@ -2,7 +2,9 @@
 
 use super::Fleet;
 use driftline_protocol::Conflicts;
-use driftline_protocol::api::{Conflict, Rejection, Request};
+use driftline_protocol::api::{Conflict, Passage, Rejection, Reply, Request};
+use driftline_text::Splice;
+use std::ops::Range;
 
 impl Fleet {
     /// In all documents. None unless the peer is awake, and has them.
@@ -14,6 +16,41 @@ impl Fleet {
                 .map(|(_, conflict)| conflict)
                 .collect(),
         )
+    }
+
+    /// Puts `lines` in the place of whole `old` ones, and vouches for them and the line above, as `import` does. The text must be
+    /// ASCII. The checker is not told.
+    pub fn import_lines(&mut self, peer: usize, old: Range<usize>, lines: &str) {
+        let (doc, open) = (|| Fleet::LOG.into(), false);
+        let replies = self.call(peer, [&Request::Watch { doc: doc(), open }, &Request::Unwatch { doc: doc(), open }]);
+        let Some([Ok(Reply::Text { text, revision, runs, .. }), _]) = replies else { panic!("{replies:?}") };
+        let id_at = |at| runs.iter().flat_map(|run| (0..run.len).map(|n| run.start.plus(n))).nth(at);
+        let above = text[..old.start.saturating_sub(1)].rfind('\n').map_or(0, |end| end + 1);
+        let passage = Passage {
+            after: above.checked_sub(1).and_then(id_at),
+            before: id_at(old.end),
+            was: text[above..old.end].into(),
+            text: [&text[above..old.start], lines].concat(),
+            rival: None,
+        };
+        let (id, patches) = (
+            format!("import-{}", revision.0),
+            vec![Splice { position: old.start, deleted: old.len(), inserted: lines.into() }],
+        );
+        let request = Request::LateEdit { doc: doc(), id, base: revision, patches, passages: vec![passage] };
+        self.say(format_args!("{peer} is asked {request:?}"));
+        let reply = self.call(peer, [&request]);
+        assert!(matches!(reply, Some([Ok(_)])), "{reply:?}");
+    }
+
+    /// Puts `text` in the place of `old`, as a restore.
+    pub fn restore_text(&mut self, peer: usize, old: Range<usize>, text: &str) {
+        let now = self.read(peer, Fleet::LOG).expect("the peer has the log");
+        assert!(self.restore_version(
+            peer,
+            &now,
+            vec![Splice { position: old.start, deleted: old.len(), inserted: text.into() }]
+        ));
     }
 
     /// The checker is not told, so it takes any edit that this makes for one that nobody asked for.

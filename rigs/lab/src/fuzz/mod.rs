@@ -2,6 +2,7 @@
 
 mod backups;
 mod corrections;
+mod crossings;
 pub mod deletions;
 mod history;
 mod places;
@@ -100,6 +101,11 @@ pub fn run_deletions(seed: u64, _trace: bool) -> Tally {
         [deletions::emptyings, deletions::drops, deletions::write_offs][(seed % 3) as usize](seed);
         Default::default()
     })
+}
+
+/// Like [`run_seed`], for two changes of any kind that cross, and their settlement.
+pub fn run_crossings(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || crossings::run(seed, trace))
 }
 
 /// Like [`run_seed`], for fleets in which some members can only read.

@@ -6,9 +6,9 @@ mod voyages;
 use super::changed::Changed;
 use super::line;
 use super::seal::{Demand, Seal, Verdict};
-use super::sealing::{Sealed, Sealing};
+use super::sealing::{Sealed, Sealing, Word};
 use super::text::Text;
-use super::{answers, conflicts};
+use super::{answers, conflicts, copies};
 use crate::change::Index;
 use crate::documents::Renumberings;
 use crate::identity::PeerId;
@@ -65,7 +65,8 @@ impl Desk {
             self.next = self.edits.last().unwrap().span().end();
         }
         let ids = Span::new(first.stream, first.counter..self.next.counter);
-        let Sealed { new, continued, removed } = sealing.after(self.text(), ids, self.seen, &published, &[]);
+        let Sealed { new, continued, removed } =
+            sealing.after(self.text(), ids, self.seen, &published, Word::Vouches(&[]));
         continued.iter().rev().for_each(|&at| drop(self.pending.remove(at)));
         BTreeSet::from_iter(removed).iter().rev().for_each(|&at| drop(self.published.remove(at)));
         let text = Text::new(&self.document, &self.renumberings);
@@ -201,8 +202,9 @@ fn the_second_copy_of_a_long_settlement_goes() {
     desks.iter_mut().for_each(|desk| desk.edit(&[(0, 0, &text)]));
     let reader = desks[0].meet(&desks[1], false);
     let seals = desks.map(|desk| Seal { demand: Demand::Settled, ..desk.pending[0].clone() });
-    let splice = seals.iter().find_map(|seal| answers::repeated_settlement(reader.text(), seal)).unwrap();
-    assert_eq!((splice.position, splice.deleted), (text.len(), text.len()));
+    let [splice] = &copies::spare(reader.text(), &seals.each_ref(), |_| true)[..] else { panic!("one copy is spare") };
+    assert_eq!(reader.text().authors(splice.position..splice.position + splice.deleted), [PeerId(2)]);
+    assert_eq!(splice.deleted, text.len());
 }
 
 #[test]

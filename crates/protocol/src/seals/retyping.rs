@@ -1,0 +1,41 @@
+//! A passage that one author changed, while another deleted all around it and typed text anew, as undoing a wipe does.
+//!
+//! If the change was a delete, nothing is left of it, and no seal breaks: the new text simply has the deleted words again. Only
+//! markers still say where the passage was. Readers may not depend on those, so either author publishes a dispute while it has them.
+
+use super::disputes::dispute;
+use super::kept::UNCUT;
+use super::seal::{Demand, Seal};
+use super::text::{Text, touch};
+use crate::api::Side;
+use std::ops::Range;
+
+/// A seal of which every character is deleted.
+pub struct Gone<'a> {
+    pub seal: &'a Seal,
+    /// None if cleanup has taken their markers.
+    at: Option<usize>,
+}
+
+impl<'a> Gone<'a> {
+    pub fn of(text: Text, seal: &'a Seal) -> Option<Gone<'a>> {
+        let has_only_deleted = matches!(seal.demand, Demand::Words | Demand::Settled) && seal.newest().is_none();
+        (has_only_deleted && seal.passage.place(text).is_none())
+            .then(|| Gone { seal, at: seal.passage.all_runs().find_map(|run| text.marker_position(run.ids.start)) })
+    }
+
+    /// A dispute over the `place` of a seal, if its author has typed text `anew` where this passage was.
+    pub fn dispute_with(&self, text: Text, anew: &Seal, place: &Range<usize>) -> Option<Seal> {
+        let is_a_restored_section = || anew.demand == Demand::Settled && text.slice(place.clone()).lines().count() > 1;
+        let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids));
+        if !added.any(|added| self.at.map_or_else(is_a_restored_section, |at| touch(&added, &(at..at)))) {
+            return None;
+        }
+        let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));
+        let sides = vec![
+            Side { author: Some(self.seal.author()), text: format!("…{had}…"), is_partial: true },
+            Side { author: Some(anew.author()), text: text.slice(place.clone()), is_partial: false },
+        ];
+        Some(dispute(text, place.clone(), sides, anew.edit, UNCUT).brief())
+    }
+}

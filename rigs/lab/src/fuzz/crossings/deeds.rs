@@ -1,0 +1,104 @@
+//! One person's change to a manual in which no word stands twice.
+
+use crate::fleet::Fleet;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::ops::Range;
+use std::time::Duration;
+
+const KEY: Duration = Duration::from_millis(100);
+
+/// How a change is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Keys,
+    Paste,
+    Import,
+    /// The old text is deleted, and a restore brings it back.
+    WipeAndRestore,
+}
+
+#[derive(Debug)]
+pub struct Deed {
+    pub old: Range<usize>,
+    pub new: String,
+    pub way: Way,
+}
+
+/// Never gives the same word twice, and none that two others could be run together into.
+#[derive(Default)]
+pub struct Words(u32);
+
+impl Words {
+    pub fn next(&mut self) -> String {
+        self.0 += 1;
+        format!("w{:03}x", self.0)
+    }
+
+    pub fn lines(&mut self, rng: &mut SmallRng, count: usize) -> String {
+        (0..count).map(|_| Vec::from_iter((0..rng.random_range(2..6)).map(|_| self.next())).join(" ") + "\n").collect()
+    }
+}
+
+impl Deed {
+    /// Two that are drawn for one `focus`, which is a line of the text, are likely to meet.
+    pub fn draw(rng: &mut SmallRng, words: &mut Words, text: &str, focus: usize) -> Deed {
+        let starts = Vec::from_iter([0].into_iter().chain(text.match_indices('\n').map(|(at, _)| at + 1)));
+        let count = starts.len() - 1;
+        let at = if rng.random_bool(0.6) {
+            focus
+        } else {
+            (focus + rng.random_range(0..5)).saturating_sub(2).min(count - 1)
+        };
+        let line = starts[at]..starts[at + 1];
+        let section = match rng.random_range(0..4) {
+            0 => 0..text.len(),
+            1 => line.clone(),
+            _ => starts[at.saturating_sub(rng.random_range(0..4))]..starts[count.min(at + rng.random_range(1..4))],
+        };
+        let start = line.start + 6 * rng.random_range(0..line.len() / 6);
+        let word = start..start + 5;
+        let mut reworded =
+            |all: &Range<usize>| [&text[all.start..word.start], &words.next(), &text[word.end..all.end]].concat();
+        let [by_hand, at_once] = [Way::Keys, Way::Import].map(|way| if rng.random() { way } else { Way::Paste });
+        let (new, old, way) = match rng.random_range(0..11) {
+            0 => (words.next(), word, by_hand),
+            1 => (rng.random_range('a'..'v').into(), start + 1..start + rng.random_range(1..4), by_hand),
+            2 => (String::new(), line.start..line.start + 6, by_hand),
+            3 => (words.next() + " ", start..start, by_hand),
+            4 => (String::new(), section, at_once),
+            5 => (reworded(&line), line, at_once),
+            6 => (reworded(&section), section, Way::Paste),
+            7 => (text[section.clone()].into(), section, Way::WipeAndRestore),
+            8 => (words.lines(rng, 1), line.end..line.end, at_once),
+            9 => (words.lines(rng, 2), line.start..line.start, by_hand),
+            _ => (words.lines(rng, 2), text.len()..text.len(), by_hand),
+        };
+        Deed { old, new, way }
+    }
+
+    pub fn done_to(&self, text: &str) -> String {
+        [&text[..self.old.start], &self.new, &text[self.old.end..]].concat()
+    }
+
+    pub fn carry_out(&self, fleet: &mut Fleet, peer: usize) {
+        let Deed { old, new, way } = self;
+        match way {
+            Way::Paste => fleet.splice(peer, old.clone(), new),
+            Way::Import => fleet.import_lines(peer, old.clone(), new),
+            Way::WipeAndRestore => {
+                fleet.splice(peer, old.clone(), "");
+                fleet.restore_text(peer, old.start..old.start, new);
+            }
+            Way::Keys => {
+                let backspaces = old.clone().rev().map(|at| (at..at + 1, ""));
+                for (range, key) in
+                    backspaces.chain((0..new.len()).map(|n| (old.start + n..old.start + n, &new[n..=n])))
+                {
+                    fleet.splice(peer, range, key);
+                    fleet.run_for(KEY);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Two people each change a manual while they are apart, in any way, and its conflicts are then settled.
+//!
+//! 1. Every peer lists the same conflicts.
+//! 2. With no conflict, the text is just what the one change and then the other would give.
+//! 3. A line that neither author had lies under a conflict.
+//! 4. Changes with whole lines between them, and entries that both append, raise none.
+//! 5. A whole side is a text that its author had, and choosing it loses no word that both had.
+//! 6. Two changes by hand within one line give two whole sides.
+//! 7. Settling gives exactly the wording. Equal choices made apart leave one copy and no conflict, and others a conflict.
+
+mod deeds;
+
+use crate::chance::generator;
+use crate::fleet::{Crash, Fleet, Plan};
+use crate::host::Order;
+use deeds::{Deed, Way, Words};
+use driftline_protocol::api::Conflict;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const READER: usize = 0;
+const SHIP: usize = 2;
+const AUTHORS: [usize; 2] = [1, SHIP];
+/// Around the times after which an edit is late, and a seal has served.
+const OUTAGE_SECONDS: [u64; 6] = [20, 85, 95, 125, 310, 900];
+/// For every author to have answered.
+const REVIEWS: Duration = Duration::from_secs(120);
+
+struct Crossing {
+    rng: SmallRng,
+    fleet: Fleet,
+    words: Words,
+    base: String,
+    deeds: [Deed; 2],
+    counts: BTreeMap<&'static str, u64>,
+}
+
+/// The failures of one seed, and its counts.
+pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+    let (mut rng, mut words) = (generator(seed, "crossings", 0), Words::default());
+    let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
+    let (base, focus) = (words.lines(&mut rng, lines), rng.random_range(0..lines + lines / 3).min(lines - 1));
+    let deeds = [(); 2].map(|()| Deed::draw(&mut rng, &mut words, &base, focus));
+    let mut fleet = Fleet::new(Plan { seed, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
+    let voters = [&[0][..], &[1], &[0, 1, 2], &[1, 2]][rng.random_range(0..4)];
+    fleet.agree(READER, Order::SetVoters(voters.into()));
+    let mut crossing = Crossing { rng, fleet, words, base, deeds, counts: BTreeMap::new() };
+    let failure = crossing.play().err().map(|failure| {
+        let Crossing { base, deeds, fleet, .. } = &mut crossing;
+        let shown = fleet
+            .conflicts(READER)
+            .into_iter()
+            .flatten()
+            .map(|it| (it.text, Vec::from_iter(it.sides.into_iter().map(|it| it.text))));
+        let shown = Vec::from_iter(shown);
+        format!("{failure}: {deeds:?} on {base:?} gave {:?} with {shown:?}", fleet.text(READER))
+    });
+    (Vec::from_iter(failure), crossing.counts)
+}
+
+fn require(is_so: bool, failure: &str) -> Result<(), String> {
+    if is_so { Ok(()) } else { Err(failure.into()) }
+}
+
+fn settled(text: &str, conflict: &Conflict, wording: &str) -> String {
+    [&text[..conflict.position], wording, &text[conflict.position + conflict.text.len()..]].concat()
+}
+
+impl Crossing {
+    fn play(&mut self) -> Result<(), String> {
+        self.meet()?;
+        self.fleet.isolate(&[SHIP]);
+        std::iter::zip(&self.deeds, AUTHORS).for_each(|(deed, peer)| deed.carry_out(&mut self.fleet, peer));
+        self.stay_apart();
+        let (text, conflicts) = self.meet()?;
+        self.judge_marks(&text, &conflicts)?;
+        conflicts.iter().try_for_each(|conflict| self.judge_sides(&text, conflict))?;
+        if let [conflict] = &conflicts[..] { self.settle(&text, conflict) } else { Ok(()) }
+    }
+
+    fn stay_apart(&mut self) {
+        if self.rng.random_bool(0.15) {
+            let peer = AUTHORS[self.rng.random_range(0..2)];
+            self.fleet.crash(peer, Crash::PowerLoss);
+            self.fleet.start(peer);
+        }
+        self.fleet.run_for(Duration::from_secs(*OUTAGE_SECONDS.choose(&mut self.rng).expect("there are some")));
+        // Seals that have served go with the next edit.
+        self.fleet.create(READER, &self.words.next());
+        self.fleet.run_for(Duration::from_secs(2));
+    }
+
+    fn meet(&mut self) -> Result<(String, Vec<Conflict>), String> {
+        self.fleet.heal();
+        self.fleet.settle();
+        self.fleet.run_for(REVIEWS);
+        let [shown, others @ ..] =
+            [0, 1, 2].map(|peer| (self.fleet.text(peer), self.fleet.conflicts(peer).unwrap_or_default()));
+        require(others.iter().all(|it| *it == shown), "two peers differ").map(|()| shown)
+    }
+
+    fn count(&mut self, name: &'static str, is_so: bool) {
+        *self.counts.entry(name).or_default() += u64::from(is_so);
+    }
+
+    fn judge_marks(&mut self, text: &str, conflicts: &[Conflict]) -> Result<(), String> {
+        let (base, mut deeds) = (&self.base, self.deeds.each_ref());
+        let had = deeds.map(|deed| deed.done_to(base));
+        deeds.sort_by_key(|deed| (deed.old.start, deed.old.end));
+        let [first, second] = deeds;
+        let (head, tail) = (&base[..first.old.start], &base[first.old.end.max(second.old.end)..]);
+        let between = base.get(first.old.end..second.old.start);
+        let adds_lines = |deed: &Deed| deed.old.is_empty() && deed.new.ends_with('\n');
+        // Deletes may overlap, and whole lines may outlast those around them.
+        let may_merge = between.is_some()
+            || deeds.iter().all(|it| it.new.is_empty())
+            || adds_lines(second)
+            || [[first, second], [second, first]].iter().any(|[all, part]| {
+                part.new.is_empty() && !base[part.old.clone()].split_whitespace().any(|word| all.new.contains(word))
+            });
+        let is_good = may_merge
+            && (text == [head, &first.new, between.unwrap_or_default(), &second.new, tail].concat()
+                || between.is_none_or(str::is_empty) && text == [head, &second.new, &first.new, tail].concat());
+        require(is_good || !conflicts.is_empty(), "a change is undone or garbled, with no conflict")?;
+        for line in text.lines().filter(|&line| !had.iter().any(|had| had.lines().any(|it| it == line))) {
+            let start = line.as_ptr().addr() - text.as_ptr().addr();
+            let marks = |it: &Conflict| it.position <= start + line.len() && start <= it.position + it.text.len();
+            require(conflicts.iter().any(marks), "a line that nobody had has no conflict")?;
+        }
+        let are_entries = deeds.iter().all(|it| it.old.start == base.len());
+        let are_far_apart = between.is_some_and(|it| it.matches('\n').count() > 2);
+        require(conflicts.is_empty() || !are_entries && !are_far_apart, "a conflict is needless")?;
+        self.count("crossings: good merges", is_good);
+        self.count("crossings: good merges with a conflict", is_good && !conflicts.is_empty());
+        Ok(())
+    }
+
+    fn judge_sides(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
+        let had = self.deeds.each_ref().map(|deed| deed.done_to(&self.base));
+        let whole = Vec::from_iter(conflict.sides.iter().filter(|side| !side.is_partial));
+        for side in &whole {
+            require(had.iter().any(|had| had.contains(&side.text)), "nobody had a whole side")?;
+            let after = settled(text, conflict, &side.text);
+            let mut shared =
+                text.split_whitespace().filter(|word| word.len() == 5 && had.iter().all(|it| it.contains(word)));
+            require(shared.all(|word| after.contains(word)), "a whole side lacks a word that both had")?;
+            let is_known = |word| [text, &had[0], &had[1]].iter().any(|it| it.split_whitespace().any(|it| it == word));
+            require(after.split_whitespace().all(is_known), "a whole side makes a new word")?;
+        }
+        let is_within_a_line =
+            |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');
+        require(whole.len() == 2 || !self.deeds.iter().all(is_within_a_line), "a side is missing")?;
+        self.count("crossings: conflicts", true);
+        self.count("crossings: conflicts with two whole sides", whole.len() >= 2);
+        Ok(())
+    }
+
+    /// One author settles it, or both do while they are apart.
+    fn settle(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
+        let sides = conflict.sides.iter().filter(|side| !side.is_partial).map(|side| Some(side.text.as_str()));
+        let choices = Vec::from_iter(sides.chain([None, Some("5"), Some("55")]));
+        let (mut choice, mut due) = (None, Vec::new());
+        self.fleet.isolate(&[SHIP]);
+        for &peer in &AUTHORS[self.rng.random_range(0..4) / 3..] {
+            if due.is_empty() || self.rng.random() {
+                choice = *choices.choose(&mut self.rng).expect("there are some");
+            }
+            require(self.fleet.settle_conflict(peer, conflict, choice).is_ok(), "a settlement is refused")?;
+            due.push(settled(text, conflict, choice.unwrap_or(&conflict.text)));
+            require(Some(&self.fleet.text(peer)) == due.last(), "a settlement gives another text")?;
+        }
+        self.stay_apart();
+        let (now, conflicts) = self.meet()?;
+        due.dedup();
+        match &due[..] {
+            [due] => {
+                require(now == *due && conflicts.is_empty(), &format!("it is not settled, from {text:?} to {due:?}"))
+            }
+            _ => require(
+                !conflicts.is_empty(),
+                &format!("different choices raise no conflict, from {text:?} to {due:?}"),
+            ),
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Imports, restores, settlements and entries that cross other changes.
+
+use super::*;
+use driftline_text::Splice;
+
+const MANUAL: &str = "Pump\n1. Set 45 psi.\n2. Open the bypass.\n3. Press start.\n";
+
+fn long_manual() -> String {
+    (1..100).map(|step| format!("{step}. Turn valve {step} by hand.\n")).collect()
+}
+
+/// The ship is away for so long that any seal ashore has served.
+fn apart(text: &str, meanwhile: impl FnOnce(&mut Fleet)) -> Fleet {
+    let mut fleet = fleet(text);
+    fleet.run_for(HOUR / 10);
+    fleet.isolate(&[SHIP, MATE]);
+    meanwhile(&mut fleet);
+    fleet.run_for(HOUR / 2);
+    fleet.create(READER, "other");
+    fleet.run_for(HOUR / 2);
+    meet(&mut fleet);
+    fleet.run_for(60 * SECOND);
+    fleet
+}
+
+fn wipe_and_restore(fleet: &mut Fleet, peer: usize) {
+    let text = fleet.text(peer);
+    fleet.splice(peer, 0..text.len(), "");
+    fleet.run_for(60 * SECOND);
+    fleet.restore_text(peer, 0..0, &text);
+}
+
+#[test]
+fn an_imported_note_is_a_conflict_if_the_shore_has_deleted_or_replaced_its_item() {
+    for (old, new, conflicts) in [(5..10, "", 1), (5..9, "Crane", 1), (9..9, " two", 0), (0..4, "Flag", 0)] {
+        let mut fleet = apart("Mast\nBoat\nHut\n", |fleet| {
+            fleet.splice(SHORE, old, new);
+            fleet.import_lines(SHIP, 10..10, "  DO NOT USE\n");
+        });
+        assert_eq!(shown(&mut fleet, READER).len(), conflicts, "{new:?}");
+    }
+}
+
+#[test]
+fn an_import_is_never_live_typing() {
+    for (old, new, outage) in [(15..16, "4", 0), (14..17, "", 0), (14..17, "", 40)] {
+        let mut fleet = fleet("Ice\nDepths: 10 30\n12 drums left\n");
+        fleet.run_for(HOUR);
+        if outage > 0 {
+            fleet.isolate(&[SHIP, MATE]);
+        }
+        fleet.splice(SHORE, old, new);
+        fleet.import_lines(SHIP, 4..18, "Depths: 11 30\n");
+        fleet.run_for(outage * SECOND);
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER).len(), 1, "{new:?}, {outage}");
+    }
+}
+
+#[test]
+fn an_import_or_a_restore_that_has_just_seen_an_edit_is_no_rival_of_it() {
+    for is_import in [false, true] {
+        let mut fleet = fleet("Valve\nDo not open it\nEnd\n");
+        fleet.run_for(HOUR);
+        fleet.delete(SHORE, "not ");
+        fleet.run_to_the_moment(|fleet| !fleet.text(SHIP).contains("not"));
+        let edit = if is_import { Fleet::import_lines } else { Fleet::restore_text };
+        edit(&mut fleet, SHIP, 6..17, "Do not open it.\n");
+        meet(&mut fleet);
+        assert_all_read(&mut fleet, "Valve\nDo not open it.\nEnd\n");
+    }
+}
+
+#[test]
+fn two_replacements_of_one_word_are_a_conflict_though_the_link_seems_up() {
+    let mut fleet = fleet("Set 40 psi.\n");
+    fleet.run_for(HOUR);
+    fleet.splice(SHORE, 4..6, "55");
+    fleet.splice(SHIP, 4..6, "45");
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER)[0][1..], ["45", "55"]);
+}
+
+#[test]
+fn a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial() {
+    let mut fleet = apart(&long_manual(), |fleet| {
+        fleet.insert_after(SHIP, "valve 50", "0");
+        wipe_and_restore(fleet, SHORE);
+    });
+    let sides = fleet.conflicts(READER).unwrap().remove(0).sides;
+    assert!(sides.iter().any(|side| side.text.contains("valve 500")), "{sides:?}");
+    assert!(sides.iter().all(|side| side.is_partial != (side.text == long_manual())), "{sides:?}");
+}
+
+#[test]
+fn a_restore_deletes_no_typing_that_reads_like_its_own() {
+    let mut fleet = apart("Open to 10 psi.\n", |fleet| {
+        fleet.insert_after(SHIP, "10", "0");
+        fleet.delete(SHORE, "0");
+        fleet.restore_text(SHORE, 9..9, "0");
+    });
+    assert_eq!(fleet.text(READER), "Open to 100 psi.\n");
+}
+
+#[test]
+fn choices_of_which_one_begins_the_other_or_keeps_the_passage_are_a_conflict() {
+    for choices in [["5", "55"], ["50", "500"], ["48", "58"]] {
+        for [one, other] in [[READER, MATE], [MATE, READER]] {
+            let mut fleet = settled_apart(&[(one, choices[0]), (other, choices[1])]);
+            assert_eq!(shown(&mut fleet, SHORE)[0][1..], choices);
+        }
+    }
+}
+
+#[test]
+fn two_restores_of_a_long_text_leave_one_copy_however_long_the_absence() {
+    let mut fleet = apart("x", |fleet| {
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.restore_text(peer, 0..1, &long_manual()));
+    });
+    assert_all_read(&mut fleet, &long_manual());
+}
+
+#[test]
+fn a_line_that_is_added_to_one_of_two_restores_does_not_hide_the_second() {
+    for writer in [SHIP, SHORE] {
+        let mut fleet = apart("x", |fleet| {
+            [SHORE, SHIP].into_iter().for_each(|peer| fleet.restore_text(peer, 0..1, MANUAL));
+            fleet.append(writer, "4. Log the hours.\n");
+        });
+        assert!(fleet.text(READER) == format!("{MANUAL}4. Log the hours.\n") || shown(&mut fleet, READER).len() == 1);
+    }
+}
+
+#[test]
+fn two_restores_of_many_words_leave_one_copy_of_each() {
+    let mut fleet = apart(&"3 bar\n".repeat(300), |fleet| {
+        for peer in [SHORE, SHIP] {
+            let splice = |position, deleted, text: &str| Splice { position, deleted, inserted: text.into() };
+            let patches = (0..300).rev().flat_map(|row| [splice(6 * row + 2, 3, "psi"), splice(6 * row, 1, "45")]);
+            let now = fleet.read(peer, Fleet::LOG).unwrap();
+            assert!(fleet.restore_version(peer, &now, patches.collect()));
+        }
+    });
+    fleet.run_for(HOUR / 10);
+    assert_all_read(&mut fleet, &"45 psi\n".repeat(300));
+}
+
+#[test]
+fn undoing_a_wipe_does_not_undo_anothers_delete_in_silence() {
+    for [deleter, restorer] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(MANUAL, |fleet| {
+            fleet.delete(deleter, "2. Open the bypass.\n");
+            wipe_and_restore(fleet, restorer);
+        });
+        assert!(shown(&mut fleet, READER).iter().any(|it| it[0].contains("bypass")), "{deleter}");
+    }
+}
+
+#[test]
+fn a_conflict_that_is_kept_does_not_come_back() {
+    let mut fleet = apart(MANUAL, |fleet| {
+        fleet.splice(SHIP, 20..39, "Shut every valve.");
+        fleet.delete(SHORE, "2. Open ");
+    });
+    let (conflict, text) = (fleet.conflicts(READER).unwrap().remove(0), fleet.text(READER));
+    fleet.settle_conflict(READER, &conflict, None).unwrap();
+    meet(&mut fleet);
+    assert_all_read(&mut fleet, &text);
+}
+
+#[test]
+fn a_key_that_is_left_over_behind_a_last_section_that_was_pasted_anew_is_a_conflict() {
+    let mut fleet = apart(MANUAL, |fleet| {
+        fleet.splice(SHIP, 5..MANUAL.len(), &MANUAL[5..].replace("the ", ""));
+        fleet.splice(SHORE, 13..14, "8");
+    });
+    assert!(shown(&mut fleet, READER)[0][0].ends_with('8'));
+}
+
+#[test]
+fn changes_within_one_sentence_are_a_conflict_and_in_two_are_none() {
+    for (text, conflicts) in [("Open the red valve at 4\n", 1), ("Open the red tap. Wait 4\n", 0)] {
+        let mut fleet = apart(text, |fleet| {
+            fleet.splice(SHIP, 0..4, "Shut");
+            fleet.splice(SHORE, text.len() - 2..text.len() - 1, "3");
+        });
+        assert_eq!(shown(&mut fleet, READER).len(), conflicts, "{text}");
+    }
+}
+
+#[test]
+fn a_line_that_lands_under_anothers_new_heading_is_a_conflict() {
+    let mut taken_in = 0;
+    for (adder, other, ahead) in [(SHIP, SHORE, SHIP), (SHIP, SHORE, SHORE), (SHORE, SHIP, SHIP), (SHORE, SHIP, SHORE)]
+    {
+        let mut fleet = apart("Log\n\n## Ana\n\nIce is safe.\n", |fleet| {
+            fleet.splice(ahead, 0..0, "The day's ");
+            fleet.append(adder, "Not to the east.\n");
+            fleet.append(other, "\n## Bo\n\nAnchorage is clear.\n");
+        });
+        let is_taken_in = usize::from(fleet.text(READER).ends_with("east.\n"));
+        assert_eq!(shown(&mut fleet, READER).len(), is_taken_in);
+        taken_in += is_taken_in;
+    }
+    assert_eq!(taken_in, 2);
+}
+
+#[test]
+fn an_entry_may_come_between_two_that_were_typed_as_the_link_dropped() {
+    for [one, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = fleet("Log");
+        let types = |fleet: &mut Fleet, peer, words: &str| {
+            fleet.append(peer, "\n\n## Noon\n\n");
+            words.split_inclusive(|_| true).for_each(|key| fleet.append(peer, key));
+        };
+        fleet.run_for(HOUR);
+        types(&mut fleet, one, "Earlier.");
+        fleet.run_to_the_moment(|fleet| fleet.text(other).ends_with("Earlier."));
+        fleet.isolate(&[one]);
+        types(&mut fleet, one, "Later.");
+        fleet.splice(other, 0..0, "The ");
+        types(&mut fleet, other, "Between.");
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        assert_all_read(&mut fleet, &["The Log", "Earlier.", "Between.", "Later."].join("\n\n## Noon\n\n"));
+    }
+}
+
+#[test]
+fn the_id_of_a_conflict_changes_with_its_sides_and_the_old_one_still_settles_it() {
+    let mut fleet = corrected_apart(|fleet| {
+        fleet.run_for(HOUR);
+        fleet.pause(SHORE);
+    });
+    let listed = fleet.conflicts(READER).unwrap().remove(0);
+    fleet.start(SHORE);
+    meet(&mut fleet);
+    assert_ne!(fleet.conflicts(READER).unwrap()[0].id, listed.id);
+    assert_eq!(fleet.settle_conflict(READER, &listed, Some("55")), Ok(()));
+}
+
+#[test]
+fn the_first_seeds_of_crossings_pass() {
+    let tally = fuzz::run(0..300, fuzz::run_crossings, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty() && tally.counts["crossings: conflicts"].1 > 100, "{tally}");
+}
+
+#[test]
+fn a_correction_in_contact_is_none_though_an_earlier_key_elsewhere_has_crossed_the_word() {
+    let mut fleet = fleet("Wind: .\nIce: .\n");
+    fleet.run_for(HOUR);
+    fleet.splice(SHIP, 13..13, "thin");
+    fleet.splice(SHORE, 6..6, "40");
+    fleet.run_for(4 * SECOND);
+    fleet.splice(SHIP, 5..6, "-");
+    meet(&mut fleet);
+    assert_all_read(&mut fleet, "Wind:-40.\nIce: thin.\n");
+}

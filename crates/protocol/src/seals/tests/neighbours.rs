@@ -60,10 +60,11 @@ fn a_word_at_the_edge_of_a_line_that_was_typed_anew_is_a_conflict() {
 }
 
 #[test]
-fn two_words_in_a_row_of_which_each_side_changed_one_are_a_conflict() {
+fn two_words_of_one_sentence_of_which_each_side_changed_one_are_a_conflict() {
     let text = "Set 45 psi now.\n";
     assert_eq!(conflicts_of(text, ["4", "5"], ["psi", "bar"]), [["55 bar", "45 bar", "55 psi"]]);
     assert_eq!(conflicts_of(text, ["psi", "bar"], ["4", "5"]), [["55 bar", "55 psi", "45 bar"]]);
-    assert!(conflicts_of(text, ["Set", "Keep"], ["psi", "bar"]).is_empty());
+    assert_eq!(conflicts_of(text, ["Set", "Keep"], ["psi", "bar"]), [["Keep 45 bar", "Set 45 bar", "Keep 45 psi"]]);
+    assert!(conflicts_of("Set it. Use psi.\n", ["Set", "Keep"], ["psi", "bar"]).is_empty());
     assert!(conflicts_of("45\npsi\n", ["4", "5"], ["psi", "bar"]).is_empty());
 }

@@ -76,7 +76,7 @@ pub struct Plan {
     pub past: Past,
     /// The chance that a document is read and held against the replica when it has changed.
     pub audit_chance: f64,
-    /// Whether to print all that happens.
+    /// Whether to print all that happens. To see that of a test, set `DRIFTLINE_LAB_TRACE`.
     pub trace: bool,
 }
 
@@ -103,7 +103,7 @@ impl Plan {
             policy: Policy::NEVER_REMOVE,
             past: Past::default(),
             audit_chance: 1.0,
-            trace: false,
+            trace: std::env::var_os("DRIFTLINE_LAB_TRACE").is_some(),
         }
     }
 }

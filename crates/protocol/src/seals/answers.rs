@@ -3,7 +3,7 @@
 use super::conflicts::Clash;
 use super::kept::UNCUT;
 use super::passage::{Origin, Run, stand_in_a_row};
-use super::retyping::Gone;
+use super::retyping::{Gone, dispute_over_the_end};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, covers, touch};
 use super::{neighbours, pairs, wording};
@@ -80,8 +80,9 @@ fn due(
     }
     let is_unmarked = |place: &Range<usize>| !clashes.iter().any(|clash| covers(&clash.extent, place));
     let settled = Vec::from_iter(seals.iter().filter(|seal| seal.demand == Demand::Settled && !seal.is_answer));
-    let is_settled = |edit, place: &Range<usize>| {
-        settled.iter().any(|it| it.has_seen(edit) && it.place(text).is_some_and(|it| covers(&it, place)))
+    let is_settled = |edit, cut: Index, place: &Range<usize>| {
+        let mut informed = settled.iter().filter(|it| it.has_seen(edit) || cut <= it.seen && it.seen != UNCUT);
+        informed.any(|it| it.place(text).is_some_and(|it| touch(&it, place)))
     };
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
     for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
@@ -94,7 +95,7 @@ fn due(
                     !theirs.demand.only_adds()
                         && may_have_crossed(ours, *cut, theirs)
                         && is_unmarked(place)
-                        && !is_settled(ours.edit, place)
+                        && !is_settled(ours.edit, *cut, place)
                 });
                 due.extend(
                     rivals.find_map(|(theirs, place)| Some((ours.clone(), gone.dispute_with(text, theirs, place)?))),
@@ -114,17 +115,24 @@ fn due(
         if let Some(clash) = clash.filter(is_needed) {
             given[at] += 1;
             due.push((ours.clone(), Seal { is_answer: true, ..shortened(ours, text, &clash.extent) }));
-        } else if is_settled(ours.edit, &candidate.extent) {
+        } else if is_settled(ours.edit, *cut, &candidate.extent) {
             continue;
         } else if may_object(*cut) && (clash.is_none() || sticks_out()) && candidate.objects(text, seals, clash) {
             due.push(objection(shortened(ours, text, &candidate.extent)));
+        } else if clash.is_none()
+            && may_object(*cut)
+            && ours.bounds.has_cut_the_end
+            && let Some(dispute) = (intact.iter().filter(|(theirs, _)| candidate.may_have_crossed(theirs)))
+                .find_map(|(theirs, _)| dispute_over_the_end(text, [ours, theirs]))
+        {
+            due.push(objection(dispute));
         } else if clash.is_none() && !candidate.is_broken && may_object(*cut) {
             let place = &candidate.extent;
             let beside = intact.iter().filter(|(_, theirs)| pairs::are_near(place, theirs));
             let mut rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));
             let pair = rivals.find_map(|(theirs, at)| pairs::broken_with(text, (ours, place), (theirs, at)));
             let mut undone =
-                gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, place));
+                gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));
             let seal =
                 pair.map(Seal::without_context).or_else(|| undone.find_map(|it| it.dispute_with(text, ours, place)));
             due.extend(seal.map(|seal| objection(Seal { follows: Vec::new(), ..seal })));

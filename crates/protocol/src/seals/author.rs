@@ -301,7 +301,11 @@ impl Author {
                     && passage.left.as_ref().is_some_and(|it| is_own_entry(it.ids));
                 if own.is_late && *demand != Demand::Swap && !(goes_on && passage.ends_its_line()) {
                     env.counts.bump("seal published");
-                    late.push(own.seal.brief());
+                    let mut seal = own.seal.brief();
+                    let [above, below] =
+                        [&passage.left, &passage.right].map(|it| it.as_ref().is_some_and(|it| is_own_entry(it.ids)));
+                    seal.bounds.has_sequel = *demand == Demand::Lines && below && !above;
+                    late.push(seal);
                 }
                 let cut = if own.is_late { UNCUT } else { newest.index };
                 self.kept.keep(env, doc, own.into_wording(), cut);

@@ -74,6 +74,7 @@ fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal>
     origins.add(passage);
     let mut new = Seal::new(text, range.clone(), &origins, demand.clone(), *edit, *seen);
     if seal.without_subject(text, &range).is_some()
+        || passage.remains(text).is_some_and(|lines| seal.parted_from_sequel(text, &lines).is_some())
         || *demand == Demand::Lines && entries::mixed(text, passage, &range).is_some()
     {
         return None;

@@ -5,7 +5,7 @@
 
 use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{LINE_REACH, Text, ends_word, touch};
+use super::text::{LINE_REACH, Text, ends_word, hull, touch};
 use driftline_text::Span;
 use std::ops::Range;
 
@@ -22,10 +22,12 @@ pub fn broken_with(text: Text, (ours, here): Placed, (theirs, there): Placed) ->
     let (first, second) = if side == 1 { (here, there) } else { (there, here) };
     let are_words = [ours, theirs].iter().all(|seal| matches!(seal.demand, Demand::Words | Demand::Inserted));
     let has_whole_lines = |place: &Range<usize>| text.slice(place.clone()).contains('\n');
-    let between = text.slice(first.end.saturating_sub(1).max(first.start).min(second.start)..second.start);
-    if !are_words
-        || ends_a_sentence(&between)
-        || has_whole_lines(first) && !has_changed_its_edge(text, if side == 1 { ours } else { theirs }, first)
+    // A passage takes in the word that it was typed against, and that may be of the next sentence.
+    let [earlier, later] = if side == 1 { [ours, theirs] } else { [theirs, ours] };
+    let start = inserted(text, earlier).map_or(first.end.saturating_sub(1), |it| it.end.saturating_sub(2));
+    let end = inserted(text, later).map_or(second.start, |it| it.start + 1);
+    let between = text.slice(start.max(first.start).min(end)..end);
+    if !are_words || ends_a_sentence(&between) || has_whole_lines(first) && !has_changed_its_edge(text, earlier, first)
     {
         return None;
     }
@@ -37,6 +39,11 @@ pub fn broken_with(text: Text, (ours, here): Placed, (theirs, there): Placed) ->
     let is_bounded = |seal: &Seal| [seal.passage.start(text), seal.passage.end(text)][side].is_some();
     let nearest = wider.find(reaches_theirs)?;
     Some(if is_bounded(&nearest) { nearest } else { wider.find(is_bounded).unwrap_or(nearest) })
+}
+
+/// Where its additions stand, if it has deleted nothing.
+fn inserted(text: Text, seal: &Seal) -> Option<Range<usize>> {
+    hull(seal.passage.added().flat_map(|ids| text.stretches(ids))).filter(|_| seal.demand == Demand::Inserted)
 }
 
 /// Whether it has added anything in the last line of its `place`. A change to whole lines takes in the next line's first word.

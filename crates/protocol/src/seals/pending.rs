@@ -11,7 +11,7 @@
 
 use super::crossing::{Crossing, Trace};
 use super::line;
-use super::passage::Origins;
+use super::passage::{Origins, stand_in_a_row};
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
 use super::text::{Text, touch};
 use crate::api::Revision;
@@ -127,6 +127,8 @@ impl Own {
         let ids = change.span();
         if ids.start.stream != self.seal.edit.stream {
             self.crossing = self.crossing.max(self.trace.crossing(change));
+            // One of them may have typed that text anew, which breaks neither's seal.
+            self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt == Some(true);
         } else if ids.end() == self.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
             self.trace.add(change);
         }
@@ -153,7 +155,14 @@ impl Own {
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
     fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
         let verdict = self.seal.judge(text);
-        let Verdict::Broken(extent) = verdict else { return };
+        let Verdict::Broken(extent) = verdict else {
+            // Only a published seal lets a rival find that they have both changed one sentence.
+            let is_of_words = matches!(self.seal.demand, Demand::Words | Demand::Inserted);
+            if is_of_words && self.is_in_doubt == Some(true) && !is_by_crew {
+                self.is_late |= !stand_in_a_row(text, self.seal.all_runs(), None) || self.has_text_before(text);
+            }
+            return;
+        };
         let Seal { edit, seen, ref passage, .. } = self.seal;
         // Whoever is still at the keys sees what comes of it. But two wordings of one word are never what either meant.
         let was_blind = match self.crossing {
@@ -186,6 +195,11 @@ impl Own {
             .for_each(|run| run.text = None);
         self.change_to(seal);
         self.due = (now + TYPING_PAUSE).min(self.last_key + CREW_TYPING);
+    }
+
+    /// Whether its line began the text, and no longer does.
+    fn has_text_before(&self, text: Text) -> bool {
+        self.seal.bounds.has_text_ends[0] && !stand_in_a_row(text, self.seal.all_runs().take(1), Some(0))
     }
 
     pub fn is_live(&self) -> bool {

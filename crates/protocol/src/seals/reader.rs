@@ -1,9 +1,9 @@
 //! Conflicts as clients see them: listing them, and finding what it takes to settle one.
 
-use super::conflicts;
 use super::published::{Published, companion, look_at, rest_after};
 use super::seal::Seal;
 use super::text::{Text, common_words};
+use super::{conflicts, copies};
 use crate::api::{Conflict, ConflictId, Rejection, Revision, Side};
 use crate::change::DocId;
 use crate::documents::Documents;
@@ -118,7 +118,9 @@ impl Reader {
                     wording.filter(|&wording| wording != conflict.text).map(|wording| replace(conflict, wording));
                 let place =
                     Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
-                return Ok(Settlement { doc, splice, place, lines: lines.clone() });
+                let lines = lines.clone();
+                let splice = look_at(env, documents, doc, |text| splice.map(|it| copies::of_the_spare(text, it)))?;
+                return Ok(Settlement { doc, splice, place, lines });
             }
         }
         let &(_, doc, [after, before]) =

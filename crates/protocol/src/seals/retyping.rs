@@ -3,10 +3,11 @@
 //! If the change was a delete, nothing is left of it, and no seal breaks: the new text simply has the deleted words again. Only
 //! markers still say where the passage was. Readers may not depend on those, so either author publishes a dispute while it has them.
 
+use super::conflicts::Clash;
 use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::seal::{Demand, Seal};
-use super::text::{Text, touch};
+use super::text::{Text, hull, touch};
 use crate::api::Side;
 use std::ops::Range;
 
@@ -38,4 +39,17 @@ impl<'a> Gone<'a> {
         ];
         Some(dispute(text, place.clone(), sides, anew.edit, UNCUT).brief())
     }
+}
+
+/// A dispute, if both have deleted the end of the text and either has typed another. Readers take that for appended entries.
+pub fn dispute_over_the_end(text: Text, mut both: [&Seal; 2]) -> Option<Seal> {
+    both.sort_by_key(|seal| seal.edit);
+    let have_cut_it = both.iter().all(|seal| seal.bounds.has_cut_the_end && seal.passage.right.is_none());
+    let mut added = both.iter().flat_map(|seal| seal.passage.added()).flat_map(|ids| text.stretches(ids));
+    if !have_cut_it || added.next().is_none() {
+        return None;
+    }
+    let extent = hull([both[0].passage.place(text)?, both[1].passage.place(text)?])?;
+    let sides = Clash { extent: extent.clone(), seals: vec![0, 1] }.sides(text, &both);
+    Some(dispute(text, extent, sides, both[0].edit, UNCUT).brief())
 }

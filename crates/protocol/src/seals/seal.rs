@@ -74,6 +74,8 @@ pub struct Bounds {
     pub has_subject: bool,
     /// [`Seal::follows`] has the last edits of others that its author had, and is published.
     pub names_the_seen: bool,
+    /// Its lines were put right above others that its author had just added, and belong with those.
+    pub has_sequel: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -291,6 +293,12 @@ impl Seal {
         entries::without_subject(text, self.bounds.has_subject.then_some(&self.context[0])?, &self.passage, lines)
     }
 
+    /// Its `lines`, with those of others that have come between them and their sequel.
+    pub fn parted_from_sequel(&self, text: Text, lines: &Range<usize>) -> Option<Range<usize>> {
+        let sequel = self.passage.end(text).filter(|&end| self.bounds.has_sequel && lines.end < end)?;
+        text.authors(lines.end..sequel).iter().any(|&it| it != self.author()).then_some(lines.start..sequel)
+    }
+
     fn judge_lines(&self, text: Text) -> Option<Verdict> {
         let passage = &self.passage;
         let (lines, start, end) = (passage.remains(text)?, passage.start(text), passage.end(text));
@@ -312,8 +320,10 @@ impl Seal {
                 start..end
             }));
         }
-        if let Some(extent) =
-            self.without_subject(text, &lines).or_else(|| entries::mixed(text, passage, &lines))
+        if let Some(extent) = self
+            .without_subject(text, &lines)
+            .or_else(|| self.parted_from_sequel(text, &lines))
+            .or_else(|| entries::mixed(text, passage, &lines))
         {
             return Some(Verdict::Broken(extent));
         }

@@ -66,7 +66,8 @@ impl Case<'_> {
         {
             let shown = look.documents.get(doc);
             let previewed = shown.and_then(|shown| shown.previewed.as_ref());
-            seen.push((evidence.ends, peer, previewed.unwrap_or(&look.have), look.read, shown, previewed.is_some()));
+            let holds = previewed.or(shown.and_then(|shown| shown.beside_a_preview.as_ref()));
+            seen.push((evidence.ends, peer, holds.unwrap_or(&look.have), look.read, shown, previewed.is_some()));
         }
 
         let strays = evidence.looks().filter(|(_, look)| !look.folders.covers(doc) && look.documents.contains_key(doc));

@@ -46,6 +46,8 @@ pub struct Shown {
     pub markers: u64,
     /// If it is a preview: the edits that the peer says it shows. It does not hold them until their markers have come.
     pub previewed: Option<Version>,
+    /// The same, while any document is a preview. One that has caught up shows edits that the peer does not yet count as held.
+    pub beside_a_preview: Option<Version>,
 }
 
 /// A read in mid-run, of a document that is not an old copy.

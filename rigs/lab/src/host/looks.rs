@@ -23,11 +23,16 @@ fn shown(inspector: &mut Inspector, Listing { name, live_bytes, markers, .. }: L
     let text = inspector.peek(&name).unwrap_or_else(|why| format!("<{why}>"));
     let text = if live_bytes == text.len() as u64 { text } else { format!("<listed with {live_bytes} bytes>{text}") };
     let previewed = inspector.is_preview(&name).then(|| inspector.shown(&name)).flatten();
-    (name, Shown { text: Digest::of(&text), markers, previewed })
+    (name, Shown { text: Digest::of(&text), markers, previewed, beside_a_preview: None })
 }
 
 fn documents(inspector: &mut Inspector) -> BTreeMap<Arc<str>, Shown> {
-    inspector.documents().unwrap_or_default().into_iter().map(|listing| shown(inspector, listing)).collect()
+    let listings = inspector.documents().unwrap_or_default();
+    let mut all = BTreeMap::from_iter(listings.into_iter().map(|listing| shown(inspector, listing)));
+    if all.values().any(|shown| shown.previewed.is_some()) {
+        all.iter_mut().for_each(|(name, shown)| shown.beside_a_preview = inspector.shown(name));
+    }
+    all
 }
 
 /// By the names that they began with.

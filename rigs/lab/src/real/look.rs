@@ -95,7 +95,8 @@ async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>,
     let mut documents = BTreeMap::new();
     for Listed { name, .. } in client.get::<Vec<Listed>>("/v1/docs").await? {
         let Document { text, markers, .. } = client.get(&document_path(&name)).await?;
-        documents.insert(name.into(), Shown { text: Digest::of(&text), markers, previewed: None });
+        documents
+            .insert(name.into(), Shown { text: Digest::of(&text), markers, previewed: None, beside_a_preview: None });
     }
     Ok(documents)
 }

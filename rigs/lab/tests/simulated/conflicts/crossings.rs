@@ -256,3 +256,60 @@ fn a_correction_in_contact_is_none_though_an_earlier_key_elsewhere_has_crossed_t
     meet(&mut fleet);
     assert_all_read(&mut fleet, "Wind:-40.\nIce: thin.\n");
 }
+
+#[test]
+fn a_last_line_that_one_deletes_and_the_other_rewords_is_a_conflict() {
+    for [deleter, writer] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(MANUAL, |fleet| {
+            fleet.splice(deleter, 40..MANUAL.len(), "");
+            fleet.splice(writer, 40..MANUAL.len(), "3. Press stop.\n");
+        });
+        assert_eq!(shown(&mut fleet, READER), [["3. Press stop.\n", "", "3. Press stop.\n"]]);
+    }
+}
+
+#[test]
+fn changes_within_one_sentence_are_a_conflict_after_a_short_outage_too() {
+    let mut fleet = fleet("Set it to 45 psi now.\n");
+    fleet.run_for(HOUR);
+    fleet.isolate(&[SHIP, MATE]);
+    fleet.splice(SHIP, 10..11, "5");
+    fleet.splice(SHORE, 13..16, "bar");
+    fleet.run_for(30 * SECOND);
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER), [["55 bar", "45 bar", "55 psi"]]);
+}
+
+#[test]
+fn lines_that_are_typed_upwards_and_interleave_are_a_conflict() {
+    let mut fleet = apart("List\nEnd\n", |fleet| {
+        for (number, peer) in (1..4).flat_map(|number| [(number, SHIP), (number, SHORE)]) {
+            fleet.splice(peer, 5..5, &format!("item {number} of {peer}\n"));
+            fleet.run_for(60 * SECOND);
+        }
+    });
+    assert!(!shown(&mut fleet, READER).is_empty(), "{}", fleet.text(READER));
+}
+
+#[test]
+fn a_reader_who_settles_two_restores_deletes_the_copy_that_their_authors_do() {
+    for ahead in [SHIP, SHORE] {
+        let mut fleet = fleet("x");
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.append(ahead, "yy");
+        for peer in [SHORE, SHIP] {
+            let all = 0..fleet.text(peer).len();
+            fleet.restore_text(peer, all, MANUAL);
+        }
+        fleet.run_for(HOUR / 10);
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.stop(peer));
+        meet(&mut fleet);
+        fleet.isolate(&[READER]);
+        let conflict = fleet.conflicts(READER).unwrap().remove(0);
+        fleet.settle_conflict(READER, &conflict, Some(MANUAL)).unwrap();
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(HOUR / 10);
+        meet(&mut fleet);
+        assert_all_read(&mut fleet, MANUAL);
+    }
+}

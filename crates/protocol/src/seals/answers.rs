@@ -286,7 +286,11 @@ impl Candidate<'_> {
                     && self.has_lost_a_character(text)
                     && match theirs.judge(text) {
                         // At the end of a text, it takes what is left of ours for an appended line.
-                        Verdict::Intact(place) => theirs.passage.right.is_none() && place.end <= self.extent.end,
+                        Verdict::Intact(place) if theirs.passage.right.is_none() && place.end <= self.extent.end => {
+                            true
+                        }
+                        // The last line of a restored section may be one that this edit deleted.
+                        Verdict::Intact(place) => theirs.demand == Demand::Settled && touch(&place, &self.extent),
                         Verdict::Broken(_) => names(&named),
                         Verdict::Spent => true,
                     }

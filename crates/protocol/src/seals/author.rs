@@ -187,7 +187,7 @@ impl Author {
 
         let (seen, now) = (documents.shown(doc).index, env.now);
         pending.catch_up(documents, doc);
-        let last_seen = last_seen(documents, doc, intent);
+        let last_seen = last_seen(documents, doc, intent, &published);
         let after = |text: Text| {
             let passages = if let Intent::Late(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
@@ -358,15 +358,19 @@ fn is_in_a_cut(documents: &Documents, ids: Span) -> bool {
 
 /// The last edits of others that `doc` shows, for a seal that is published though this peer may be in contact. No checkpoint need
 /// have them yet, and their authors would take it for a rival.
-fn last_seen(documents: &Documents, doc: DocId, intent: Intent) -> Vec<Id> {
+fn last_seen(documents: &Documents, doc: DocId, intent: Intent, published: &[&Seal]) -> Vec<Id> {
     if matches!(intent, Intent::Plain) {
         return Vec::new();
     }
     let is_cut = |tip: &Id| documents.shown(doc).cut.contains(*tip);
     let tips = documents.catalog[doc].journal.tips.iter().copied();
+    // Compaction empties the journal, but a seal still names its edit.
+    let tips = tips.chain(published.iter().map(|seal| seal.edit));
     let mut seen =
         Vec::from_iter(tips.filter(|&tip| !documents.is_ours(tip.into()) && shows(documents, doc, First(tip.into()))));
     seen.retain(|tip| matches!(intent, Intent::Settling(_) | Intent::Restoring) || !is_cut(tip));
+    seen.sort_by(|a, b| b.cmp(a));
+    seen.dedup_by_key(|tip| tip.stream);
     seen.sort_by_key(is_cut);
     seen.truncate(MOST_SEEN);
     seen

@@ -75,6 +75,8 @@ pub struct Own {
     pub is_in_doubt: Option<bool>,
     /// It was live until an interruption, and no checkpoint has come since.
     may_have_left: bool,
+    /// It was loaded from the slot, which has only [`Seal::brief`].
+    lacks_context: bool,
     pub trace: Trace,
     /// Of the changes that have come since it last took any in.
     crossing: Crossing,
@@ -95,6 +97,7 @@ impl Own {
             is_late,
             is_in_doubt: None,
             may_have_left: false,
+            lacks_context: false,
             trace: Trace::default(),
             crossing: Crossing::Unproved,
         }
@@ -155,6 +158,9 @@ impl Own {
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
     fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
         let verdict = self.seal.judge(text);
+        if let (true, Verdict::Intact(place)) = (std::mem::take(&mut self.lacks_context), &verdict) {
+            self.seal.copy_context(text, place.clone());
+        }
         let Verdict::Broken(extent) = verdict else {
             // Only a published seal lets a rival find that they have both changed one sentence.
             let is_of_words = matches!(self.seal.demand, Demand::Words | Demand::Inserted);
@@ -252,7 +258,10 @@ impl Pending {
             }
         }
         let _costs_only_seals = store.close_holes(Kind::Seals.slot(doc.0));
-        let seals = lines.iter().filter_map(|it| line::read(it)).map(|seal| Own::new(seal, now, now, true));
+        let seals = lines
+            .iter()
+            .filter_map(|it| line::read(it))
+            .map(|seal| Own { lacks_context: true, ..Own::new(seal, now, now, true) });
         Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() }
     }
 

@@ -140,6 +140,14 @@ impl Seal {
         Seal { context: Default::default(), bounds, ..self }
     }
 
+    /// Takes its context anew from the text in which its words stand, in this `place`.
+    pub fn copy_context(&mut self, text: Text, place: Range<usize>) {
+        if !self.demand.is_of_lines() {
+            let new = Seal::new(text, place, &Origins::default(), Demand::Words, self.edit, self.seen);
+            (self.context, self.bounds.has_text_ends) = (new.context, new.bounds.has_text_ends);
+        }
+    }
+
     /// The same in every form of one seal.
     pub fn key(&self) -> (Id, Option<Id>) {
         (self.edit, self.passage.all_runs().next().map(|run| run.ids.start))

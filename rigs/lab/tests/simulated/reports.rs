@@ -86,7 +86,7 @@ fn an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at()
     call_ashore(&mut fleet, mate);
     fleet.settle();
     fleet.agree(base, Order::Remove(vec![ship]));
-    fleet.lose_a_commit(ship, "Soundings");
+    fleet.lose_a_commit(ship, "\n\nSoundings");
     fleet.start(ship);
     fleet.heal();
     fleet.settle();

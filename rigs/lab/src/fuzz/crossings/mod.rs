@@ -124,6 +124,8 @@ impl Crossing {
         let is_good = may_merge
             && (text == [head, &first.new, between.unwrap_or_default(), &second.new, tail].concat()
                 || between.is_none_or(str::is_empty) && text == [head, &second.new, &first.new, tail].concat());
+        let are_restores = deeds.iter().all(|it| it.way == Way::WipeAndRestore);
+        let is_good = is_good || are_restores && text == base;
         require(is_good || !conflicts.is_empty(), "a change is undone or garbled, with no conflict")?;
         for line in text.lines().filter(|&line| !had.iter().any(|had| had.lines().any(|it| it == line))) {
             let start = line.as_ptr().addr() - text.as_ptr().addr();

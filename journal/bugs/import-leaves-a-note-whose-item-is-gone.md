@@ -17,3 +17,6 @@
 **Independent test.** Of 250 random merges of lists on a real peer, none lost the note, and each whose item was dropped or moved alone was right or named. It was not named [if another item takes that place](import-hands-a-note-to-another-item.md), or if only the item's first line goes and the note follows its other lines. Now it is.
 
 **Now.** [Import by lines](../import-by-lines.md) makes a conflict of a line whose upper neighbour has gone, also if that is heard of later. The note is not moved.
+
+**It came back.** If the colleague reached the council, no conflict showed (`k28_a_note_under_a_deleted_item_shows_no_conflict`). The import's seal was narrowed to the added lines, and only the colleague's own seal had caught it.
+The import's seal now keeps the line above, at the cost of that line's bytes. `an_imported_note_is_a_conflict_if_the_shore_has_deleted_or_replaced_its_item` shows it.

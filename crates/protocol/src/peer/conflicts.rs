@@ -39,7 +39,10 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let mut editor = Editor { env, documents, recovery };
     seals.author.advance(&mut editor, &mut seals.reviews, contact, is_crew, before == Before::Edit);
     if before == Before::Commit {
-        let is_gateway = !links.iter().any(|link| link.upward && link.local && link.freshness(network).is_some());
+        // A reader cannot write seals, so behind such a gateway the others do.
+        let may_write = |peer| ledger.roster().get(peer).is_some_and(|member| !member.is_reader());
+        let mut gateways = links.iter().filter(|link| link.upward && link.local && link.freshness(network).is_some());
+        let is_gateway = !gateways.any(|link| link.neighbour.is_none_or(may_write));
         seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && is_crew(peer));
         seals.reviews.advance(&mut editor, &mut seals.author.kept, is_crew, |doc| {
             matches!(contact(doc), Contact::Fresh | Contact::Certain)

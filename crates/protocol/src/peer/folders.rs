@@ -288,7 +288,7 @@ fn drop_all_but(peer: &mut Peer, kept: &Selection) {
     let (env, Replica { documents, reports, seals, net_changes, cleanup, .. }) = (&mut peer.env, &mut peer.replica);
     for doc in documents.catalog.docs_where(|meta| meta.exists() && !kept.covers(&meta.identity)) {
         net_changes.note_given_up(env, doc, documents.identity(doc));
-        seals.forget(&mut env.store, doc);
+        seals.put_aside(&mut env.store, doc);
         if documents.views.is_watched(doc) {
             env.effects.emit(Output::Closed { doc: documents.identity(doc).text() });
         }

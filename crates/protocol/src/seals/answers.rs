@@ -90,7 +90,9 @@ fn due(
             Verdict::Intact(extent) => Candidate { ours, cut: *cut, extent, is_broken: false },
             Verdict::Broken(extent) => Candidate { ours, cut: *cut, extent, is_broken: true },
             Verdict::Spent => {
-                let Some(gone) = Gone::of(text, ours).filter(|_| may_object(*cut)) else { continue };
+                // The markers may go within seconds of the checkpoint that has it, so this cannot wait for that.
+                let is_published = || seals.iter().any(|seal| seal.key() == ours.key());
+                let Some(gone) = Gone::of(text, ours).filter(|_| may_object(*cut) || is_published()) else { continue };
                 let mut rivals = intact.iter().filter(|(theirs, place)| {
                     !theirs.demand.only_adds()
                         && may_have_crossed(ours, *cut, theirs)

@@ -222,7 +222,6 @@ impl Author {
 
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
         self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
-        self.kept.forget_all(store, doc);
     }
 
     /// The store has found damage in one of its slots.

@@ -138,6 +138,16 @@ impl Touched {
             || !BTreeSet::from_iter(old.split_whitespace()).is_disjoint(&now.split_whitespace().collect());
         if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && shares_a_word()) {
             let left = conflicts::find(text, &Vec::from_iter(seals.iter().map(|&at| all[at])));
+            // A correction can take a seal's last character, and with it that side.
+            let has_all_sides = |it: &Clash| {
+                let left = it.sides(text, &Vec::from_iter(seals.iter().map(|&at| all[at])));
+                it.extent == new && sides.iter().all(|side| left.contains(side))
+            };
+            let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
+            let is_a_word = !now.is_empty() && ![&merged, &now].iter().any(|it| it.contains(ends_word));
+            if is_within && is_a_word && !left.is_empty() && !left.iter().any(has_all_sides) {
+                return Some((seals, Some(dispute(text, new, sides, edit, seen))));
+            }
             let is_bare =
                 |(place, word): &(_, _)| garbled.contains(word) && !left.iter().any(|it| covers(&it.extent, place));
             let extent = hull(text.words(new).into_iter().filter(is_bare).map(|(place, _)| place))?;

@@ -4,6 +4,7 @@
 //! comes from. Losing any of it costs only that: the conflict shows all the same.
 
 use super::line;
+use super::passage::Run;
 use super::seal::{Demand, Seal};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -54,9 +55,16 @@ impl OwnWordings {
         kept
     }
 
-    /// A log's entries are not kept, since they are many and others may stand beside them.
+    /// A log's entries are not kept, since they are many and others may stand beside them. But in a document that this peer also
+    /// corrects, several lines at once may be a last section that it had deleted.
     pub fn keep(&mut self, env: &mut Env, doc: DocId, mut seal: Seal, cut: Index) {
-        if !matches!(seal.demand, Demand::Appended | Demand::Disputed(_)) {
+        let is_a_section = |run: &Run| run.text.as_ref().is_none_or(|text| text.trim().contains('\n'));
+        let is_kept = match seal.demand {
+            Demand::Appended => self.docs.contains_key(&doc) && seal.passage.runs.iter().any(is_a_section),
+            Demand::Disputed(_) => false,
+            _ => true,
+        };
+        if is_kept {
             seal.is_answer = true;
             self.push(&mut env.store, doc, &Entry { at: env.wall, cut, line: line::write(&seal) });
         }

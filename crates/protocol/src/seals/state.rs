@@ -59,6 +59,12 @@ impl Seals {
 
     /// The document has been given up, with its companion.
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
+        self.put_aside(store, doc);
+        self.author.kept.forget_all(store, doc);
+    }
+
+    /// Its folder has been dropped. This peer's wordings stay, for it may be added again before a rival has come.
+    pub fn put_aside(&mut self, store: &mut Store, doc: DocId) {
         self.author.forget(store, doc);
         self.reviews.forget(doc);
     }

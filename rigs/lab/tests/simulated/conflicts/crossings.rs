@@ -1,6 +1,7 @@
 //! Imports, restores, settlements and entries that cross other changes.
 
 use super::*;
+use driftline_lab::fleet::Plan;
 use driftline_text::Splice;
 
 const MANUAL: &str = "Pump\n1. Set 45 psi.\n2. Open the bypass.\n3. Press start.\n";
@@ -312,4 +313,101 @@ fn a_reader_who_settles_two_restores_deletes_the_copy_that_their_authors_do() {
         meet(&mut fleet);
         assert_all_read(&mut fleet, MANUAL);
     }
+}
+
+#[test]
+fn a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence() {
+    let mut fleet = apart(MANUAL, |fleet| {
+        fleet.delete(SHIP, "2. Open the bypass.\n");
+        fleet.import_lines(SHORE, 5..MANUAL.len(), "");
+        fleet.run_for(60 * SECOND);
+        fleet.import_lines(SHORE, 5..5, &MANUAL[5..]);
+    });
+    assert!(shown(&mut fleet, READER).iter().any(|it| it[0].contains("bypass")));
+}
+
+#[test]
+fn a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides() {
+    let mut fleet = fleet("Set 45 psi.\n");
+    fleet.isolate(&[SHORE]);
+    fleet.isolate(&[SHIP, MATE]);
+    fleet.splice(SHORE, 4..5, "5");
+    fleet.splice(SHIP, 5..6, "8");
+    fleet.run_for(HOUR);
+    meet(&mut fleet);
+    fleet.splice(SHORE, 5..6, "");
+    fleet.splice(SHORE, 5..5, "2");
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER), [["52", "48", "55"]]);
+}
+
+#[test]
+fn a_side_outlasts_the_drop_of_its_folder() {
+    let mut fleet = fleet("Set 45 psi.\n");
+    fleet.isolate(&[READER]);
+    fleet.splice(READER, 4..5, "5");
+    fleet.splice(MATE, 5..6, "8");
+    fleet.run_for(HOUR);
+    fleet.choose_folders(MATE, Some(&["ice"]));
+    assert!(fleet.run_until(|fleet| !fleet.holds(MATE, Fleet::LOG)));
+    fleet.choose_folders(MATE, None);
+    fleet.run_for(HOUR);
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, SHORE), [["58", "48", "55"]]);
+}
+
+/// A reader is among the crew, and a laptop is shut on its last key. Returns how many conflicts the shore then has.
+fn shut_beside_a_reader(has_a_mate: bool) -> usize {
+    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1, 1, 1], "Set 45 psi.\n") });
+    let [reader, author, mate] = [1, 2, 3];
+    fleet.join_as_reader(reader, SHORE);
+    for peer in [author, mate] {
+        fleet.agree(SHORE, Order::Invite(peer));
+        fleet.start(peer);
+        fleet.settle();
+    }
+    fleet.seat(SHORE, &[SHORE]);
+    if !has_a_mate {
+        fleet.stop(mate);
+    }
+    fleet.isolate(&[reader, author, mate]);
+    fleet.run_for(HOUR);
+    fleet.splice(author, 4..4, "1");
+    fleet.run_for(SECOND / 2);
+    fleet.pause(author);
+    fleet.splice(SHORE, 5..6, "8");
+    fleet.run_for(HOUR);
+    meet(&mut fleet);
+    assert_eq!(fleet.text(SHORE), "Set 148 psi.\n");
+    shown(&mut fleet, SHORE).len()
+}
+
+#[test]
+fn a_shipmate_seals_the_last_key_though_the_gateway_is_a_reader() {
+    assert_eq!(shut_beside_a_reader(true), 1);
+}
+
+#[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_a_reader_alone_brings_a_last_key_home_unsealed() {
+    assert_eq!(shut_beside_a_reader(false), 1, "it is unmarked");
+}
+
+#[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict() {
+    let mut fleet = corrected_apart(|_| {});
+    wipe_and_restore(&mut fleet, SHORE);
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER).len(), 1, "it is unmarked");
+}
+
+#[test]
+#[should_panic(expected = "it stands twice")]
+fn known_issue_a_change_that_both_made_is_doubled() {
+    let mut fleet =
+        apart("Set 45 psi.\n", |fleet| [SHIP, SHORE].into_iter().for_each(|it| fleet.splice(it, 4..6, "50")));
+    let (text, conflicts) = (fleet.text(READER), shown(&mut fleet, READER));
+    assert!(text == "Set 50 psi.\n" || conflicts == [["5050", "50", "50"]]);
+    assert_eq!(text, "Set 50 psi.\n", "it stands twice");
 }

@@ -1,0 +1,85 @@
+// What the conflict panel offers after restores, log entries and choices that were made apart.
+
+import { expect, test } from "vitest";
+import type { Conflict } from "../src/peer/types";
+import { comesToSay, comesToShow, openDoc } from "./support/browser";
+import { type Peer, stationAndShip } from "./support/fleet";
+
+const DOC = "log.md";
+const conflicts = (peer: Peer) => peer.ask<Conflict[]>("GET", "/conflicts");
+const sides = async (peer: Peer) => (await conflicts(peer)).map((it) => it.sides.map(({ text }) => text).sort());
+
+async function sharing(text: string) {
+  const { station, ship, link } = await stationAndShip();
+  const comesToRest = async () => {
+    for (const peer of [station, ship]) await expect.poll(async () => (await peer.status()).reach).toBe("everyone");
+  };
+  await station.create(DOC, text);
+  await comesToRest();
+  const apart = async (meanwhile: () => Promise<void>) => {
+    link.isCut = true;
+    await meanwhile();
+    await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+    link.isCut = false;
+    await comesToRest();
+  };
+  return { station, ship, apart };
+}
+
+async function with58Psi() {
+  const fleet = await sharing("Set 45 psi.");
+  await fleet.apart(async () => {
+    await fleet.ship.edit(DOC, [4, 1, "5"]);
+    await fleet.station.edit(DOC, [5, 1, "8"]);
+  });
+  for (const peer of [fleet.station, fleet.ship]) await expect.poll(() => sides(peer)).toEqual([["48", "55"]]);
+  return fleet;
+}
+
+test("a side that knows one line of a manual that was pasted anew cannot be chosen", async () => {
+  const manual = Array.from({ length: 30 }, (_, step) => `Turn valve ${step} by hand.\n`).join("");
+  const { station, ship, apart } = await sharing(manual);
+  await apart(async () => {
+    await ship.edit(DOC, [manual.indexOf("9") + 1, 0, " or 4"]);
+    await station.edit(DOC, [0, manual.length, manual]);
+  });
+  const page = await openDoc(station, DOC);
+  await comesToSay(page, "bo had, in part");
+  expect(await page.getByRole("button", { name: "Use this wording, bo’s" }).count()).toBe(0);
+});
+
+test("a side has nothing that a colleague went on to type in mid-sentence", async () => {
+  const log = "## ada\n\nWind is rising to";
+  const { station, ship, apart } = await sharing(log);
+  await apart(async () => {
+    await station.edit(DOC, [log.length, 0, " 40 knots."]);
+    await ship.edit(DOC, [0, 0, "Log\n\n"]);
+    await ship.edit(DOC, [log.length + 5, 0, "\n\n## bo\n\nShip entry."]);
+  });
+  const page = await openDoc(station, DOC);
+  const side = page.locator(".conflict dl > div", { hasText: "bo had" });
+  await expect.poll(() => side.textContent()).toContain("Ship entry.");
+  expect(await side.textContent()).not.toContain("knots");
+});
+
+test("Keep and Use this, chosen apart, are a new conflict", async () => {
+  const { station, ship, apart } = await with58Psi();
+  const [ashore, aboard] = [await openDoc(station, DOC), await openDoc(ship, DOC)];
+  await apart(async () => {
+    await ashore.getByRole("button", { name: "Keep it as it reads" }).click();
+    await aboard.getByRole("button", { name: "Use this wording, bo’s" }).click();
+    for (const peer of [station, ship]) await expect.poll(() => sides(peer)).toEqual([]);
+  });
+  await expect.poll(() => sides(station)).toEqual([["55", "58"]]);
+  await comesToSay(ashore, "bo had");
+});
+
+test("a correction by hand leaves both wordings in the panel", async () => {
+  const { station } = await with58Psi();
+  const page = await openDoc(station, DOC);
+  for (const key of [...Array<string>(5).fill("ArrowLeft"), "Backspace", "2"]) await page.keyboard.press(key);
+  await station.comesToShow(DOC, "Set 52 psi.");
+  await expect.poll(() => page.locator(".conflict mark").textContent()).toBe("52");
+  await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
+  await comesToShow(page, "Set 48 psi.");
+});

@@ -85,6 +85,8 @@ fn due(
         informed.any(|it| it.place(text).is_some_and(|it| touch(&it, place)))
     };
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
+    // One conflict is enough to have a sentence read.
+    let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));
     for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
         let candidate = match ours.judge(text) {
             Verdict::Intact(extent) => Candidate { ours, cut: *cut, extent, is_broken: false },
@@ -133,6 +135,8 @@ fn due(
             let beside = intact.iter().filter(|(_, theirs)| pairs::are_near(place, theirs));
             let mut rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));
             let pair = rivals.find_map(|(theirs, at)| pairs::broken_with(text, (ours, place), (theirs, at)));
+            let pair = pair.filter(|_| !marked.iter().any(|it| pairs::share_a_sentence(text, it, place)));
+            marked.extend(pair.as_ref().map(|_| place.clone()));
             let mut undone =
                 gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));
             let seal =

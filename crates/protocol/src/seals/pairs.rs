@@ -16,6 +16,11 @@ pub fn are_near(ours: &Range<usize>, theirs: &Range<usize>) -> bool {
     ours.start <= theirs.end + LINE_REACH && theirs.start <= ours.end + LINE_REACH
 }
 
+pub fn share_a_sentence(text: Text, a: &Range<usize>, b: &Range<usize>) -> bool {
+    let end = a.start.max(b.start);
+    are_near(a, b) && !ends_a_sentence(&text.slice(a.end.min(b.end).saturating_sub(1).min(end)..end))
+}
+
 /// A broken seal that reaches from the wording `ours` to the words of `theirs`, if they are in one sentence.
 pub fn broken_with(text: Text, (ours, here): Placed, (theirs, there): Placed) -> Option<Seal> {
     let side = usize::from(here.start < there.start);

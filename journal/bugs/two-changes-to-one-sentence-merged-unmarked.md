@@ -12,4 +12,4 @@
 
 **Fix.** An author compares its wording with any late seal in the same sentence (`seals/pairs.rs`). An edit in doubt is late once another's change has met its line. A seal that is loaded after a restart copies its line again.
 
-**Cost.** Independent changes to one sentence, or one line of code, are a conflict.
+**Cost.** Independent changes to one sentence, or one line of code, are a conflict. [The journal](../proof-for-conflicts.md) has the bytes.

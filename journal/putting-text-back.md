@@ -25,10 +25,13 @@ deleted and purged looks just like text that was written off. So a character goe
 
 Otherwise the text is only reported, as before.
 
+Emptied text goes back only if the emptying names just the characters that the holder shares with the fleet. At first it always did, which brought back words that a colleague had deleted
+before the emptying. The simulator's checker showed that once it counted characters.
+
 **Where it goes.** After the nearest character that stood before it and is still there. If the write-off brought deleted text back at that very place, the returning text replaces it,
 so "40" that had become "55" does not read "5540". Other written-off deletes are not done again: the text that replaced theirs may be on no disk.
 
-**Tried.** 10,600 fresh seeds of `fuzz --deletions` passed, a third of them write-offs. Within its first 40, the fuzzer catches a build in which every holder types the text.
+**Tried.** 10,600 fresh seeds of `fuzz --deletions` passed, a third of them write-offs, before the checker counted characters. Within its first 40, the fuzzer catches a build in which every holder types the text.
 
 **Costs.**
 

@@ -13,6 +13,6 @@
 It must do so before it knows: its own stranded names hide the fleet's lines, and an open document can arrive before the names.
 
 **Not chosen.** Waiting for removed peers would let one lost laptop keep every secret for ever.
-At first the loss report was all, and a restore still gave a manual of one line. Now the peer also [puts the text back](../putting-text-back.md), once, so the outcome is that of a member at sea.
+At first the loss report was all, and a restore still gave a manual of one line. Now the peer also [puts the text back](../putting-text-back.md), once, if nobody else had changed it.
 
 **Cost.** A return that brings renames writes one more copy of each renamed or edited document, until cleanup has passed the return. A return with edits alone usually writes none.

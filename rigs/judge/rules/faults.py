@@ -8,10 +8,12 @@ from ..verdict import Verdict
 
 def losses(facts: Facts, verdict: Verdict) -> None:
     record = facts.record
+    was_emptied = any(it["method"] == "DELETE" and it["where"].startswith("/v1/trash") for it in record.of("call"))
     for peer in (it for it in record.sites if not record.heavy_harms(it) and not record.was_wrecked()):
         # An emptying does not wait for a removed peer, which keeps the text as a loss.
         listed = [loss for it in record.of("losses", peer) for loss in it["body"]]
-        emptied = {it["number"] for it in listed if it["kind"] == "emptied" and facts.roster.was_removed(peer)}
+        may_have = was_emptied and facts.roster.was_removed(peer)
+        emptied = {it["number"] for it in listed if it["kind"] == "emptied" and may_have}
         has_lost = any(it["body"]["losses"] > len(emptied) for it in record.of("status", peer))
         evidence = peer, "had at most one harm at a time", record.last("losses", peer)
         verdict.check("F6" if record.of("harm") else "F8", not has_lost, "loss-reported", *evidence)

@@ -4,7 +4,7 @@
 //! then takes the rest of the text, perhaps before the names say why. So the text is put aside first. It becomes a loss if an
 //! emptying turns out to have taken it, and is dropped once the work is home and the text still stands.
 
-use super::entry::State;
+use super::entry::{Seen, State};
 use super::state::Names;
 use super::table::Place;
 use crate::change::{DocId, Index};
@@ -31,6 +31,15 @@ pub struct Record {
     pub runs: Vec<Span>,
     /// All of it.
     pub text: String,
+}
+
+impl Record {
+    /// Whether an emptying names just the `shared` characters. If not, a person may have deleted some of them before it.
+    pub fn was_emptied_as_it_is(&self, documents: &Documents, names: &Names) -> bool {
+        let ids = Seen::of("", documents.renumberings.first_runs(self.shared.clone())).ids;
+        let mut entries = names.place(documents.identity(self.doc)).into_iter().flat_map(|place| &place.entries);
+        entries.any(|(_, entry)| entry.state == State::Emptying && entry.seen.ids == ids)
+    }
 }
 
 #[derive(Default)]

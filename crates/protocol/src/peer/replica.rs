@@ -172,7 +172,9 @@ impl Replica {
         reports.listen(env, documents);
         for emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {
             env.counts.bump("emptied text handed back");
-            self.homecoming.take_on(env, documents, &emptied);
+            if emptied.was_emptied_as_it_is(documents, &self.names) {
+                self.homecoming.take_on(env, documents, &emptied);
+            }
             reports.losses.report_once(env, documents.identity(emptied.doc), Lost::Emptied(emptied.text));
         }
         if advance.has_reissued {

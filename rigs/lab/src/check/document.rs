@@ -11,7 +11,7 @@ use driftline_protocol::change::Index;
 use driftline_protocol::naming::{is_hidden, is_successor};
 use driftline_text::{Edit, Span, Version};
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 const MAX_FAILURES: usize = 3;
 
@@ -132,29 +132,28 @@ impl Case<'_> {
         edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }) && edit.names().all(|target| meant.covers(target)))
     }
 
-    /// Whether a change only types what a write-off or an emptying took, and deletes what that brought back.
-    fn puts_back(&self, ids: Span, edits: &[Edit]) -> bool {
+    /// How many of each character a write-off or an emptying has taken, and the ids that a write-off has brought back.
+    fn taken(&self) -> Taken {
         let void = void_in(self.doc, Index(u64::MAX), &self.evidence.fleet_record.agreed());
         let is_emptied = self.evidence.fleet_record.is_emptied(self.doc);
-        let lost = self
-            .history
-            .originals
-            .iter()
-            .filter(|it| void.touches(it.ids) || is_emptied && it.ids != ids)
-            .flat_map(|it| &it.entry.edits);
-        let typed =
-            lost.filter_map(|edit| if let Edit::Insert { text, .. } = edit { Some(text.chars()) } else { None });
-        let (typed, deleted) = (BTreeSet::from_iter(typed.flatten()), self.targets_of(|it| void.touches(it.ids)));
-        edits.iter().any(|edit| matches!(edit, Edit::Insert { .. }))
-            && edits.iter().all(|edit| match edit {
-                Edit::Insert { text, .. } => text.chars().all(|it| typed.contains(&it)),
-                Edit::Delete { targets, .. } => targets.iter().all(|&it| deleted.covers(it)),
-            })
+        let emptied = self.targets_of(|it| is_emptied && it.entry.origin == Origin::Unanswered);
+        let mut characters = BTreeMap::new();
+        for edit in self.history.originals.iter().flat_map(|it| &it.entry.edits) {
+            let Edit::Insert { id, text, .. } = edit else { continue };
+            if void.touches(edit.span()) || emptied.touches(edit.span()) {
+                let all = (0..).map(|at| id.plus(at)).zip(text.chars());
+                for (_, character) in all.filter(|&(id, _)| void.contains(id) || emptied.contains(id)) {
+                    *characters.entry(character).or_default() += 1;
+                }
+            }
+        }
+        Taken { characters, undeleted: self.targets_of(|it| void.touches(it.ids)) }
     }
 
     /// A change that took effect with no "saved" must be one whose client never heard anything.
     fn uninvited(&self) -> Option<String> {
         let mut waiting: BTreeMap<usize, Vec<&Ask>> = BTreeMap::new();
+        let mut taken = None;
         let unanswered = self.history.originals.iter().filter(|original| original.entry.origin == Origin::Unanswered);
         for Original { author, ids, entry } in unanswered.filter(|original| self.held.touches(original.ids)) {
             let (author, record) = ((*author)?, &self.evidence.records[(*author)?]);
@@ -172,12 +171,30 @@ impl Case<'_> {
                 // An operator's peer begins a successor with the text that it could read.
                 _ if is_successor(self.doc) && record.was_asked_to_begin_anew => {}
                 _ if self.evidence.fleet_record.is_emptied(self.doc) && only_deletes => {}
-                _ if self.puts_back(*ids, &entry.edits) => {}
                 _ if does_nothing || self.finishes_a_delete(author, *ids, &entry.edits) => {}
                 Some(ask) => _ = asks.swap_remove(ask),
+                None if taken.get_or_insert_with(|| self.taken()).is_put_back_by(&entry.edits) => {}
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),
             }
         }
         None
+    }
+}
+
+/// What may be put back into a document unasked, and what that may replace.
+struct Taken {
+    characters: BTreeMap<char, usize>,
+    undeleted: Version,
+}
+
+impl Taken {
+    /// Whether a change does only that. It uses those characters up, so that none goes back twice.
+    fn is_put_back_by(&mut self, edits: &[Edit]) -> bool {
+        let mut spend = |it| self.characters.get_mut(&it).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+        edits.iter().any(|edit| matches!(edit, Edit::Insert { .. }))
+            && edits.iter().all(|edit| match edit {
+                Edit::Insert { text, .. } => text.chars().all(&mut spend),
+                Edit::Delete { targets, .. } => targets.iter().all(|&it| self.undeleted.covers(it)),
+            })
     }
 }

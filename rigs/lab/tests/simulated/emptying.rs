@@ -87,7 +87,7 @@ fn cross_an_emptying(work: fn(&mut Fleet), power_cut: Duration) -> Vec<Lost> {
     fleet.start(SHIP);
     meet(&mut fleet);
     let back = handed_back(&mut fleet, SHIP);
-    assert!(back.iter().all(|loss| *loss == Lost::Emptied(fleet.text(BASE))), "the fleet has all of it again");
+    assert!(!fleet.text(BASE).contains("Fog."), "what the shore had deleted is back");
     fleet.assert_promises_kept();
     back
 }
@@ -140,4 +140,16 @@ fn known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed
     write(&mut fleet, SHIP, "draft", "Soundings.");
     meet(&mut fleet);
     assert!(list(&mut fleet, SHIP).iter().any(|it| it.starts_with("manual") && it.contains("Soundings.")));
+}
+
+#[test]
+fn a_removed_ship_puts_back_the_text_that_was_emptied_just_as_it_knew_it() {
+    let mut fleet = at_sea("Day 1. Fog.");
+    fleet.append(SHIP, " Ice.");
+    fleet.agree(BASE, driftline_lab::host::Order::Remove(vec![SHIP, MATE]));
+    empty(&mut fleet, BASE, "log");
+    assert_eq!(fleet.text(BASE), "");
+    meet(&mut fleet);
+    assert_eq!(fleet.text(BASE), "Day 1. Fog. Ice.");
+    fleet.assert_promises_kept();
 }

@@ -24,7 +24,7 @@ fn a_replacement_and_a_whole_document_come_back() {
     let (mut fleet, peers @ [base, hut, ship, camp]) = Fleet::with_text([0, 1, 2, 3], "Set 40 psi. Log:");
     fleet.seat(base, &[base, hut]);
     fleet.stop(camp);
-    fleet.append_as(ship, "readings", &readings());
+    fleet.append(ship, &readings());
     fleet.splice(ship, 4..6, "55");
     fleet.create(base, "ice");
     let ice = fleet.read(base, "ice").unwrap();
@@ -36,8 +36,6 @@ fn a_replacement_and_a_whole_document_come_back() {
     assert_eq!(fleet.text(camp), "Set 40 psi. Log: Later.");
 
     fleet.start(ship);
-    fleet.settle();
-    assert_eq!(fleet.append_as(ship, "readings", &readings()), None, "a retry does not double it");
     fleet.settle();
     assert_eq!(fleet.text(camp).replace(&readings(), "…"), "Set 55 psi. Log:… Later.");
     assert!(fleet.read(camp, "ice").is_some_and(|it| it.text == readings()));

@@ -934,7 +934,34 @@ fn with_a_ship_that_has_an_older_copy(seed: u64) -> (Fleet, [usize; 3]) {
 }
 
 /// The voter's base is damaged, and an operator will not wait for peer 1. That puts nothing back, as when it lacks the proof.
-fn write_off_without_the_author(fleet: &mut Fleet, [ada, bo, ship]: [usize; 3]) {
+fn write_off_without_the_author(fleet: &mut Fleet, peers: [usize; 3]) {
+    driftline_rules::Rule::PutBack.dropped(|| write_off_and_return(fleet, peers));
+}
+
+#[test]
+fn a_retry_does_not_double_an_edit_that_was_written_off_and_put_back() {
+    let mut put_back = 0;
+    for (seed, deleted) in (0..8).flat_map(|seed| [(seed, 0), (seed, 4)]) {
+        let (mut fleet, peers @ [ada, bo, _]) = with_a_ship_that_has_an_older_copy(seed);
+        let patches = vec![Splice { position: 6, deleted, inserted: "Day 2.".repeat(100).into() }];
+        let request = Request::Edit { doc: Fleet::LOG.into(), id: "day-2".into(), base: None, patches };
+        assert!(matches!(fleet.ask(bo, &request), Some(Ok(_))));
+        fleet.settle();
+        let saved = fleet.text(bo);
+        write_off_and_return(&mut fleet, peers);
+        put_back += usize::from(fleet.counts().contains_key("text put back"));
+        for _ in 0..2 {
+            fleet.ask(bo, &request);
+            fleet.settle();
+            assert!(fleet.text(ada) == saved, "seed {seed}: it does not stand just once");
+            fleet.dismiss_losses(bo, u64::MAX);
+            restart(&mut fleet, bo);
+        }
+    }
+    assert!(put_back > 0);
+}
+
+fn write_off_and_return(fleet: &mut Fleet, [ada, bo, ship]: [usize; 3]) {
     fleet.stop(bo);
     fleet.flip_a_bit(ada, "Day 1");
     [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
@@ -946,7 +973,7 @@ fn write_off_without_the_author(fleet: &mut Fleet, [ada, bo, ship]: [usize; 3]) 
             fleet.run_for(Duration::from_secs(600));
         }
     }
-    driftline_rules::Rule::PutBack.dropped(|| come_home(fleet, bo));
+    come_home(fleet, bo);
 }
 
 /// The author runs for so long after the edit that will be moved.

@@ -204,7 +204,7 @@ fn an_emptied_document_leaves_no_text_and_is_listed_again_for_a_removed_ships_ed
     meet(&mut fleet);
     assert!(fleet.shelves(BASE).unwrap().trash[0].is_edited);
     assert_eq!(file(&mut fleet, SHIP, Filing::Restore { doc: "log".into() }), ["log (2)"]);
-    assert_eq!(list(&mut fleet, SHIP), ["log: Anew.", "log (2): Day 1. Fog. Soundings."]);
+    assert_eq!(list(&mut fleet, SHIP), ["log: Anew.", "log (2):  Soundings."]);
     fleet.assert_promises_kept();
 }
 

@@ -11,3 +11,5 @@
 **Cause.** The replaced file was unlinked, or renamed back over the new one.
 
 **Fix.** It is kept with its base and versions, and imported until its writer closes it. That costs one more sync for each file. At first a kept file had no versions, and lost its base if its document was trashed. The random days showed that each lost a line.
+
+They also showed that an editor's save in a kept file is doubled by that editor's next save. So a file that was rewritten at the last moment is swapped back, if nobody has touched the new one. One that only grew is kept, since that may be a logger's doing.

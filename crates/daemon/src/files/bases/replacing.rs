@@ -41,7 +41,11 @@ impl Bases {
             self.prepare(file, seen, base)?;
             let now = self.root.read(file);
             let is_unreadable = now.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
-            if now.ok().as_deref() == seen { self.swap_in(file, is_unreadable) } else { Ok(Replaced::No) }
+            if now.ok().as_deref() != seen {
+                return Ok(Replaced::No);
+            }
+            let replaced = self.swap_in(file, is_unreadable)?;
+            Ok(if self.swap_a_save_back(file, seen, base)? { Replaced::No } else { replaced })
         };
         let replaced = replace();
         let kept = self.settle(&new)?;
@@ -120,6 +124,21 @@ impl Bases {
             change(|| self.root.rename(&draft, &self.root, file))?;
         }
         sync_folder(&self.root, &folder).map(|()| replaced)
+    }
+
+    /// An editor that saved at the last moment goes on from that save, so the file must get its base from it, and not
+    /// a kept one. Returns whether there was such a save, and it is back in its place.
+    fn swap_a_save_back(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<bool> {
+        let draft = draft_of(file);
+        if seen.zip(self.root.read(&draft).ok()).is_none_or(|(seen, now)| now.starts_with(seen)) {
+            return Ok(false);
+        }
+        let is_untouched = |new: &Path| {
+            has_writer(&self.root, new) == Some(false) && self.root.read(new).is_ok_and(|it| it == base.text.as_bytes())
+        };
+        let swap = || exchange(&self.root, &draft, file);
+        let is_back = is_untouched(file) && swap().is_ok() && (is_untouched(&draft) || swap().map(|()| false)?);
+        sync_folder(&self.root, &folder_of(file)).map(|()| is_back)
     }
 
     /// Ends a replacement, also one that was stopped. The `new` base holds unless its text is still the draft.
@@ -234,6 +253,26 @@ mod tests {
         let file = Path::new("log");
         assert_eq!(Bases::open(&root).unwrap().replace_file(file, None, &base("new")).unwrap(), Replaced::Yes);
         assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, "new");
+    }
+
+    #[test]
+    fn an_editors_save_at_the_last_moment_stays_in_its_place() {
+        struct Editor(Dir);
+        impl crate::files::probe::Probe for Editor {
+            fn before_change(&self) -> io::Result<()> {
+                let exported = self.0.read(Path::new(super::super::BASES).join(key("log".as_ref(), "exported")));
+                let is_about_to_swap = exported.is_ok_and(|it| it.len() == 64) && self.0.read("log")? == b"old";
+                if is_about_to_swap { self.0.write("log", "mine") } else { Ok(()) }
+            }
+
+            fn hear(&self, _: &str) {}
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        root.write("log", "old").unwrap();
+        crate::files::probe::attach(std::rc::Rc::new(Editor(root.try_clone().unwrap())));
+        let replaced = Bases::open(&root).unwrap().replace_file("log".as_ref(), Some(b"old"), &base("new"));
+        assert_eq!((replaced.unwrap(), &*root.read_to_string("log").unwrap()), (Replaced::No, "mine"));
     }
 
     #[test]

@@ -224,18 +224,21 @@ impl Versions {
         let stand_ins = self.stand_ins(&saved, surely_had);
         for Stretch { old, new } in loaded.hunks() {
             let is_no_shorter = new.len() >= old.len();
-            let words =
-                HashSet::from_iter(file.all[new].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts));
+            let words = HashSet::from_iter(
+                file.all[new.clone()].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts),
+            );
             for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
                 let entry = self.entries[loaded.lines[line]];
-                let is_reworded = || is_mostly_among(&text, &words);
+                let is_reworded = || match text.says_something() {
+                    true => is_mostly_among(&text, &words),
+                    false => file.all[new.clone()].iter().any(|it| it.words.contains(text.words.trim())),
+                };
                 all[line] |= match entry.is_typed() {
                     true if loaded.is_undo || is_replaced_whole || text.is_blank() => true,
                     true => stand_ins.contains(&loaded.lines[line]) || is_reworded(),
                     false => {
                         (entry.source == Source::Moved || Some(entry.born) < last_shared_delete)
                             && is_no_shorter
-                            && text.says_something()
                             && is_reworded()
                     }
                 };

@@ -113,3 +113,9 @@ fn known_issue_a_second_editors_like_entry_is_not_taken_for_a_rewording() {
     let mirrored = Mirrored::of("Log\n").plain_save("Log\nWind 10 kn\n");
     mirrored.save("Log\nWind 12 kn\n", "Log\nWind 10 kn\nWind 12 kn\n", true);
 }
+
+#[test]
+#[should_panic(expected = "Leak")]
+fn known_issue_a_line_that_two_editors_type_is_no_proof() {
+    Mirrored::of("Log\n").plain_save("Log\nLeak\nAll well\n").save("Log\nAll well\n", "Log\nLeak\nAll well\n", true);
+}

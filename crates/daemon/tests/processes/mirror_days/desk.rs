@@ -50,7 +50,10 @@ impl Desk {
             60..70 => self.append(&name),
             70..86 => self.log(&name),
             86..88 => self.logger = None,
-            88..94 => self.commit = self.read(&name).filter(|text| text.ends_with('\n')).map(|text| (name, text)),
+            88..94 => {
+                self.commit =
+                    self.read(&name).filter(|text| !is_cut(text) && !text.trim().is_empty()).map(|text| (name, text))
+            }
             _ => self.check_out(),
         }
     }

@@ -6,7 +6,7 @@
 - Cases: none
 - Test: `known_issue_a_line_that_two_editors_type_is_no_proof` in `crates/daemon/src/files/versions/tests.rs`
 
-**How it showed.** About one fresh seed in a thousand fails. Those that were read are of these kinds:
+**How it showed.** Of 20,000 fresh seeds, 24 failed. After three more fixes, 13 of those still do: 300551, 301696, 302235, 302848, 307860, 308585, 308660, 308984, 308995, 313982, 314429, 316554, 317755. Those that were read are of these kinds:
 
 - Two editors in one folder type the same line. The second then seems to follow the first, and deletes the first's other new lines.
 - A checkout, or a second editor, takes out lines that a stale save had carried into another document.

@@ -11,6 +11,7 @@ mod connection;
 mod dialler;
 mod echo;
 mod meter;
+mod replies;
 mod silence;
 mod site;
 mod tls;
@@ -38,6 +39,7 @@ use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, ServerConfig,
     Transmit, TransportConfig, TransportErrorCode,
 };
+use replies::Replies;
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -87,6 +89,7 @@ pub struct Transport {
     key: Key,
     site: String,
     dialler: Dialler,
+    replies: Replies,
     /// Boxed, because each is kilobytes, and the table never shrinks.
     connections: HashMap<ConnectionHandle, Box<Connection>>,
     /// The connection to send on: the one that was last heard from.
@@ -125,7 +128,7 @@ impl From<SocketAddr> for Ends {
 impl Transport {
     pub fn new(secret: &Secret, site: &str, wire_format: u8, clock_scale: f64) -> Result<Transport> {
         let (tls, patience) = (Tls::new(secret, wire_format)?, Patience::new(clock_scale));
-        let config = tuning::connection(patience);
+        let (config, rates) = (tuning::connection(patience), Rates::new(clock_scale));
         let mut server = ServerConfig::with_crypto(tls.server(&secret.key(), site)?);
         server.transport_config(config.clone());
         Ok(Transport {
@@ -135,7 +138,8 @@ impl Transport {
             patience,
             key: secret.key(),
             site: site.into(),
-            dialler: Dialler::new(patience, Rates::new(clock_scale)),
+            dialler: Dialler::new(patience, rates),
+            replies: Replies::new(rates.replies),
             connections: HashMap::new(),
             routes: HashMap::new(),
             waiting: HashMap::new(),
@@ -212,7 +216,12 @@ impl Transport {
         let Some(echo) = Echo::decode(bytes) else { return self.handle_quic(now, from, bytes) };
         self.count_at(from.remote, Traffic::received(from.remote, bytes.len()));
         match echo {
-            Echo::Request(token) => self.send_echo(from, Echo::reply(token, &self.key)),
+            Echo::Request(token) => {
+                let is_listed = self.dialler.book.keys_at(from.remote).next().is_some();
+                if self.replies.take(now, from.remote, is_listed) {
+                    self.send_echo(from, Echo::reply(token, &self.key));
+                }
+            }
             Echo::Reply(token, _) => {
                 let step = self.dialler.hear_echo(now, from.remote, token, echo);
                 step.into_iter().for_each(|step| self.take_step(now, step));

@@ -73,6 +73,8 @@ pub struct Rates {
     /// 36 or 56 bytes each, with the headers of IPv4 or IPv6.
     pub echoes: Rate,
     pub echoes_to_mates: Rate,
+    /// Of each ration of [replies](super::replies) to echoes. Those for strangers add up to 4.6 kbit/s, or 7.2 on IPv6.
+    pub replies: Rate,
     /// Those at an address that has not just answered: some 1,250 bytes each.
     pub handshakes: Rate,
     /// Up to nine SYNs each.
@@ -95,6 +97,7 @@ impl Rates {
         Rates {
             echoes: rate(16, 0.1, 2.0),
             echoes_to_mates: rate(32, 0.02, 15.0),
+            replies: rate(64, 1.0, 1.0),
             handshakes: rate(6, 0.25, 1200.0),
             tunnels: rate(4, 1.0, 300.0),
             lookups: rate(8, 0.25, 90.0),

@@ -384,9 +384,22 @@ fn a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "more than a thin uplink carries")]
-fn known_issue_a_flood_of_echoes_is_answered_in_full() {
-    let mut sky = Sky::new(1);
-    (0..10_000).for_each(|_| sky.ends[0].handle_datagram(sky.now, address(2).into(), &Echo::Request([7; 4]).encode()));
-    assert!(sky.ends[0].outgoing.len() < 1000, "more than a thin uplink carries");
+fn a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out() {
+    for (hosts, most_replies) in [(1, 165), (10_000, 16 * 165)] {
+        let mut sky = Sky::new(1);
+        let (began, end) = (sky.now, &mut sky.ends[0]);
+        end.set_addresses([(key(1), listing(1))]);
+        let mut is_answered = |tick: u32, from: SocketAddr| {
+            end.handle_datagram(began + Duration::from_millis(5) * tick, from.into(), &Echo::Request([7; 4]).encode());
+            end.next_datagram().is_some()
+        };
+        let mut replies = 0;
+        // 58 kbit/s for 100 s.
+        for tick in 0..20_000 {
+            let stranger = std::net::Ipv4Addr::from_bits((10 << 24) + tick % hosts);
+            replies += usize::from(is_answered(tick, (stranger, tick as u16).into()));
+            assert!(tick % 200 > 0 || is_answered(tick, address(1)));
+        }
+        assert!(replies <= most_replies, "{replies} are more than a thin uplink carries");
+    }
 }

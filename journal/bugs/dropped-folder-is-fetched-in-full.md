@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of folders and metered links, on real peers
 - Cases: none
-- Test: `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` in `rigs/lab/tests/simulated/camps.rs`
+- Test: `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` in `rigs/lab/tests/simulated/camps.rs`, which also passes without the fix
 
 **How it showed.** A metered camp added a folder of 2.9 MB, and dropped it 18 seconds later. Someone ashore was typing in it. All of it crossed the link, and was then deleted.
 
@@ -14,3 +14,6 @@
 Those that have come then leave by the usual rule.
 
 **Cost.** The peer's links begin again twice.
+
+**Seen.** On real peers the drop cost 2.9 MB before, and under 0.6 MB after. The simulated test is too weak: its camp holds the next checkpoint all the same, probably since it has every edit of that.
+It may need an edit to a document that is still owed.

@@ -22,7 +22,10 @@ def check(facts: Facts, verdict: Verdict) -> None:
     for doc in {it.doc for it in facts.edits.values() if it.ids and facts.has_rested}:
         holders = {it for it in members if record.lists_at_rest(it, doc) or any(record.chose(it, doc, record.rest))}
         serving = set(facts.finals[doc])
-        verdict.check("T7", serving == holders & record.at_rest("status").keys(), "document-not-served", doc, serving)
+        # One that was moved out of a chosen folder is still served by its identity.
+        keepers = {it for it in serving if any(any(record.chose(it, name, record.rest)) for name in record.names(doc))}
+        due_from = (holders | keepers.intersection(members)) & record.at_rest("status").keys()
+        verdict.check("T7", serving == due_from, "document-not-served", doc, serving)
     for it in record.of("authors"):
         listed = record.at_rest("list").get(it["peer"], ())
         sizes = [doc["live_bytes"] for doc in listed if doc["name"] == record.last_name(it["doc"])]

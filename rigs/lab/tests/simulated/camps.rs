@@ -164,7 +164,7 @@ fn a_camp_drops_a_folder_though_the_only_voter_has_chosen_few() {
     fleet.assert_promises_kept();
 }
 
-/// The camp has just joined `crew`, whose forty documents would take its link ten minutes.
+/// The camp has just joined `crew`, whose forty documents take its link minutes.
 fn fleet_with_a_large_folder_arriving() -> (Fleet, usize) {
     let (mut fleet, camp, mut rng) =
         (fleet_of(Plan { site_kbit: vec![10_000, 16], ..Plan::new(&[0, 1], "") }, &[1]), 1, SmallRng::seed_from_u64(1));
@@ -185,12 +185,21 @@ fn arriving(fleet: &mut Fleet, peer: usize) -> Vec<String> {
 #[test]
 fn a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further() {
     let (mut fleet, camp) = fleet_with_a_large_folder_arriving();
-    fleet.run_for(MINUTE / 2);
+    // An edit that no held checkpoint has keeps this document, and must not keep the others coming.
+    assert!(fleet.run_until(|fleet| fleet.holds(camp, "crew/0")));
+    fleet.toggle_watch(camp, "crew/0", true);
+    append(&mut fleet, BASE, "crew/0", " Day 2.");
+    assert!(fleet.run_until(|fleet| text(fleet, camp, "crew/0").unwrap().ends_with(" Day 2.")));
+    fleet.toggle_watch(camp, "crew/0", false);
+    assert!(arriving(&mut fleet, camp).len() > 30);
     fleet.choose_folders(camp, Some(&["ice"]));
+    let before = fleet.calls_to(camp);
     for _ in 0..4 {
         append(&mut fleet, BASE, CREW, ".");
         fleet.run_for(MINUTE);
     }
+    let packets = fleet.calls_to(camp) - before;
+    assert!(packets < 400, "{packets} packets have come since, and the rest of the folder fills about 900");
     assert!(!fleet.inspect(camp, |it| Folders(it).held().covers(CREW)).unwrap());
     fleet.choose_folders(camp, Some(&["ice", "crew"]));
     fleet.assert_promises_kept();

@@ -11,5 +11,6 @@
 **Cause.** All that the ship's seal named was gone, which counted as harmless. At the end of a text, anything that followed passed for appended entries.
 
 **Fix.** Either author publishes a dispute, if new text stands where the passage's markers are, or both have deleted the end of the text (`seals/retyping.rs`).
+Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --crossings` failed. Without them, it now goes by a shared end of the text, or by the same words in the new lines.
 
 **Cost.** It shows only once one of the two authors is in contact.

@@ -10,6 +10,6 @@
 
 **Cause.** While its link seemed up, a pending seal took in any change as live typing.
 
-**Fix.** An import's seals are always published. For typing, the rival change itself proves that it was made blind: it names a character that this peer had deleted, or has too low a clock (`seals/crossing.rs`). A first version kept that verdict for later changes, and counted two deletes of one character. It published 121 seals in `markers-on-their-way`, where there had been 7.
+**Fix.** An import's seals are always published. For typing, the rival change itself proves that it was made blind: it names a character that this peer had deleted, or has too low a clock (`seals/crossing.rs`). A first version kept that verdict for later changes, and counted two deletes of one character. It published 121 seals in `markers-on-their-way`, where there had been 7. A second went by the last key in each passage, and not in the document. That published 1,032 seals in `small-and-busy`, and filled its link.
 
-**Cost.** That scenario, with two people making 40 edits a second in one document, publishes 27.
+**Cost.** A seal for each such crossing. One that reaches an author who is typing elsewhere in that document still counts as live typing.

@@ -156,7 +156,8 @@ impl Own {
     }
 
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
-    fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
+    /// `last_key` is its author's last anywhere in the document.
+    fn follow(&mut self, text: Text, now: Time, last_key: Time, is_by_crew: bool) {
         let verdict = self.seal.judge(text);
         if let (true, Verdict::Intact(place)) = (std::mem::take(&mut self.lacks_context), &verdict) {
             self.seal.copy_context(text, place.clone());
@@ -170,11 +171,11 @@ impl Own {
             return;
         };
         let Seal { edit, seen, ref passage, .. } = self.seal;
-        // Whoever is still at the keys sees what comes of it. But two wordings of one word are never what either meant.
+        // Whoever is still at the keys sees what comes of it. But two wordings of the word just typed are not what either meant.
         let was_blind = match self.crossing {
             Crossing::Unproved => false,
-            Crossing::SameText if passage.has_two_wordings(text) => true,
-            Crossing::Blind | Crossing::SameText => self.last_key + TYPING_PAUSE <= now,
+            Crossing::SameText if self.last_key == last_key && passage.has_two_wordings(text) => true,
+            Crossing::Blind | Crossing::SameText => last_key + TYPING_PAUSE <= now,
         };
         self.crossing = Crossing::Unproved;
         if !(self.is_live() && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING) {
@@ -330,10 +331,11 @@ impl Pending {
 
     /// Follows others' changes, which [`Pending::catch_up`] has found.
     pub fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
+        let last_key = self.seals.iter().map(|own| own.last_key).max().unwrap_or(now);
         for own in self.seals.iter_mut().filter(|own| own.is_touched) {
             let around = own.place.as_ref().map_or(0..0, |it| it.start.saturating_sub(1)..it.end + 1);
             text.focus(around, |text| {
-                own.follow(text, now, is_by_crew);
+                own.follow(text, now, last_key, is_by_crew);
                 own.find_place(text);
             });
         }

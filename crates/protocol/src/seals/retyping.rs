@@ -28,8 +28,20 @@ impl<'a> Gone<'a> {
     /// A dispute over the `place` of a seal, if its author has typed text `anew` where this passage was.
     pub fn dispute_with(&self, text: Text, anew: &Seal, place: &Range<usize>) -> Option<Seal> {
         let is_a_restored_section = || anew.demand == Demand::Settled && text.slice(place.clone()).lines().count() > 1;
-        let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids));
-        if !added.any(|added| self.at.map_or_else(is_a_restored_section, |at| touch(&added, &(at..at)))) {
+        let [had_start, had_end] = self.seal.bounds.has_text_ends;
+        let shares_an_end = (had_start || self.seal.passage.left.is_none()) && anew.passage.left.is_none()
+            || (had_end || self.seal.passage.right.is_none()) && anew.bounds.has_cut_the_end;
+        let has_its_words = || {
+            let words = self.seal.passage.all_runs().map(|run| run.text.as_deref()).collect::<Option<String>>();
+            let new = text.slice(place.clone());
+            new.lines().count() > 1 && words.is_some_and(|it| !it.trim().is_empty() && new.contains(&it))
+        };
+        let is_likely_there =
+            || is_a_restored_section() || shares_an_end && !anew.demand.only_adds() || has_its_words();
+        // To settle a passage away overrules whoever kept it, though nothing is typed.
+        let overruled = Some(place.clone()).filter(|_| [self.seal, anew].iter().all(|it| it.demand == Demand::Settled));
+        let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids)).chain(overruled);
+        if !added.any(|added| self.at.map_or_else(is_likely_there, |at| touch(&added, &(at..at)))) {
             return None;
         }
         let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));

@@ -241,6 +241,14 @@ fn the_id_of_a_conflict_changes_with_its_sides_and_the_old_one_still_settles_it(
 }
 
 #[test]
+fn text_that_was_typed_anew_is_disputed_though_cleanup_has_taken_the_markers() {
+    for seed in [7002202, 7003809, 7005421, 7007503] {
+        let tally = fuzz::run(seed..seed + 1, fuzz::run_crossings, &AtomicU64::new(0));
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}
+
+#[test]
 fn the_first_seeds_of_crossings_pass() {
     let tally = fuzz::run(0..300, fuzz::run_crossings, &AtomicU64::new(0));
     assert!(tally.failures.is_empty() && tally.counts["crossings: conflicts"].1 > 100, "{tally}");

@@ -1,7 +1,7 @@
 # Undoing a wipe brought back a step that a ship had deleted
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Found by: an independent test of conflicts
 - Cases: `restore_undoes_a_ships_deletion`, `k29_invented_word_has_no_conflict`
 - Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`
@@ -14,3 +14,5 @@
 Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --crossings` failed. Without them, it now goes by a shared end of the text, or by the same words in the new lines.
 
 **Cost.** It shows only once one of the two authors is in contact.
+
+**What is left.** A few seeds still fail, such as 7002202: a paste of the whole text brings back a deleted word, unmarked. They were not traced.

@@ -36,6 +36,8 @@ const WITHDRAWN: char = '-';
 const SPARE_LINES: usize = 64;
 /// Each seal of a change keeps a [`Trace`] of all its edits, if they are no more than these.
 const MOST_TRACED: usize = 64;
+/// In a longer passage, a rival's wording that comes at once is live typing.
+const LONGEST_WORD: usize = 24;
 const UNKNOWN: usize = usize::MAX;
 
 /// Whether a peer has the prompt edits of others to a document.
@@ -172,9 +174,10 @@ impl Own {
         };
         let Seal { edit, seen, ref passage, .. } = self.seal;
         // Whoever is still at the keys sees what comes of it. But two wordings of the word just typed are not what either meant.
+        let is_the_last_word = self.last_key == last_key && extent.len() <= LONGEST_WORD;
         let was_blind = match self.crossing {
             Crossing::Unproved => false,
-            Crossing::SameText if self.last_key == last_key && passage.has_two_wordings(text) => true,
+            Crossing::SameText if is_the_last_word && passage.has_two_wordings(text) => true,
             Crossing::Blind | Crossing::SameText => last_key + TYPING_PAUSE <= now,
         };
         self.crossing = Crossing::Unproved;

@@ -104,6 +104,20 @@ async fn a_mirror_goes_on_when_its_folder_is_moved_or_its_bases_are_removed() {
 }
 
 #[tokio::test]
+async fn a_stale_save_deletes_no_colleagues_line_after_the_bases_were_removed() {
+    let (ada, _mirror) = mirrored("One\n").await;
+    write(&ada, "log", "FUEL LEAK\n").await;
+    has(&ada, "work/log", Some("One\nFUEL LEAK\n")).await;
+    fs::rename(ada.path("work/.driftline-bases"), ada.path("bases")).unwrap();
+    is_told(&ada, "taken up anew").await;
+    put_file(&ada, "work/later", "Two\n");
+    until("the folder is taken up", async || ada.read("later").await.ok().filter(|it| it.text == "Two\n")).await;
+    put_file(&ada, "work/log", "Mine\nOne\n");
+    let saved = async || ada.read("log").await.ok().filter(|it| it.text.contains("Mine"));
+    assert_eq!(until("the save is imported", saved).await.text, "Mine\nOne\nFUEL LEAK\n");
+}
+
+#[tokio::test]
 async fn a_private_folder_stays_private_through_a_rename() {
     let [ada] = fleet(["ada"], "Pulse 60\n").await;
     ada.says("mv log medical/a");

@@ -274,7 +274,10 @@ impl Importer<'_> {
             let now = compare(self.destination.peer, &last.document(name), None).await.ok().and_then(|it| it.name);
             warn(&warnings::vacated(self.file, now));
         }
-        let base = Base { is_mirrored: self.options.is_mirror, ..Base::of(&held) };
+        // Its bases may have been lost, and then an editor can still have any older text of this document.
+        let is_taken_up = self.options.is_mirror && !save.is_new_work && !held.text.is_empty();
+        let versions = is_taken_up.then(|| Versions::default().followed_by_new(&held.text));
+        let base = Base { is_mirrored: self.options.is_mirror, versions, ..Base::of(&held) };
         if save.is_new_work {
             let earlier = vacated.and_then(|it| it.versions).unwrap_or_default();
             contents.versions = Some(earlier.read((&base.text, &base.origins), &contents.text).versions);

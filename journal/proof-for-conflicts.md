@@ -19,11 +19,11 @@ The simulated test of a link that is too thin has ships minutes behind, and 10,0
 | Before | 474 | 8.82 | 23.6 |
 | All but that for sentences | 842 | 9.13 | 25.5 |
 | One objection for each changed word of a sentence | 2,279 | 10.12 | 37.4 |
-| **One for each sentence** | 1,309 | 9.51 | 28.7 |
-| The same, within 80 characters | 1,125 | 9.32 | 26.7 |
+| One for each sentence, within 200 characters | 1,309 | 9.51 | 28.7 |
+| **The same, within 80** | 1,125 | 9.32 | 26.7 |
 | The same, within 40 | 995 | 9.23 | 25.6 |
 
-A shorter reach is cheaper, but would leave long sentences unchecked.
+With 200, later changes took the last figure to 30.3, over that test's limit of 30. So the two ends of a long sentence are not compared.
 
 `fuzz --crossings` aims both changes at one line. There, 4,781 of 14,946 merges that equal one change after the other show a conflict. That counts each pair within one sentence, which is meant.
 It says nothing of real merges: `rigs/merges.py` has [those rates](neighbouring-changes.md#results) only for the earlier rules.

@@ -5,15 +5,18 @@
 
 use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{LINE_REACH, Text, ends_word, hull, touch};
+use super::text::{Text, ends_word, hull, touch};
 use driftline_text::Span;
 use std::ops::Range;
+
+/// Changes that are further apart are not compared. `journal/proof-for-conflicts.md` has what more would cost.
+const REACH: usize = 80;
 
 /// A seal that is intact, and its place.
 type Placed<'a> = (&'a Seal, &'a Range<usize>);
 
 pub fn are_near(ours: &Range<usize>, theirs: &Range<usize>) -> bool {
-    ours.start <= theirs.end + LINE_REACH && theirs.start <= ours.end + LINE_REACH
+    ours.start <= theirs.end + REACH && theirs.start <= ours.end + REACH
 }
 
 pub fn share_a_sentence(text: Text, a: &Range<usize>, b: &Range<usize>) -> bool {

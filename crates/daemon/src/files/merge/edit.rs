@@ -150,8 +150,6 @@ fn passages(texts: &Texts, origins: &Origins, changes: &[Change], splices: &[Spl
         let text = spliced(document, head, splices, 0..broken.file.start)
             + file.slice(broken.file.clone())
             + &spliced(document, tail, splices, broken.file.end..file.count());
-        // Where a line was moved to, the document is as it was, and a peer would see no rival in it.
-        let was = if was == found { was + "\u{fffc}" } else { was };
         Passage { after, before, was, text, rival: Some(found) }
     };
     groups.into_iter().filter(|group| group.is_sealed).map(passage).collect()

@@ -1,48 +1,75 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 493 mended, 20 partly mended, 18 open, and 5 that no program can mend.
-Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
-[open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
+One file for each bug that has been found since 0d7b917:
+580 mended, 33 partly mended, 30 open, and 5 that no program can mend.
+Cases that share one cause are one bug. Each file names all its tests and cases.
+`make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
+Tests that are expected to fail have "known issue" in their names.
 `rigs/bug_index.py` writes this page.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
+| [A flush can empty a log whose blobs have been damaged since](flush-empties-a-log-whose-blobs-are-damaged.md) | lost | open | see its file |
+| [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | open | `known_issue_a_line_that_two_editors_type_is_no_proof` |
+| [The same fix in a stale editor, or a cherry-pick, deletes a colleague's line](same-fix-twice-deletes-a-line.md) | lost | open | `known_issue_the_same_fix_in_a_stale_editor_deletes_a_colleagues_line` |
+| [A gap in a history goes unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | open | `known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same` |
+| [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | open | `known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict` |
 | [A dense storm with folders fails after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | open | see its file |
+| [A reader cannot finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | open | `known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost` |
+| [A save whose lines recur is taken for a stale one](recurring-lines-look-stale.md) | wrong | open | `known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stale_one` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | open | see its file |
+| [Versions are listed twice after damage and a failed `open`](versions-are-listed-twice-after-two-faults.md) | wrong | open | `known_issue_versions_are_listed_once_though_damage_and_a_failed_open_come_together` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
-| [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
+| [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | see its file |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
-| [A laptop's history lacked three lines that had been saved on it](history-lacks-three-own-lines.md) | promise | open | see its file |
 | [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | open | see its file |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |
+| [A site stays metered after its last rule is lifted, while its former gateway is shut](metered-outlives-its-rule.md) | promise | open | `known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` |
+| [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | promise | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | see its file |
+| [Without a peer that holds every folder, the council cannot be restored](partial-peers-cannot-restore-the-council.md) | promise | open | `known_issue_a_camp_cannot_restore_the_council_once_the_last_full_peer_is_gone` |
+| [With everyone in contact, a whole peer takes more than four times its text](peers-outgrow-their-text.md) | promise | open | `make test` |
+| [Renaming a top-level folder empties the list of each laptop that chose it](renamed-folder-leaves-the-camps.md) | promise | open | `known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
+| [Two sites that hold only some folders exchange nothing without a full peer](two-camps-exchange-nothing.md) | promise | open | `known_issue_two_camps_exchange_their_folder_with_no_full_peer` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
-| [A write-off waits for good for an empty partial peer beneath another](write-off-waits-for-an-empty-partial-peer.md) | promise | open | see its file |
+| [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
+| [A forced write-off took text that an absent peer still had](forced-write-off-took-an-absent-peers-text.md) | lost | partly mended | `a_replacement_and_a_whole_document_come_back` |
+| [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | partly mended | `a_second_editor_does_not_delete_what_the_first_has_added` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
+| [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | partly mended | `known_issue_a_reader_alone_brings_a_last_key_home_unsealed` |
+| [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | partly mended | `a_council_of_copies_answers_no_read_until_an_operator_restores_it` |
+| [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
+| [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
+| [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
+| [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
+| [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | promise | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
+| [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | promise | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
+| [Fleet, Link, the report and the list of documents left out what mattered](page-left-out-reasons.md) | promise | partly mended | `a paused ship is named as soon as there are markers, though the council gives it time` |
 | [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
+| [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | partly mended | `neighbours.py restart_beside_a_slow_return` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
@@ -50,8 +77,14 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
+| [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
+| [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
+| [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
+| [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
 | [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
+| [After a write-off, backspaces were done again though the text typed in their place was lost](backspaces-were-done-again-without-their-new-text.md) | lost | mended | `nor_are_backspaces_whose_new_text_was_typed_after_them` |
+| [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
 | [The CodeMirror binding stopped saving, and said that all was saved](bound-editor-stopped-saving.md) | lost | mended | `a bound editor goes on saving after %s` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
 | [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
@@ -62,9 +95,14 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A delete within an edit that may have been saved was neither made nor listed](delete-within-a-sent-edit-went-unlisted.md) | lost | mended | `a delete within an edit that may have been saved is listed with it` |
 | [A delta that was coded before a give-up brought the old text back, and an edit to that was lost](delta-outlived-a-give-up.md) | lost | mended | `a_delta_that_was_coded_before_a_give_up_does_not_bring_the_old_text_back` |
 | ["Dismiss" destroyed rescued texts that the page had never shown](dismiss-dropped-unseen-texts.md) | lost | mended | `Dismiss takes only the losses that are drawn, and asks before it drops a text` |
+| [A move out and back erases a camp's history, and ends its `append`](document-moved-out-is-dropped.md) | lost | mended | `a_document_that_was_moved_in_stays_in_use_when_it_is_moved_out_until_a_folder_is_dropped` |
 | [Moving text with the mouse undid a colleague's edit to it](drag-destroys-a-colleagues-edit.md) | lost | mended | `the line moves with the change` |
+| [A camp dropped the only copy of a folder beside a restored base](drop-took-the-only-copy.md) | lost | mended | `a_camp_keeps_a_folder_until_a_base_that_has_lost_its_disk_has_it_again` |
 | [A log that was emptied with its copy lost saved edits, with no report](emptied-log-passed-for-a-new-one.md) | lost | mended | `an_emptied_log_loses_nothing_and_with_its_copy_is_a_loss_until_the_next_commit` |
+| [An emptying took the whole of a document that a removed ship was using](emptying-took-a-removed-ships-manual.md) | lost | mended | `a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited` |
+| [Emptying a document by name took an edit that came after the operator had looked](emptying-took-an-edit-that-had-just-come.md) | lost | mended | `emptying_by_name_is_refused_for_an_edit_that_came_after_the_list` |
 | [Emptying a name from the trash also took an older document of that name, with a ship's edit](emptying-took-an-edited-namesake.md) | lost | mended | `emptying_by_name_spares_an_edited_namesake` |
+| [An old erasure ran again, and a new one missed a stranded secret](erasure-ran-again.md) | lost | mended | `a_kill_does_not_repeat_an_erasure_and_a_wipe_just_after_one_can_be_undone` |
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
 | [A start that could not look a file up left a rebuilt table without its doubt](failed-look-up-skipped-a-rename.md) | lost | mended | `a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up` |
@@ -72,12 +110,18 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
 | [After a write-off, a ship deleted again what it had replaced, though the new text was lost](half-of-a-replacement-was-done-again.md) | lost | mended | `half_of_a_replacement_is_not_done_again_after_a_write_off` |
+| [A ship's versions changed when it came home, and a restore deleted its voyage](history-followed-the-base.md) | lost | mended | `a_ships_version_reads_the_same_after_the_shores_edits_have_entered_its_base` |
+| [Saved lines were in no version](history-lacks-three-own-lines.md) | lost | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [`import` dropped an entry that took the place of "(none yet)"](import-dropped-a-first-entry.md) | lost | mended | `the_same_change_counts_once` |
 | [`import` dropped an entry from a log that ends in an empty line](import-dropped-an-entry-above-an-empty-line.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
 | [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
 | [`import` dropped an entry because the file equalled one of long ago](import-took-a-file-for-a-copy-of-an-old-one.md) | lost | mended | `a_file_that_equals_one_from_before_its_export_is_no_copy_of_that` |
+| [A link in a mirrored file's place replaced its document](link-in-a-files-place.md) | lost | mended | `a_link_in_a_files_place_is_named_and_not_read` |
+| [A listener that edited or threw made a bound editor lose typing, while it said saved](listeners-put-a-bound-editor-out-of-step.md) | lost | mended | `a bound editor goes on saving after an onUnsaved that %s` |
+| [Under `mirror`, a stale save deleted a colleague's lines](mirror-guessed-what-an-editor-had.md) | lost | mended | `no_line_of_a_colleagues_shows_that_an_editor_had_their_others` |
 | [A leader that had joined again without a document pieced it together from a base that was too old](old-base-passed-for-a-missing-one.md) | lost | mended | `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` |
 | [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | mended | `copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
+| [An old emptying deleted a returning ship's new document](old-emptying-took-a-new-document.md) | lost | mended | `an_old_emptying_spares_a_new_document_with_the_same_name_and_text` |
 | [Firefox 115 said “Saved on this laptop”, and saved nothing](old-firefox-saved-nothing.md) | lost | mended | `after a key has thrown, nothing is called saved and no more is taken` |
 | [One old sector of the log threw away saved edits that its copy had](old-sector-of-a-log-hid-its-copy.md) | lost | mended | `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` |
 | [An old table went unnoticed if the other log seemed to follow on from it](old-table-hid-behind-the-other-log.md) | lost | mended | `an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it` |
@@ -90,8 +134,11 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Read errors that passed made a peer replace its table and empty its logs](read-errors-destroyed-a-sound-disk.md) | lost | mended | `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were` |
 | [After a stop between two renames, a rebuilt table no longer said that it may be old](rebuilt-table-lost-its-doubt.md) | lost | mended | `a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys` |
 | [After a crash of the browser, a nearly full storage kept a draft from being recovered](recovery-in-a-full-storage.md) | lost | mended | `a draft that took the room which another gave up is recovered in a full storage` |
+| [A peer that was refilling an empty disk counted as a copy](refilling-disk-counted-as-a-copy.md) | lost | mended | `a_peer_that_is_filling_an_empty_disk_is_no_copy_of_its_own_edits_or_of_others` |
 | [An import that was refused took effect later, and undid a colleague's work](refused-import-took-effect-later.md) | lost | mended | `a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work` |
 | [After a restore, a peer deleted a saved edit that it took for a doubled retry](repeated-edit-taken-for-a-double.md) | lost | mended | `the_same_edit_a_day_later_stays_when_a_backup_from_between_is_put_back` |
+| [An update cut off a logger, a hard link, or a save that had paused](replaced-file-was-unlinked-under-its-writer.md) | lost | mended | `a_logger_that_holds_its_file_open_loses_no_reading` |
+| [A restore to a time deleted good work, or did nothing and said "Restored"](restore-acted-on-a-guessed-time.md) | lost | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Data that was restored in place passed for a restart](restore-in-place-passed-for-a-restart.md) | lost | mended | `data_that_is_put_back_is_a_copy_however_that_is_done` |
 | [A restore under a running peer replaced its lock, and let a second process in](restore-replaced-the-lock.md) | lost | mended | `a_restore_of_every_file_does_not_let_a_second_process_in` |
 | [A retired carrier kept a revoked laptop's edits, and a log that it alone had stayed deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | mended | `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` |
@@ -103,15 +150,21 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
+| [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
+| [A new file took a stale base, and replaced another document](stale-base-led-a-new-file-into-an-old-document.md) | lost | mended | `a_new_file_never_goes_into_the_document_of_an_old_one` |
 | [A stale buffer wiped a new document of the same name](stale-buffer-wiped-a-namesake.md) | lost | mended | `a_stale_buffer_deletes_nothing_of_a_new_document_that_has_taken_its_name` |
 | [A second, stale give-up emptied the mended document](stale-give-up-emptied-the-new-text.md) | lost | mended | `a_give_up_that_was_asked_before_another_was_read_spares_the_new_text` |
+| [After `git clean -fdx`, a stale save deleted a colleague's line](stale-save-after-git-clean.md) | lost | mended | `a_stale_save_deletes_no_colleagues_line_after_the_bases_were_removed` |
 | [Typing that a paused tab took back stayed in silence, if another tab had saved it](taken-back-typing-stays.md) | lost | mended | `typing that a paused tab takes back is deleted or listed, though another has saved it` |
 | [After a write-off, text that both sides had replaced is deleted again, though both new texts are lost](text-that-both-replaced-is-deleted-again.md) | lost | mended | `text_that_both_sides_replaced_stays_if_both_new_texts_are_lost` |
 | [Two histories of the ledger were taken for one, and saved edits vanished](two-histories-taken-for-one.md) | lost | mended | `histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer` |
 | [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [Two peers wrote one `data` folder, and saved lines vanished](two-peers-wrote-one-data-folder.md) | lost | mended | `two_folders_that_share_their_data_do_not_run_together` |
+| [A wording that was being typed for a conflict was thrown away](typed-wording-was-thrown-away.md) | lost | mended | `a wording that is being typed outlasts other conflicts, a colleague's key and their settlement` |
 | [An undo selected a colleague's new passage, and the next key deleted that](undo-selected-a-colleagues-passage.md) | lost | mended | `an undo does not select the text that has replaced %s of an old selection` |
 | [A peer took out one copy of a doubled entry while a colleague deleted the other](undoing-a-double-lost-both-copies.md) | lost | mended | `a_doubled_entry_stands_once_whichever_copy_a_colleague_deletes` |
+| [A save that paused or broke off deleted the rest of its document](unfinished-save-was-imported.md) | lost | mended | `so_is_one_that_has_its_users_change_above_the_cut_or_across_it` |
+| [A warning that could not be printed ended `mirror`, and made `edit` delete its copy](unprintable-warning-ended-a-command.md) | lost | mended | `a_warning_that_cannot_be_printed_ends_nothing` |
 | [A give-up or a write-off dropped text that a peer held and did not show, with no report](unshown-text-went-unreported.md) | lost | mended | `edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_up` |
 | [Six storms in 5,000 failed, and one seemed to lose an edit on a damaged disk](untraced-failures-of-plain-storms.md) | lost | mended | `every_kept_history_passes` |
 | [The way out of a fork dropped an edit in silence](way-out-of-a-fork.md) | lost | mended | `an_import_names_every_file_whose_edits_stayed_on_a_retired_laptop` |
@@ -125,11 +178,15 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
+| [Deleting a document that is arriving answers `damaged`](arriving-document-is-called-damaged.md) | wrong | mended | `a_document_that_is_arriving_is_not_called_damaged_when_it_is_to_be_deleted` |
+| [The bill and the silence go by the roster, which may not know who is aboard](bill-goes-by-the-roster.md) | wrong | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
+| [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
 | [After a change of folders, status speaks of a new name, site or address](change-of-folders-is-called-a-new-name.md) | wrong | mended | see its file |
 | [A click could settle another conflict](click-settled-another-conflict.md) | wrong | mended | `a link opens the conflict that it stands over, which is shown in its line` |
 | [A click in the preview ticked another box](click-ticked-the-box-above.md) | wrong | mended | `the box under the pointer stays there when a colleague %s` |
+| [`give-up` denied what it had done, and `status` dated a removal that would not come](commands-said-what-was-not-so.md) | wrong | mended | `the_policy_is_dated_only_if_it_will_remove_all` |
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
 | [A laptop was confirmed with 1 of 21 documents](confirmed-on-a-stale-word.md) | wrong | mended | `a_gateways_word_from_before_an_outage_confirms_nobody` |
 | [A peer was `confirmed` and `fresh` without stranded text that its neighbours showed](confirmed-without-a-neighbours-stranded-text.md) | wrong | mended | `a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows` |
@@ -147,11 +204,14 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A document that vanished together with both copies of the store's head was never fetched again](document-vanished-with-the-head.md) | wrong | mended | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
 | [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` |
 | [The page saved a draft a second time on an old disk](draft-doubled-on-an-old-disk.md) | wrong | mended | `typing that may have been saved does not go in again, though nothing stands in its place` |
+| [After a rename, `edit` saved a wholly new text into another document](edit-saved-into-another-document.md) | wrong | mended | `an_edit_stays_with_its_document_through_a_rename_though_every_word_changes` |
 | [The editor showed an emoji that the peer had as two U+FFFD](emoji-in-halves.md) | wrong | mended | `an emoji that comes in halves is saved whole, and a lone half is shown as it is saved` |
 | [A document whose text had been emptied was said to be kept](emptied-document-was-called-kept.md) | wrong | mended | `a_rename_that_crosses_an_emptying_is_not_said_to_have_kept_the_text` |
 | [After an upgrade, a document that had been given up and left empty was on some peers only](empty-successor-was-on-some-peers-only.md) | wrong | mended | `one_that_was_left_empty_reaches_the_peers_that_read_of_it_after_their_upgrade` |
 | [Emptying the trash took what its operator had not seen](emptying-took-unseen-trash.md) | wrong | mended | `emptying the trash spares what a colleague has put there since the question was asked` |
 | [`--encoding` garbled a file that Driftline had written](encoding-garbled-an-exported-file.md) | wrong | mended | `a_file_means_the_same_in_any_encoding_and_with_any_line_ends` |
+| [`--encoding` garbled lines that nobody had touched](encoding-garbled-exported-files.md) | wrong | mended | `an_encoding_garbles_no_file_that_was_exported` |
+| [A line landed in another's log entry unmarked, while sound entries were a conflict](entries-of-two-authors-were-mixed-or-disputed.md) | wrong | mended | `a_line_that_lands_under_anothers_new_heading_is_a_conflict` |
 | [Escape seemed to cancel a retirement](escape-seemed-to-cancel-a-retirement.md) | wrong | mended | `a request that the council cannot decide promises nothing, and Escape does not pass for cancelling it` |
 | [An edit that had moved was called `exact` after damage had taken its report](exact-after-a-damaged-report.md) | wrong | mended | `a_report_that_is_damaged_is_made_anew_from_its_receipt` |
 | [After an upgrade, an edit was reported `exact` though its neighbours had changed sides](exact-after-an-upgrade-with-changed-sides.md) | wrong | mended | `a_passage_rests_on_the_next_character_once_its_author_has_deleted_the_one_that_it_began_at` |
@@ -165,6 +225,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
 | [An edit that died twice is `exact` though the fleet had deleted its anchor](first-anchor-is-forgotten.md) | wrong | mended | `a_look_between_two_issues_keeps_the_first_anchor` |
 | [An edit that the first release made at sea merges with no conflict shown](first-releases-edits-have-no-seals.md) | wrong | mended | `an_unsent_edit_that_meets_a_correction_is_a_conflict` |
+| [A bit in `usage.json` silences the whole site](flipped-bit-uses-up-the-budget.md) | wrong | mended | `a_count_that_the_disk_has_changed_is_not_believed` |
 | [An edit that went along with a moved anchor was called `exact`](follower-called-exact.md) | wrong | mended | `an_edit_that_goes_along_with_a_moved_anchor_has_moved` |
 | [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | mended | `an_edit_that_follows_an_unclaimed_move_is_moved` |
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
@@ -172,9 +233,12 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [What changed while a folder was dropped is dated before the drop](gap-in-a-history-is-dated-too-early.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [A removed ship's edit to a document that was given up got no report, and its sound disk was blamed](give-up-blames-a-sound-disk.md) | wrong | mended | `a_removed_peers_edit_is_reported_whenever_its_document_is_given_up` |
 | [`give-up` began a document anew with a scrap, and not with what could be read](give-up-kept-only-a-scrap.md) | wrong | mended | `a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out` |
+| [A give-up was agreed before its successor had left the laptop](give-up-overtook-its-text.md) | wrong | mended | `a_successor_that_is_on_its_way_is_neither_missing_nor_made_empty` |
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
+| [A guest never gets a renamed folder, and at a camp cannot list](guest-lacks-moved-documents.md) | wrong | mended | `a_guest_gets_the_documents_that_were_moved_into_its_folder` |
 | [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
+| [The History page showed another document, and offered to erase it](history-page-showed-another-document.md) | wrong | mended | `the page stays with its document through a rename, a reload, an erasure and the trash` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | mended | `a_change_goes_to_its_own_line_among_twins` |
 | [A large import was cut in mid-line](import-cut-a-line-in-two.md) | wrong | mended | `a_large_paste_leaves_the_line_below_it_to_a_colleague` |
 | [`import` doubled a last line in brackets that both sides had corrected alike](import-doubled-a-correction-in-brackets.md) | wrong | mended | `the_same_change_counts_once` |
@@ -198,10 +262,14 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`import` puts any line that is indented further ahead of a colleague's, with no warning](import-takes-a-deeper-line-for-a-note.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
 | [`import` took one `---` rule for another](import-takes-a-rule-for-its-twin.md) | wrong | mended | `a_rule_is_not_taken_for_its_twin` |
 | [`import` put a colleague's change on the wrong row, if two rows had swapped their times](import-took-swapped-rows-for-corrected.md) | wrong | mended | `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` |
+| [`import` typed a section again that a colleague had deleted](import-typed-a-deleted-section-again.md) | wrong | mended | `lines_that_only_a_colleague_has_touched_stay_deleted` |
 | [A file with no base doubled lines on a ship that was cut off](import-with-no-base-on-a-cut-off-ship.md) | wrong | mended | `a_file_with_no_base_adds_to_no_document_while_its_site_is_cut_off` |
 | [`import` took bases that it could not use for none, and misnamed files](import-without-its-bases.md) | wrong | mended | `a_base_that_cannot_be_read_or_written_is_not_taken_for_none` |
 | [An imported line lost its spaces and its end, if a colleague deleted the line that it replaced](imported-line-lost-its-spaces.md) | wrong | mended | `a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole` |
+| [An import, or an edit on a metered link, garbled a word with no conflict](imports-and-metered-edits-passed-for-live-typing.md) | wrong | mended | `an_import_is_never_live_typing` |
 | [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
+| [Keep was overruled in silence, and a kept conflict came back](keeping-a-passage-left-no-record.md) | wrong | mended | `a_conflict_that_is_kept_does_not_come_back` |
+| [A killed import's request arrived after the next import, and doubled its lines](killed-imports-request-arrived-late.md) | wrong | mended | `a_killed_imports_request_that_arrives_after_the_next_import_doubles_nothing` |
 | [`lacks` left out a run of which the peer had only a part](lacks-part-of-a-run.md) | wrong | mended | `a_run_is_lacking_until_all_of_it_has_come` |
 | [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | mended | `an_idle_council_is_not_restored_while_the_request_is_on_its_way` |
 | [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | mended | `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` |
@@ -241,13 +309,17 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`policy --warn-after` turned automatic removal back on](policy-completed-from-an-old-ledger.md) | wrong | mended | `half_a_policy_is_not_completed_from_an_old_ledger` |
 | [The preview left out lines such as `[14:00]: Calm`](preview-hid-log-lines.md) | wrong | mended | `a line of a log is not taken for the definition of a link` |
 | [A large preview was out of date for 29 s, or printed blank](preview-was-stale-or-blank-on-paper.md) | wrong | mended | `paper gets the whole text while the preview is still being made, and the screen says that it is` |
+| [The times that `history` and `trash` printed did not undo a wipe](printed-time-did-not-undo-the-wipe.md) | wrong | mended | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [A line that was put back was run into a later one](put-back-ran-into-a-later-line.md) | wrong | mended | `a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it` |
+| ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
+| [After a lost disk, a saved edit's retry was refused with no word of doubt](refusal-denied-an-earlier-try.md) | wrong | mended | `a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
 | [The report forgot that refused text had been added](refused-text-was-added-twice.md) | wrong | mended | `the report remembers that refused text was added, though it has been corrected since` |
 | [A revocation that was answered 503 was carried out later](rejected-motion-took-effect.md) | wrong | mended | `a_motion_that_may_have_left_is_never_called_rejected` |
 | [A removed peer took a shipmate's delete for its own side's, though the cut that it held showed a rival](removed-peer-forgot-the-cut-that-it-held.md) | wrong | mended | `a_shipmates_delete_is_a_rival_if_the_cut_that_a_removed_peer_holds_has_it_and_lacks_the_edit` |
+| [With the other site removed, the only copy gave no warning](removed-site-counted-as-no-loss-of-a-copy.md) | wrong | mended | `a_site_knows_that_its_edits_have_no_other_copy_while_the_other_site_is_removed` |
 | [After damage, an `unchecked` report went back to `exact` with no look](reopened-case-revived-an-exact.md) | wrong | mended | `a_provisional_exact_is_taken_back_as_soon_as_damage_takes_its_case` |
 | [A word that an input method had only opened again was left beside its result](reopened-word-left-beside-its-result.md) | wrong | mended | `so is one that ends at once, even a word that was only opened again: %j, %j` |
 | [A report had an imported phrase backwards](report-had-an-imported-phrase-backwards.md) | wrong | mended | `report_of_an_import_has_its_words_backwards` |
@@ -258,6 +330,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
 | [On a peer with some folders, a restore of all documents does not say that it leaves the rest](restore-all-does-not-name-its-folders.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
 | [The council was restored beside four living voters](restored-beside-slow-voters.md) | wrong | mended | `slow_voters_that_wait_for_a_paused_leader_are_not_given_up` |
+| [Two restores at once doubled texts, and a large one stopped half-way](restores-at-once-doubled-texts.md) | wrong | mended | `two_runs_at_once_leave_one_copy` |
 | [A resumed base could come without its stubs, and a retry then took effect twice](resumed-base-lacked-its-stubs.md) | wrong | mended | `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` |
 | [After a lost disk, the retry of a rename moved another document](retried-rename-moved-another-document.md) | wrong | mended | `the_retry_of_a_rename_moves_no_other_document_after_a_lost_disk` |
 | [A retry by name took effect again, in another document](retry-by-name-reached-another-document.md) | wrong | mended | `a_retry_by_name_is_known_after_any_number_of_renames` |
@@ -267,23 +340,31 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place` |
 | [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
+| [Importing a salvage published documents again that had been deleted or renamed](salvage-brought-back-deleted-documents.md) | wrong | mended | `a_salvage_brings_back_no_document_that_was_deleted_or_renamed` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
+| [A salvage left out renames and deletions that were stranded](salvage-left-out-stranded-renames.md) | wrong | mended | `a_salvage_has_the_names_that_a_retired_peer_gave_at_sea` |
+| [A salvage had crossed lines of a trashed document in the wrong order](salvage-reordered-the-trash.md) | wrong | mended | `a_salvage_has_crossed_lines_of_a_trashed_document_in_their_order` |
+| [A search answered 404 if any document was renamed meanwhile](search-failed-beside-a-rename.md) | wrong | mended | `a_search_finds_every_document_while_they_are_renamed` |
 | [Search left documents and phrases out in silence](search-left-things-out.md) | wrong | mended | `every_match_is_counted` |
 | [A second `give-up` brought back text that had been deleted since the first](second-give-up-brought-deleted-text-back.md) | wrong | mended | `a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_since` |
+| [Typing that was placed twice forgot which changes it had crossed](second-restart-hid-a-late-conflict.md) | wrong | mended | `typing that crossed a change still says so after a second restart (sent: %s)` |
 | [Shipmates who typed together at sea raised conflicts, and their seals piled up](shipmates-object-to-each-other.md) | wrong | mended | `shipmates_who_take_turns_at_rewriting_each_others_words_raise_nothing` |
 | [An edit was called shown on a peer that lacked its folder](shown-in-a-folder-that-is-not-held.md) | wrong | mended | `a_camp_does_not_say_that_it_shows_an_edit_to_a_folder_that_it_lacks` |
 | [A side had its rival's correction in it](side-had-a-rivals-correction.md) | wrong | mended | `a_correction_inside_a_rivals_paste_is_no_part_of_the_other_side` |
+| [`restore-council` on a silent site forked a living fleet](silent-site-restored-a-living-council.md) | wrong | mended | `a_silent_site_does_not_restore_a_council_that_it_has_not_asked` |
 | [A draft was saved twice, because an id was skipped after `base-too-old`](skipped-id-let-a-draft-be-saved-twice.md) | wrong | mended | `an edit whose base was too old leaves no id unused, under which an older draft would be saved again` |
 | [A ticket that was made under a slow clock died when the clock was set right](slow-clock-ended-a-ticket.md) | wrong | mended | `a_ticket_outlives_the_setting_of_a_slow_leaders_clock` |
 | [A snapshot that was written back in place after a crash passed for a restart](snapshot-put-back-after-a-crash.md) | wrong | mended | `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` |
 | [Space deleted a search hit for everyone](space-deleted-a-search-hit.md) | wrong | mended | `no key replaces a search hit: Space scrolls, until %s begins editing` |
+| [Space typed into a document after a key had scrolled a search hit](space-typed-into-a-search-hit.md) | wrong | mended | `Space types nothing after %s has scrolled a search hit` |
 | [A volume that turned read-only at a failed sync could show the commit that had failed](stand-in-shows-a-commit-that-failed.md) | wrong | mended | `a_stand_in_shows_no_commit_that_could_be_neither_synced_nor_taken_back` |
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
+| ["55 psi" and "45 bar" gave "55 bar", unmarked](two-changes-to-one-sentence-merged-unmarked.md) | wrong | mended | `changes_within_one_sentence_are_a_conflict_after_a_short_outage_too` |
 | [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |
 | [Two restores of a long text stood twice](two-long-restores-stood-twice.md) | wrong | mended | `the_second_copy_of_a_long_settlement_goes` |
@@ -295,17 +376,18 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [An open tab sent its typing to another peer that had taken the address](typing-went-to-another-peer.md) | wrong | mended | `typing is not sent to another peer that has taken the address` |
 | [With no receipt, `import` guessed wrongly whether a failed import was saved](unanswered-import-is-guessed-at.md) | wrong | mended | `a_file_that_changed_after_an_unanswered_import_is_left_to_the_peer_that_has_the_receipt` |
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
+| [Undo put a number back beside the one that had replaced it](undo-joined-two-numbers.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
 | [Storms with folders fail in ways that are not traced](untraced-failures-with-folders.md) | wrong | mended | `rigs/lab/histories` |
 | [`voters` named another laptop when the operator's roster was old](voters-by-an-old-roster.md) | wrong | mended | `an_operator_with_an_old_roster_names_the_present_bearer_as_a_voter` |
 | [A document that was watched but not open was called fresh while a paste was on its way](watched-but-not-open-called-fresh.md) | wrong | mended | `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` |
 | [The last columns of a wide table were not on the paper](wide-table-cut-off-on-paper.md) | wrong | mended | `a table of a month's days fits on paper` |
 | [Text vanished, and deleted text came back, while another's edit was withdrawn](withdrawn-text-vanishes.md) | wrong | mended | `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` |
-| [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | mended | `woken_tab_types_before_its_own_words` |
 | [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
 | [After a write-off, a peer that had dropped the folder kept its `exact`](write-off-in-a-dropped-folder.md) | wrong | mended | `a_retired_camp_takes_back_its_exact_after_a_write_off_in_a_dropped_folder` |
 | [After a lost disk, a write-off gave a report too little text, or a loss that was none](write-off-misreported-after-a-lost-disk.md) | wrong | mended | `rigs/lab/histories/old-disk-passes-a-write-off.txt` |
 | [A cut was written off on a word from before a retirement](write-off-on-a-word-from-before-a-retirement.md) | wrong | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
+| [Reports blamed an old copy on a peer that never had one](write-off-was-blamed-on-an-old-copy.md) | wrong | mended | `an_edit_just_after_a_write_off_is_not_blamed_on_an_old_copy` |
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
 | [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
 | [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |
@@ -324,6 +406,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [With a cut full of holes, catching up stops the sender](delta-over-holes-is-quadratic.md) | hang | mended | `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` |
 | [`import` took quadratic time on lines that repeat](diff-of-repeating-lines.md) | hang | mended | `a_million_readings_that_repeat_are_all_found_again` |
 | [`join --find-again` ignored the ticket's address for a member that it knew](find-again-ignored-new-addresses.md) | hang | mended | `a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address` |
+| [A folder is `leaving` for ever once the only base has dropped one](folder-leaves-for-ever.md) | hang | mended | `a_camp_drops_a_folder_though_the_only_voter_has_chosen_few` |
 | [A fork went unnamed, and the peers of one side lost each other](fork-not-named.md) | hang | mended | `two_sides_that_have_removed_each_other_both_name_the_fork` |
 | [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | mended | `rigs/lab/tests/simulated/full_disks.rs` |
 | [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `import_is_quadratic_beside_a_long_word` |
@@ -336,14 +419,18 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [One edit with many patches on a long line froze every tab that had it open](many-patches-froze-the-editor.md) | hang | mended | `ten thousand changes to one long line of emoji are shown` |
 | [A peer that had been mended never offered its copy to a damaged leader](mended-peer-offered-no-remnant.md) | hang | mended | `a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader` |
 | [After a one-way outage, a parent never sends on a metered link again](metered-link-stays-stalled-one-way.md) | hang | mended | `every_kept_history_passes` |
+| [One mishap stopped all of a mirror](mirror-stopped-for-one-mishap.md) | hang | mended | `a_mirror_goes_on_when_its_folder_is_moved_or_its_bases_are_removed` |
+| [After a start on a full disk, Python never found the peer](never-announced-after-a-full-disk.md) | hang | mended | `a_peer_that_could_not_say_where_it_runs_does_so_once_it_can` |
 | [Newcomers were locked out of text that they held](newcomers-were-locked-out.md) | hang | mended | `two_newcomers_that_are_cut_off_together_go_on_with_what_has_come` |
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
+| [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |
 | [The policy removes a member that is catching up, again and again](policy-outruns-a-catch-up.md) | hang | mended | `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` |
 | [A power cut made a sound disk count as a copy](power-cut-made-a-copy.md) | hang | mended | `a_power_cut_that_loses_the_logs_change_times_makes_no_copy` |
+| [Python sent a huge append for ever, and waited a minute for a frozen peer](python-waited-past-its-patience.md) | hang | mended | `far_too_much_is_refused_like_a_little_too_much` |
 | [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines` |
 | [An older copy did not reach a damaged leader through a peer that was damaged too](remnant-stops-at-a-damaged-peer.md) | hang | mended | `an_older_copy_passes_through_a_peer_that_is_damaged_too` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | mended | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
@@ -353,6 +440,8 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
 | [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
 | [With short contacts, a ship never left a dead parent](ship-never-leaves-a-dead-parent.md) | hang | mended | `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` |
+| [A ship stays cut off if only its partial laptop can reach the shore](site-cut-off-behind-a-full-laptop.md) | hang | mended | `a_ship_with_most_of_the_fleet_joins_the_shore_by_a_laptop_that_lacks_folders` |
+| [A small file that could not be put right ended the start](small-file-ended-a-start-on-a-full-disk.md) | hang | mended | `a_file_that_cannot_be_put_right_is_read_from_its_spare_until_it_can` |
 | [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | mended | `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` |
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -373,20 +462,24 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A forged ledger at the last index left no room to restore the council, so the liar could never be revoked](forged-ledger-leaves-no-room-to-restore.md) | security | mended | `however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council` |
 | [Forged ledgers could revive a dead ticket or a withdrawn order, hide a thief's name, or make `revoke` say "done"](forged-ledger-revives-a-signature.md) | security | mended | `crates/protocol/src/ledger/tests/forgeries.rs` |
 | [One member with a changed program could revoke the founder, or put a motion in an operator's name](forged-motion-or-ledger-changes-the-roster.md) | security | mended | `no_forged_ledger_admits_or_appoints_anyone` |
+| [Idle connections locked the owner out under a low limit on open files](idle-connections-under-a-low-limit.md) | security | mended | `idle_strangers_do_not_lock_the_owner_out_under_a_low_limit_on_open_files` |
 | [`import` published a peer's key and token](import-published-a-peers-key.md) | security | mended | `an_import_leaves_out_a_peers_own_folder` |
 | [Any link could sign the browser out](link-signed-the-browser-out.md) | security | mended | `a link with a bad token signs nobody out` |
 | [Revoke on the page could hit a member of the thief's choice](page-revoked-by-name.md) | security | mended | `the page names a member by its key, which no renaming changes` |
 | [After a folder had been copied, other users could read the password of a proxy](proxy-password-after-a-copy.md) | security | mended | `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` |
 | [An operator whose roster was old revoked the wrong laptop, and was told of success](revocation-by-an-old-roster.md) | security | mended | `an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked` |
+| [An accepted revocation was dropped in silence when its request ended](revocation-ended-with-its-request.md) | security | mended | `an_accepted_revocation_outlasts_its_request_and_a_restart` |
 | [A stranger that never acknowledged made a peer keep every packet that it was sent](stranger-fills-the-memory.md) | security | mended | `a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten` |
 | [The reason for a retirement could command the terminal of whoever read it](text-commands-the-terminal.md) | security | mended | `nobody_s_text_commands_the_terminal` |
 | [A thief escaped `revoke` by changing the name or the site of the laptop, or turned it on another](thief-escapes-by-renaming.md) | security | mended | `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` |
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
+| [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
+| [A camp is not told that its rename has lost](camp-is-not-told-of-a-lost-rename.md) | promise | mended | `a_camp_is_told_that_its_rename_has_lost_to_a_move_out_of_its_folders` |
 | [Two partial laptops that have moved to one camp do not link](camps-that-moved-together-do-not-link.md) | promise | mended | `every_kept_history_passes` |
 | [The checker forbade a true `unchecked`](checker-forbade-a-true-unchecked.md) | promise | mended | see its file |
 | [The checker said that a ship held an insert without its anchor](checker-misread-a-preview-at-the-end.md) | promise | mended | `a_ship_that_ends_on_a_preview_is_late_and_its_text_is_right` |
@@ -400,6 +493,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A document that had been given up stayed damaged for good](closed-document-stayed-damaged.md) | promise | mended | `a_document_that_was_given_up_needs_no_neighbour_after_damage` |
 | [With no checkpoints, a peer read each long journal every two minutes](compactions-in-vain.md) | promise | mended | `a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
+| [On a phone, the conflict panel hid the text](conflict-panel-hid-the-text.md) | promise | mended | `on a small phone, the conflicts leave room for a linked passage, and for the text under Find` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [Under heavy typing, a council of five copies was not restored](council-of-copies-is-not-restored-under-load.md) | promise | mended | `an_order_to_restore_goes_on_from_the_last_one_only_if_it_follows_at_once` |
 | [A peer whose folders are still arriving can restore the council, and then hides what it lacks](council-restored-while-folders-arrive.md) | promise | mended | see its file |
@@ -408,22 +502,28 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A crew stopped syncing when only some of it was admitted again](crew-of-which-one-is-back.md) | promise | mended | `a_crew_of_which_one_is_back_goes_on_syncing` |
 | [A crew wrote apart after one of it was removed again](crew-writes-apart.md) | promise | mended | `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` |
 | [Silent connections held up a new client of a busy peer](crowd-holds-up-a-busy-peer.md) | promise | mended | `the_owner_does_not_wait_a_turn_for_each_stranger_in_the_queue` |
+| [Near its budget, a site ends the day's contact with work left](daily-contact-ends-early.md) | promise | mended | `a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits` |
 | [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
+| [One damaged document in the trash stopped all emptying](damaged-document-blocked-the-emptying.md) | promise | mended | `a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied` |
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | mended | `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` |
 | [The demo now and then did not start, because a port was taken](demo-loses-its-port.md) | promise | mended | `no_port_is_one_that_another_program_could_be_handed` |
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |
 | [A folder could not be dropped while one voter of three was away](drop-waits-for-an-absent-voter.md) | promise | mended | `a_camp_drops_a_folder_while_one_of_two_voters_that_have_chosen_all_is_away` |
+| [A folder that is dropped as it arrives is fetched in full](dropped-folder-is-fetched-in-full.md) | promise | mended | `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` |
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
 | [An emptied `data` that was a link was never filled again](emptied-data-behind-a-link.md) | promise | mended | `an_emptied_data_folder_behind_a_link_is_filled_again` |
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
+| [A document that two operators emptied was kept for ever, out of sight](emptied-twice-was-kept-for-ever.md) | promise | mended | `a_document_that_two_operators_empty_apart_loses_its_text_whoever_had_more_of_it` |
 | [A peer that asked for a document that nobody had was left with an empty one](empty-base-made-a-document.md) | promise | mended | `rigs/lab/histories/seals-that-never-were.txt` |
 | [An empty disk at a silent site said that no member was in reach](empty-disk-at-a-silent-site.md) | promise | mended | `an_empty_disk_at_a_silent_site_says_why_it_finds_nobody_until_its_shipmate_is_on` |
 | [An edit that changed nothing was reported as `unchecked`](empty-edit-was-unchecked.md) | promise | mended | `an_empty_edit_that_a_shipmate_delivers_is_already_gone_though_damage_has_taken_it_from_its_author` |
 | [A journal's entry referred back into a flush that damage had taken](entry-leaned-on-a-lost-flush.md) | promise | mended | `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author` |
 | [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | mended | `a_fleet_that_is_founded_old_weighs_what_one_does_that_has_aged` |
 | [A full disk that went read-only was still called full](failed-disk-was-still-called-full.md) | promise | mended | `a_full_disk_that_then_fails_is_no_longer_called_full` |
+| [After a first export had failed, a file of that name was refused for good](failed-first-export-blocked-a-file.md) | promise | mended | `no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch` |
 | [A leader that was run with `--clock-scale` removed a member long before the policy's time](fast-leader-removes-members-early.md) | promise | mended | `a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them` |
 | [`join --find-again` failed if `contacts.json` was missing](find-again-needed-contacts.md) | promise | mended | `a_member_with_no_contacts_is_given_some_of_its_own_fleet` |
+| [`export` and `mirror` failed where a folder cannot be synced](folder-that-cannot-be-synced.md) | promise | mended | `a_folder_that_cannot_be_synced_is_no_failure_but_a_failing_disk_is` |
 | [A member's edit follows a moved one, and is not reported](follower-of-a-moved-edit-is-quiet.md) | promise | mended | `so_is_it_of_what_it_typed_on_from_there` |
 | [A member's edit followed another peer's moved passage, with no report](follower-of-anothers-moved-passage-is-quiet.md) | promise | mended | `so_is_it_if_it_typed_inside_anothers_passage_that_has_moved` |
 | [The advice for a fork could leave a fleet with no operator](fork-advice-left-no-operator.md) | promise | mended | `the_advice_for_a_fork_keeps_an_operator` |
@@ -437,9 +537,11 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A give-up made a sound peer doubt its receipts](give-up-passed-for-an-old-disk.md) | promise | mended | `a_give_up_of_carried_seals_is_no_sign_of_an_old_disk` |
 | [A member in good standing was re-anchored because 48 hours ran out](good-standing-reanchored.md) | promise | mended | `a_member_in_good_standing_is_not_reanchored_however_long_it_is_away` |
 | [The page said that an edit on one disk would survive anything](held-by-everyone-on-one-disk.md) | promise | mended | `an edit that only one laptop has is not said to be held by everyone` |
+| [History filled the disk, held up saves, or lost more than a fault had hit](history-files-after-a-failure.md) | promise | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
 | [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | mended | `two_wordings_of_a_line_both_stay_whole_as_a_conflict` |
 | [An `init` or `join` that was cut short could neither be run again nor its peer started](interrupted-init-could-not-be-repeated.md) | promise | mended | `a_peer_that_was_left_unfinished_cannot_run_and_can_be_made_again` |
+| [`invite` made no ticket if it was asked for as the link dropped](invitation-waited-as-the-link-dropped.md) | promise | mended | `an_invitation_that_is_asked_for_as_the_link_drops_still_makes_a_ticket` |
 | [A folder that could not be joined waited with no reason](joining-a-folder-gave-no-reason.md) | promise | mended | `a_camp_says_whom_to_ask_about_a_document_that_does_not_arrive` |
 | [The judge missed the anchor of a moved edit, beyond six deleted characters](judge-missed-a-distant-anchor.md) | promise | mended | `the_anchor_of_a_moved_insert_may_be_beyond_the_recorded_characters_if_those_are_deleted` |
 | [A small volume that others' large pastes have filled does not recover](large-pastes-fill-the-disk-again.md) | promise | mended | `large_pastes_fill_the_disk` |
@@ -461,8 +563,10 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [Two crews in reach of each other took four minutes to link](metered-crews-are-slow-to-find-each-other.md) | promise | mended | `a_removed_crew_soon_finds_a_ship_that_comes_into_reach_after_a_long_outage` |
+| [After a start at sea, no new file became a document](mirror-refused-new-files-at-sea.md) | promise | mended | `a_new_file_becomes_a_document_after_a_start_at_sea` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
 | [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
+| [A disk that refused edits still made new documents](nearly-full-disk-took-new-documents.md) | promise | mended | `a_disk_that_refuses_edits_makes_no_empty_documents` |
 | [After an upgrade, a report says `unchecked` though its author deleted nothing there](needless-unchecked-after-an-upgrade.md) | promise | mended | `a_passage_rests_on_the_next_character_once_its_author_has_deleted_the_one_that_it_began_at` |
 | [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | mended | `rigs/lab/src/fleet/outcomes.rs` |
 | [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | mended | `a_new_link_at_rest_is_not_said_to_owe_a_document` |
@@ -490,16 +594,19 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A pause that was taken on a full disk was gone after a restart](pause-on-a-full-disk-is-forgotten.md) | promise | mended | `a_rule_that_cannot_be_written_holds_with_a_warning_until_it_can` |
 | [The policy removed a member whose edits were on their way ashore](policy-outruns-a-hand-in.md) | promise | mended | `the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore` |
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
+| [Turning the policy on removed a member that was catching up](policy-turned-on-in-mid-catch-up.md) | promise | mended | `a_policy_that_is_turned_on_does_not_remove_a_ship_that_is_catching_up` |
 | [A preview that is made from summaries can be refused, and the whole base then comes in one piece](preview-from-summaries-is-refused.md) | promise | mended | `a_preview_keeps_the_marker_of_a_delete_that_waited_on_the_link` |
 | [The judge denied a true reason for `moved`](provisional-report-gives-another-reason.md) | promise | mended | `test_a_footing_is_a_character_of_a_checkpoint_that_its_author_held` |
 | [After a restore, an edit that was typed beside stranded text had no report](quiet-report-after-a-restore.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_reported_if_its_disk_was_put_back` |
 | [An edit is said to have reached another site, while its folder is still on the way there](reach-counts-a-folder-that-is-arriving.md) | promise | mended | `a_camp_whose_folders_are_arriving_is_no_copy` |
 | [A read error that passed undid an edit of the settings, or brought back an old token](read-error-undid-an-edit-of-the-settings.md) | promise | mended | `a_read_error_does_not_undo_an_edit` |
+| [A report that had been read was announced as new](read-report-was-announced-again.md) | promise | mended | `a report that was read is no news when only its digest changes, as it does on becoming final` |
 | [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A preview that was refused again and again stopped the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | mended | `a_refused_preview_holds_up_no_other_document` |
 | [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | mended | see its file |
 | [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | mended | `a_pause_shortens_when_the_link_proves_faster_and_never_grows` |
+| [A colleague's rename opened a private folder to all users](rename-opened-a-private-folder.md) | promise | mended | `a_private_folder_stays_private_through_a_rename` |
 | [Renaming a hub cut off the ships that dialled it by `[addresses]`](renamed-hub-is-not-dialled.md) | promise | mended | `an_address_from_the_settings_is_still_tried_when_its_peer_is_renamed` |
 | [Renaming a hub cut off the ships that reached it by `[addresses]` and TCP](renamed-hub-is-not-tunnelled-to.md) | promise | mended | `a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed` |
 | [After a folder was added at sea, nothing could be renamed or deleted](renames-wait-for-another-folder.md) | promise | mended | `only_the_names_in_a_folder_that_is_yet_to_come_wait_for_it` |
@@ -511,6 +618,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A retry of a saved edit got 503 while its damaged peer joined again](retry-put-off-while-joining-again.md) | promise | mended | `the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once` |
 | [A returned member's edits waited for the council](returned-members-edits-wait-for-the-council.md) | promise | mended | `a_returned_members_edits_reach_another_site_without_the_council` |
 | [A sound ship took its own carried edits for a sign of a lost disk](returning-ship-doubted-its-receipts.md) | promise | mended | `a_sound_ship_that_comes_home_document_by_document_is_in_no_doubt` |
+| [A returning ship sent back the markers that it had just fetched, ahead of its one line](returning-ship-sent-the-markers-back.md) | promise | mended | `a_returning_ship_does_not_send_back_the_markers_that_it_has_just_fetched` |
 | [Shipmates showed different texts if a revoked peer's edit was stranded aboard, and the fleet had it](revoked-peers-delivered-edit-keeps-shipmates-apart.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_the_fleet_has_the_edit_before` |
 | [A revoked peer's text stayed on an old copy, so that peers in contact showed different texts](revoked-text-stays-on-an-old-copy.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` |
 | [A scenario failed now and then on an `unchecked` that was true](scenarios-refute-a-true-unchecked.md) | promise | mended | `cleanup_need_not_wait_for_a_removed_peer_to_look_at_its_last_edits` |
@@ -519,27 +627,33 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Damaged seals that had outlived their document could not be given up](seals-outlived-their-document.md) | promise | mended | `rigs/lab/histories/seals-without-their-document.txt` |
 | [A `give-up` of several documents could not be finished by running it again](second-give-up-stopped-at-what-was-done.md) | promise | mended | `a_give_up_goes_on_past_a_document_that_needs_none` |
 | [With the new syncs, 600 peers on one disk did not clean up in time](second-sync-slows-a-shared-disk.md) | promise | mended | `driftline-lab run scenarios/peak-short.toml --mode real` |
+| [Shipmates do not sync beneath a laptop that lacks their folder](shipmates-apart-beneath-a-laptop-without-their-folder.md) | promise | mended | `shipmates_sync_though_the_senior_laptop_is_too_far_ahead_to_join_their_folder` |
 | [A peer that was always stopped within seconds never compacted](short-lives-never-compact.md) | promise | mended | `a_laptop_that_never_runs_for_long_still_compacts` |
 | [At a silent site, a laptop that had lost its data did not talk to its shipmate](silent-to-its-shipmate-after-a-lost-disk.md) | promise | mended | `a_laptop_that_loses_its_data_at_a_paused_site_fetches_it_from_its_shipmate` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
+| [`start` gave up on a folder that was busy for a moment, or whose settings were damaged](start-started-nothing.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
 | [`status` stopped saying that a peer syncs through a tunnel](status-forgets-its-tunnel.md) | promise | mended | `a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep` |
 | [Status gave no reason for refusing reads after a move](status-gave-no-reason-for-held-reads.md) | promise | mended | `a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads` |
 | [SIGTERM ended in exit code 1 if the stop was the first to find the disk full](stop-fails-on-a-full-disk.md) | promise | mended | `a_stop_that_is_the_first_to_find_the_disk_full_is_no_failure` |
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
-| [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | mended | `driftline-lab run scenarios/peak-short.toml --mode sim` |
+| [Commands under `sudo` left root's files in the folder](sudo-locked-the-owner-out.md) | promise | mended | `whoever_runs_a_command_leaves_the_folder_its_owners` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
+| [The tour described a conflict that was not there](tour-told-of-a-missing-conflict.md) | promise | mended | `it tells of no conflict if the visitor has changed the pressure, and follows a restarted demo` |
 | [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | mended | see its file |
 | [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |
+| [An `unwatch` overtook the change of the edit before it](unwatch-overtook-a-change.md) | promise | mended | `an_unwatch_does_not_overtake_the_change_of_an_edit_before_it` |
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |
 | [A returning ship lost the history of its voyage](withdrawal-took-a-ships-history.md) | promise | mended | `restores` |
 | [A member's edit that was withdrawn alive was `unchecked`, though cleanup had waited for it](withdrawn-alive-had-no-look.md) | promise | mended | `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` |
 | [An expelled laptop showed an epoch with its reason left blank](withheld-epoch-shown-as-true.md) | promise | mended | `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` |
 | [A tab that is just waking drops what is typed over a selection](woken-tab-drops-typing-over-a-selection.md) | promise | mended | `while shared typing is out of the editor, what %s would write over a selection is kept beside it` |
 | [A woken tab says "You deleted some of this" of typing that nobody deleted](woken-tab-says-that-typing-was-deleted.md) | promise | mended | `web/src/sync/tab.test.ts` |
+| [A write-off waits for good for an empty partial peer beneath another](write-off-waits-for-an-empty-partial-peer.md) | promise | mended | `rigs/lab/histories/lost-cut-above-an-empty-partial-peer.txt` |
 | [A cut was written off while a member that held it was away](write-off-went-by-an-old-word.md) | promise | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
+| [One laptop's clock defeats the budget](wrong-clock-defeats-the-budget.md) | promise | mended | `a_clock_that_is_a_month_out_spends_nothing_that_its_shipmates_would_not` |

@@ -98,7 +98,7 @@ impl Session<'_> {
         // A peer may come back with another port or token.
         let peer = Client::of(self.folder)?;
         let destination = &Destination::take_turn(self.folder, &peer).await?;
-        let (options, bases) = (&Options::default(), Some(&self.bases));
+        let (options, bases) = (&Options::of_an_edit(), Some(&self.bases));
         match (Importer { options, destination, bases, file: &self.file, name: self.name }).import(&save).await? {
             Outcome::Unchanged => return Ok(()),
             Outcome::Changed => {}

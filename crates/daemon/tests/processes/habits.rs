@@ -112,9 +112,7 @@ async fn a_stale_save_deletes_no_colleagues_line_after_the_bases_were_removed() 
     is_told(&ada, "taken up anew").await;
     put_file(&ada, "work/later", "Two\n");
     until("the folder is taken up", async || ada.read("later").await.ok().filter(|it| it.text == "Two\n")).await;
-    put_file(&ada, "work/log", "Mine\nOne\n");
-    let saved = async || ada.read("log").await.ok().filter(|it| it.text.contains("Mine"));
-    assert_eq!(until("the save is imported", saved).await.text, "Mine\nOne\nFUEL LEAK\n");
+    assert_eq!(after_saving(&ada, "Mine\nOne\n", "Mine").await, "Mine\nOne\nFUEL LEAK\n");
 }
 
 #[tokio::test]
@@ -242,4 +240,41 @@ async fn a_killed_imports_request_that_arrives_after_the_next_import_doubles_not
     late.write_all(&request).await.unwrap();
     late.read_u8().await.unwrap();
     assert_documents(&ada, &[("log", "One\nTwo\nThree\n")]).await;
+}
+
+#[tokio::test]
+async fn an_edit_stays_with_its_document_through_a_rename_though_every_word_changes() {
+    let [ada] = fleet(["ada"], "TODO\n").await;
+    let rename = format!("{} mv log plan --dir {}", env!("CARGO_BIN_EXE_driftline"), ada.folder.path().display());
+    let editor = format!("{rename} && echo Leave at 0600 >");
+    assert!(ada.command("edit log").env("VISUAL", editor).output().unwrap().status.success());
+    assert_documents(&ada, &[("plan", "Leave at 0600\n")]).await;
+}
+
+/// The document, once it has this `word` of the saved `text`.
+async fn after_saving(station: &Station, text: &str, word: &str) -> String {
+    put_file(station, "work/log", text);
+    until("the save is imported", async || station.read("log").await.ok().filter(|it| it.text.contains(word)))
+        .await
+        .text
+}
+
+#[tokio::test]
+#[should_panic(expected = "her own change is taken back")]
+async fn known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stale_one() {
+    let (ada, _mirror) = mirrored("pump: off\nheater: off\n").await;
+    after_saving(&ada, "pump: on\nheater: off\n", "pump: on").await;
+    let last = "pump: off\nheater: on\n";
+    assert_eq!(after_saving(&ada, last, "heater: on").await, last, "her own change is taken back");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the colleague's line is deleted")]
+async fn known_issue_the_same_fix_in_a_stale_editor_deletes_a_colleagues_line() {
+    let (ada, _mirror) = mirrored("Pump\nCheck the seal\nDrain it\n").await;
+    write(&ada, "log", "FUEL LEAK\n").await;
+    has(&ada, "work/log", Some("Pump\nCheck the seal\nDrain it\nFUEL LEAK\n")).await;
+    after_saving(&ada, "Pump\nCheck the gasket\nDrain it\nFUEL LEAK\n", "gasket").await;
+    let text = after_saving(&ada, "Mine\nPump\nCheck the gasket\nDrain it\n", "Mine").await;
+    assert!(text.contains("FUEL LEAK"), "the colleague's line is deleted");
 }

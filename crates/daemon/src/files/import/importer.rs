@@ -175,7 +175,7 @@ impl Importer<'_> {
             return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
         }
         ensure!(held.name.is_some(), "{name} is in the trash; restore it with `driftline trash`, or rename the file");
-        if self.part_from_a_stale_base(&base, &held, &contents.text)? {
+        if !self.options.is_edit && self.part_from_a_stale_base(&base, &held, &contents.text)? {
             return self.add(save, None).await;
         }
         let (mut whole, mut overruled) = (None, Vec::new());

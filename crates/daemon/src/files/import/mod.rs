@@ -37,9 +37,16 @@ pub struct Options {
     decoding: Decoding,
     #[arg(skip)]
     is_mirror: bool,
+    /// The file is `edit`'s own copy, which belongs to its document whatever it comes to say.
+    #[arg(skip)]
+    is_edit: bool,
 }
 
 impl Options {
+    pub fn of_an_edit() -> Options {
+        Options { is_edit: true, ..Options::default() }
+    }
+
     pub fn of_a_mirror(decoding: Decoding) -> Options {
         Options { decoding, is_mirror: true, ..Options::default() }
     }

@@ -8,12 +8,12 @@ use super::entry::{Seen, State};
 use super::state::Names;
 use super::table::Place;
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, look_at};
+use crate::documents::{Documents, look_at, stranded};
 use crate::env::Env;
 use crate::naming::is_hidden;
 use crate::store::{Kind, Slot, Store};
 use driftline_rules::Rule;
-use driftline_text::{Document, Span, Version};
+use driftline_text::{Document, Edit, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -31,14 +31,18 @@ pub struct Record {
     pub runs: Vec<Span>,
     /// All of it.
     pub text: String,
+    /// What the fleet had, and stranded changes have deleted.
+    pub deleted: Vec<Span>,
 }
 
 impl Record {
-    /// Whether an emptying names just the `shared` characters. If not, a person may have deleted some of them before it.
+    /// Whether an emptying names just the `shared` characters, with or without the `deleted` ones. If not, a person may have
+    /// deleted some of them before it.
     pub fn was_emptied_as_it_is(&self, documents: &Documents, names: &Names) -> bool {
-        let ids = Seen::of("", documents.renumberings.first_runs(self.shared.clone())).ids;
+        let texts = [self.shared.clone(), [&self.shared[..], &self.deleted].concat()];
+        let ids = texts.map(|runs| Seen::of("", documents.renumberings.first_runs(runs)).ids);
         let mut entries = names.place(documents.identity(self.doc)).into_iter().flat_map(|place| &place.entries);
-        entries.any(|(_, entry)| entry.state == State::Emptying && entry.seen.ids == ids)
+        entries.any(|(_, entry)| entry.state == State::Emptying && ids.contains(&entry.seen.ids))
     }
 }
 
@@ -99,7 +103,8 @@ impl Rescuer {
                     look_at(env, documents, doc, |it| (it.runs(0..it.len()), it.text())).unwrap_or_default();
                 let shared = shared_part(documents, doc, runs.clone());
                 if !shared.is_empty() {
-                    env.store.push(TEXTS, &Record { doc, shared: shared.clone(), runs, text });
+                    let deleted = shared_part(documents, doc, stranded_deletes(env, documents, doc));
+                    env.store.push(TEXTS, &Record { doc, shared: shared.clone(), runs, text, deleted });
                 }
                 Aside { shared, ..Aside::default() }
             });
@@ -159,6 +164,18 @@ fn kept_by_stranded_lines(documents: &Documents, names: &Names) -> Vec<DocId> {
     kept.filter_map(|(identity, _)| documents.catalog.find(identity))
         .filter(|&doc| documents.catalog[doc].exists())
         .collect()
+}
+
+/// The ids that the document's stranded changes delete.
+fn stranded_deletes(env: &mut Env, documents: &Documents, doc: DocId) -> Vec<Span> {
+    let changes = if documents.stranded.contains(doc) { stranded::changes(&mut env.store, doc) } else { Vec::new() };
+    let mut ids = Vec::new();
+    for edit in changes.iter().flat_map(|it| &it.edits) {
+        if let Edit::Delete { targets, .. } = edit {
+            ids.extend(targets.iter().copied());
+        }
+    }
+    ids
 }
 
 /// Those of these ids that are not stranded.

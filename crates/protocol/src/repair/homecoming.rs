@@ -111,6 +111,8 @@ impl Homecoming {
         let stretches = characters.chunk_by(|one, next| one.0.plus(1) == next.0);
         let missing =
             stretches.map(|it| (Span { start: it[0].0, len: it.len() as u64 }, it.iter().map(|it| it.1).collect()));
+        // What was deleted here is claimed with no text, so that nobody else types it.
+        let missing = missing.chain(emptied.deleted.iter().map(|&ids| (ids, String::new())));
         self.waiting.push(Survivor {
             doc: documents.identity(emptied.doc).to_string(),
             nonce: env.rng.random(),

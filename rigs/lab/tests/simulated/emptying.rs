@@ -153,3 +153,43 @@ fn a_removed_ship_puts_back_the_text_that_was_emptied_just_as_it_knew_it() {
     assert_eq!(fleet.text(BASE), "Day 1. Fog. Ice.");
     fleet.assert_promises_kept();
 }
+
+/// The ship corrects a manual and the mate adds to it, apart, while the shore empties it. Its text once `peers` return in turn.
+fn emptied_manual_after_the_return_of(peers: &[usize]) -> String {
+    let mut fleet = at_sea("Set 45 psi. Open valve 3. Drain.");
+    fleet.isolate(&[SHIP]);
+    fleet.splice(SHIP, 4..6, "60");
+    fleet.delete(SHIP, " Open valve 3.");
+    fleet.append(MATE, " Note.");
+    [SHIP, MATE].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(BASE, driftline_lab::host::Order::Remove(vec![SHIP, MATE]));
+    empty(&mut fleet, BASE, "log");
+    assert_eq!(fleet.text(BASE), "");
+    fleet.heal();
+    for &peer in peers {
+        fleet.start(peer);
+        fleet.run_for(Duration::from_secs(3600));
+    }
+    assert_eq!(handed_back(&mut fleet, SHIP), [Lost::Emptied("Set 60 psi. Drain.".into())]);
+    let text = fleet.text(BASE);
+    fleet.assert_promises_kept();
+    text
+}
+
+#[test]
+fn a_ship_puts_back_its_corrected_text_after_the_trash_was_emptied() {
+    assert_eq!(emptied_manual_after_the_return_of(&[SHIP]), "Set 60 psi. Drain.");
+}
+
+#[test]
+fn the_deletions_of_the_first_ship_to_return_to_an_emptied_document_stand() {
+    let text = emptied_manual_after_the_return_of(&[SHIP, MATE]);
+    assert!(["Set 60 psi. Drain. Note.", " Note.Set 60 psi. Drain."].contains(&&*text), "{text}");
+}
+
+#[test]
+#[should_panic(expected = "deleted text is back")]
+fn known_issue_the_deletions_of_the_second_ship_to_return_to_an_emptied_document_are_undone() {
+    let text = emptied_manual_after_the_return_of(&[MATE, SHIP]);
+    assert!(!text.contains("45") && !text.contains("valve"), "deleted text is back: {text}");
+}

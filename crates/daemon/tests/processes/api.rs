@@ -89,7 +89,8 @@ async fn a_live_socket_takes_edits_in_order_and_tells_how_far_they_got() {
     any.send(json!({"type": "append", "doc": "log", "id": "end", "text": "!"}));
     assert_eq!(any.next("text")["text"], "0123456789");
     any.next("saved");
-    assert_eq!(there.next("change")["id"], "end");
+    let change = there.next("change");
+    assert_eq!(change["id"], "end", "{change}");
     let authors: Authors = bo.client().get("/v1/docs/log/authors").await.unwrap();
     assert_eq!(authors.runs, [("ada".into(), 10), ("bo".into(), 1)]);
 }

@@ -8,6 +8,7 @@ use driftline::http::usage::Usage;
 use driftline_node::Settings;
 use driftline_node::bill::Silence;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::fmt::Debug;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -42,18 +43,27 @@ impl Link {
     /// Waits until each end says that it has let go of the other, and their last packets have passed. Then it watches three
     /// keepalives fail to come. A second is 20 s of the peers' time.
     async fn assert_falls_silent(&self, hub: &Station, hut: [&Station; 2]) {
+        self.assert_stands_still(hub, hut, |both_ways| both_ways).await
+    }
+
+    async fn assert_stands_still<T: PartialEq + Debug>(
+        &self,
+        hub: &Station,
+        hut: [&Station; 2],
+        count: fn([u64; 2]) -> T,
+    ) {
         for laptop in hut {
             laptop.reaches("it is silent", |status| status.silence.is_some()).await;
         }
         hub.reaches("the hut has gone", |status| status.in_contact == 1).await;
         let quiet = async || {
-            let before = self.bytes();
+            let before = count(self.bytes());
             tokio::time::sleep(Duration::from_secs(1)).await;
-            (self.bytes() == before).then_some(before)
+            (count(self.bytes()) == before).then_some(before)
         };
         let before = until("the link is quiet", quiet).await;
         tokio::time::sleep(Duration::from_secs(4)).await;
-        assert_eq!(self.bytes(), before);
+        assert_eq!(count(self.bytes()), before);
     }
 }
 
@@ -213,7 +223,8 @@ async fn a_guest_reads_at_a_paused_site_and_costs_it_nothing() {
     write(&hub, "manual", &noise(500_000)).await;
     until("it has come", async || ada.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
     ada.says("pause");
-    link.assert_falls_silent(&hub, [&ada, &bo]).await;
+    // Since ada has an address, the hub goes on calling it.
+    link.assert_stands_still(&hub, [&ada, &bo], |[sent, _]| sent).await;
     let (mut guest, before, dead_end) =
         (Station::new("cy"), usage(&ada).await.month, UdpSocket::bind("127.0.0.1:0").unwrap());
     join_the_hut(&mut guest, &ada.says("invite"), dead_end.local_addr().unwrap(), &[&ada, &bo].map(address_of)).await;

@@ -62,8 +62,10 @@ impl Link {
             (count(self.bytes()) == before).then_some(before)
         };
         let before = until("the link is quiet", quiet).await;
+        let [_, received] = self.bytes();
         tokio::time::sleep(Duration::from_secs(4)).await;
         assert_eq!(count(self.bytes()), before);
+        assert!(self.bytes()[1] < received + 2000, "more than a few calls have come");
     }
 }
 
@@ -223,7 +225,7 @@ async fn a_guest_reads_at_a_paused_site_and_costs_it_nothing() {
     write(&hub, "manual", &noise(500_000)).await;
     until("it has come", async || ada.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
     ada.says("pause");
-    // Since ada has an address, the hub goes on calling it.
+    // The hub reaches no other site, and ada has an address, so it goes on calling that.
     link.assert_stands_still(&hub, [&ada, &bo], |[sent, _]| sent).await;
     let (mut guest, before, dead_end) =
         (Station::new("cy"), usage(&ada).await.month, UdpSocket::bind("127.0.0.1:0").unwrap());

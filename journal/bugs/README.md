@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-580 mended, 34 partly mended, 31 open, and 5 that no program can mend.
+580 mended, 34 partly mended, 33 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,10 +12,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [A flush can empty a log whose blobs have been damaged since](flush-empties-a-log-whose-blobs-are-damaged.md) | lost | open | see its file |
 | [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | open | `known_issue_a_line_that_two_editors_type_is_no_proof` |
 | [The same fix in a stale editor, or a cherry-pick, deletes a colleague's line](same-fix-twice-deletes-a-line.md) | lost | open | `known_issue_the_same_fix_in_a_stale_editor_deletes_a_colleagues_line` |
+| [Settling can still delete text that nobody deleted](settling-deletes-shared-text.md) | lost | open | see its file |
 | [A gap in a history goes unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | open | `known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | open | `known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict` |
-| [`bring-home` of an older folder after a newer one brings deleted text back](bring-home-in-the-wrong-order.md) | wrong | open | see its file |
+| [`bring-home` of an older folder after a newer one brings deleted text back](bring-home-in-the-wrong-order.md) | wrong | open | `known_issue_an_older_folder_after_a_newer_one_brings_deleted_text_back` |
 | [A dense storm with folders fails after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | open | see its file |
+| [Putting written-off text back can undo a saved delete](put-back-undoes-a-delete.md) | wrong | open | see its file |
 | [A reader cannot finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | open | `known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost` |
 | [A save whose lines recur is taken for a stale one](recurring-lines-look-stale.md) | wrong | open | `known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stale_one` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | open | see its file |

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent test of the fixes to forks
 - Cases: none
-- Test: none yet
+- Test: `known_issue_an_older_folder_after_a_newer_one_brings_deleted_text_back` in `crates/daemon/tests/processes/forks.rs`
 
 **How it shows.** On the abandoned side, bo changes 45 to 55 and adds a line. cy gets both, and is shut. bo changes 55 to 60, and deletes the line.
 After `bring-home` of bo's folder and then of cy's, the text has "5560" and the line, with no conflict. The other order gives the right text.

@@ -13,16 +13,19 @@ async fn replace(station: &Station, old: &str, new: &str) {
     station.client().post::<Value>("/v1/docs/log/edits", &edit).await.unwrap();
 }
 
-#[tokio::test]
-async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
+fn bring_home(station: &Station) -> String {
+    format!("bring-home {}", station.folder.path().display())
+}
+
+/// The first is stopped. The other two run, with another history.
+async fn forked() -> [Station; 3] {
     let [mut ada, mut cy] = fleet(["ada", "cy"], "Wind 40. Ice thin. Fuel low.").await;
     let mut bo = join("bo", &ada.says("invite --operator"), "").await;
     bo.shows("Wind 40. Ice thin. Fuel low.").await;
     ada.append("end", " End.").await.unwrap();
     ada.reaches("all have it", |status| status.reach == Reach::Everyone).await;
     [&mut bo, &mut cy].into_iter().for_each(Station::stop);
-    let [from_bo, from_cy] = [&bo, &cy].map(|it| format!("bring-home {}", it.folder.path().display()));
-    ada.refuses(&from_bo, "has not forked");
+    ada.refuses(&bring_home(&bo), "has not forked");
     ada.says("restore-council --reason fire --yes");
     ada.says("retire bo cy");
     replace(&ada, " Ice thin.", "").await;
@@ -36,6 +39,29 @@ async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
     })
     .await;
     bo.says("retire ada");
+    [ada, bo, cy]
+}
+
+#[tokio::test]
+#[should_panic(expected = "deleted text is back")]
+async fn known_issue_an_older_folder_after_a_newer_one_brings_deleted_text_back() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    replace(&bo, "End.", "End. Open the bypass.").await;
+    cy.shows("Wind 40. Ice thin. Fuel low. End. Open the bypass.").await;
+    cy.stop();
+    replace(&bo, " Open the bypass.", "").await;
+    bo.stop();
+    ada.start().await;
+    for folder in [&bo, &cy] {
+        ada.says(&bring_home(folder));
+    }
+    assert!(!ada.read("log").await.unwrap().text.contains("bypass"), "deleted text is back");
+}
+
+#[tokio::test]
+async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    let [from_bo, from_cy] = [&bo, &cy].map(bring_home);
     for (old, new) in [("Wind 40", "Wind 40 kn"), ("Ice", "Ice very"), (" Fuel low.", "")] {
         replace(&bo, old, new).await;
     }

@@ -1,0 +1,5 @@
+//! From store format 19, which version 0.9.0 wrote.
+
+use crate::store::OldStore;
+
+pub const STEPS: &[fn(&mut OldStore)] = &[];

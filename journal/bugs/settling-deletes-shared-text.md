@@ -1,14 +1,20 @@
-# Settling can still delete text that nobody deleted
+# Settling deleted text that nobody had deleted
 
 - Class: lost
-- State: open
+- State: mended
 - Found by: an independent test of the fixes to conflicts and write-offs
 - Cases: none
-- Test: none yet
+- Test: `a_side_has_what_its_author_went_on_to_do_beside_the_passage` and `two_who_each_choose_another_copy_of_a_paragraph_leave_both` in `rigs/lab/tests/simulated/conflicts/sides.rs`
 
-**How it shows.** In random crossings on real peers, near 426ff78f, in two ways. Each showed in three documents.
+**How it showed.** In random crossings on real peers, in two ways.
 
-- Two people settle one conflict while apart, and both copies of text that the sides share are deleted.
-- A side that is not marked `partial` lacks some of its author's own text.
+- Two people chose different sides while apart, and the lines that both sides had were gone.
+- A whole side lacked a line that its author had appended, or had a word that its author had since replaced.
 
-**Why it is open.** It is not traced, and was not tried on b400a554. The program that was tested may have lacked the last fixes to sides.
+**Cause.** A settlement kept the words that it shared with the passage. Where a line stood twice, each kept the copy that the other deleted.
+And a seal says how its line read at one edit, but was taken for its author's last word. The oracle drew only one change for each author.
+
+**Fix.** A settlement types all of its wording anew. A side takes in what its author went on to do (`seals/sequels.rs`).
+
+**Cost.** The wording is sent once more, and counts as its settler's writing. Two who choose alike while apart see it twice until one of them has heard of the other.
+To type anew only the words that stand twice would still leave nothing of "A B" when one chooses "A" and the other "B".

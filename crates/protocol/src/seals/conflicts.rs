@@ -1,11 +1,13 @@
 //! The conflicts of a text: a pure function of its live characters and its seals, and so the same on every peer.
 
 use super::seal::{Demand, Seal, Verdict};
+use super::sequels;
 use super::text::{Text, covers, hull, touch};
 use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
 use crate::identity::PeerId;
 use driftline_text::Version;
+use std::cmp::Reverse;
 use std::ops::Range;
 
 /// Broken seals that touch each other, with the answers to them.
@@ -58,7 +60,7 @@ impl Clash {
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
         let additions = self.only_additions(text, seals);
         let unsealed = additions.as_ref().map(|it| it.unsealed.clone()).unwrap_or_default();
-        let seals = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
+        let (all, seals) = (seals, Vec::from_iter(self.seals.iter().map(|&at| seals[at])));
         let (mut sides, mut authors) = (Vec::new(), Vec::new());
         for seal in &seals {
             if let (Demand::Disputed(disputed), Verdict::Broken(replaces)) = (&seal.demand, seal.judge(text)) {
@@ -74,7 +76,7 @@ impl Clash {
                 }
             } else if !authors.contains(&seal.author()) {
                 authors.push(seal.author());
-                sides.push((Some(seal.author()), self.wording_of(text, &seals, seal.author(), &unsealed)));
+                sides.push((Some(seal.author()), self.wording_of(text, all, seal.author(), &unsealed)));
             }
         }
         if let Some((Additions { sealed, .. }, longest)) = additions.zip(unsealed.spans().max_by_key(|ids| ids.len)) {
@@ -106,17 +108,18 @@ impl Clash {
         Some(Additions { unsealed: Version::from(text.ids(self.extent.clone())).without(&known), sealed })
     }
 
-    fn wording_of(&self, text: Text, seals: &[&Seal], author: PeerId, unsealed: &Version) -> Wording {
+    fn wording_of(&self, text: Text, all: &[&Seal], author: PeerId, unsealed: &Version) -> Wording {
+        let seals = Vec::from_iter(self.seals.iter().map(|&at| all[at]));
         let undisputed = seals.iter().rev().filter(|seal| !matches!(seal.demand, Demand::Disputed(_)));
         let (mut own, others): (Vec<&Seal>, Vec<&Seal>) = undisputed.partition(|seal| seal.author() == author);
         // An answer says most, and the newest has the author's earlier edits in it.
-        own.sort_by_key(|seal| !seal.is_answer);
+        own.sort_by_key(|seal| (!seal.is_answer, Reverse(seal.edit)));
         let known = Version::from_iter(own.iter().flat_map(|seal| seal.all_runs()).map(|run| run.ids));
         let others = others.iter().filter(|seal| !seal.passage.added().any(|ids| known.touches(ids)));
         let added = others.flat_map(|seal| seal.passage.added_with_corrections(text)).chain(unsealed.spans()).collect();
         let deleters = seals.iter().filter(|seal| !own.contains(seal) && !seal.demand.only_adds());
         let unseen = Unseen { added, changed: deleters.filter_map(|seal| seal.place(text)).collect() };
-        let wordings = own.iter().filter_map(|seal| wording::of_seal(text, seal, &self.extent));
+        let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &self.extent, all));
         wording::join(text, wordings.collect(), self.extent.clone(), &unseen)
     }
 }

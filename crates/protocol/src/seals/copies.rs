@@ -39,17 +39,6 @@ pub fn spare(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec
     spare.into_iter().rev().take(MOST_AT_ONCE).map(delete).collect()
 }
 
-/// A settlement's `splice`, but if it only deletes one of two equal copies, it takes the one that [`spare`] would. An author may be
-/// deleting that meanwhile, and neither copy would be left.
-pub fn of_the_spare(text: Text, splice: Splice) -> Splice {
-    let copy = |start: usize| start..start + splice.deleted;
-    let starts = [splice.position.checked_sub(splice.deleted), Some(splice.position)].into_iter().flatten();
-    let equal =
-        starts.filter(|&at| splice.inserted.is_empty() && text.slice(copy(at)) == text.slice(copy(splice.position)));
-    let position = equal.max_by_key(|&at| text.ids(at..at + 1).pop().map(|ids| ids.start));
-    Splice { position: position.unwrap_or(splice.position), ..splice }
-}
-
 /// Those that nobody has touched.
 fn pieces_of<'a>(text: Text, seal: &'a Seal) -> impl Iterator<Item = Piece<'a>> {
     let pastes = seal.passage.runs.chunk_by(|a, b| a.origin == b.origin).filter(|it| it[0].origin == Origin::Pasted);

@@ -29,6 +29,7 @@ mod retyping;
 mod review;
 mod seal;
 mod sealing;
+mod sequels;
 mod sketch;
 mod stand_in;
 mod state;

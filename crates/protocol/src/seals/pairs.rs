@@ -3,10 +3,8 @@
 //! Seals could name their whole sentence, but then all would be longer. An author's own wording has the rest of its line already,
 //! so it is published with those words more, and only if a late seal stands in the same sentence.
 
-use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, ends_word, hull, touch};
-use driftline_text::Span;
 use std::ops::Range;
 
 /// Changes that are further apart are not compared. `journal/proof-for-conflicts.md` has what more would cost.
@@ -76,12 +74,12 @@ fn with_the_next_word(seal: &Seal, side: usize) -> Option<Seal> {
         }
         let next = if side == 0 {
             let run = before.pop()?;
-            let [rest, next] = split(&run, run.ids.len - 1)?;
+            let [rest, next] = run.split(run.ids.len - 1);
             before.extend(Some(rest).filter(|it| it.ids.len > 0));
             passage.runs.insert(0, passage.left.replace(next.clone())?);
             next
         } else {
-            let [next, rest] = split(after.first()?, 1)?;
+            let [next, rest] = after.first()?.split(1);
             after.splice(..1, Some(rest).filter(|it| it.ids.len > 0));
             passage.runs.push(passage.right.replace(next.clone())?);
             next
@@ -90,14 +88,4 @@ fn with_the_next_word(seal: &Seal, side: usize) -> Option<Seal> {
             return Some(seal);
         }
     }
-}
-
-fn split(run: &Run, len: u64) -> Option<[Run; 2]> {
-    let mut characters = run.text.as_ref()?.chars();
-    let parts = [Span { len, ..run.ids }, Span { start: run.ids.start.plus(len), len: run.ids.len - len }];
-    Some(parts.map(|ids| Run {
-        ids,
-        origin: Origin::Found,
-        text: Some(characters.by_ref().take(ids.len as usize).collect()),
-    }))
 }

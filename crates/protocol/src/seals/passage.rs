@@ -86,6 +86,13 @@ impl Run {
         runs
     }
 
+    /// Its first `len` characters, and the rest.
+    pub fn split(&self, len: u64) -> [Run; 2] {
+        let mut characters = self.text.as_ref().map(|text| text.chars());
+        let parts = [Span { len, ..self.ids }, Span { start: self.ids.start.plus(len), len: self.ids.len - len }];
+        parts.map(|ids| Run { ids, text: characters.as_mut().map(|it| it.take(ids.len as usize).collect()), ..*self })
+    }
+
     /// Its parts that still stand in a row, and those between that have been deleted, in order. A short one stays whole.
     pub fn split_at_deletions(&self, text: Text) -> Vec<Run> {
         let Some(copy) = self.text.as_ref().filter(|_| self.ids.len > LONGEST_UNSPLIT) else {

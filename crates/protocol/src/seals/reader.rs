@@ -1,9 +1,9 @@
 //! Conflicts as clients see them: listing them, and finding what it takes to settle one.
 
+use super::conflicts;
 use super::published::{Published, companion, look_at, rest_after};
 use super::seal::Seal;
-use super::text::{Text, common_words};
-use super::{conflicts, copies};
+use super::text::Text;
 use crate::api::{Conflict, ConflictId, Rejection, Revision, Side};
 use crate::change::DocId;
 use crate::documents::Documents;
@@ -118,9 +118,7 @@ impl Reader {
                     wording.filter(|&wording| wording != conflict.text).map(|wording| replace(conflict, wording));
                 let place =
                     Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
-                let lines = lines.clone();
-                let splice = look_at(env, documents, doc, |text| splice.map(|it| copies::of_the_spare(text, it)))?;
-                return Ok(Settlement { doc, splice, place, lines });
+                return Ok(Settlement { doc, splice, place, lines: lines.clone() });
             }
         }
         let &(_, doc, [after, before]) =
@@ -239,12 +237,7 @@ impl ConflictId {
     }
 }
 
-/// Whole words are replaced, so that two different settlements cannot mix their letters.
+/// All of the wording is typed anew. Any text that it kept might be just what another, who chooses otherwise, is deleting.
 fn replace(conflict: &Conflict, wording: &str) -> Splice {
-    let (text, (head, tail)) = (&conflict.text, common_words(&conflict.text, wording));
-    Splice {
-        position: conflict.position + text[..head].chars().count(),
-        deleted: text[head..text.len() - tail].chars().count(),
-        inserted: wording[head..wording.len() - tail].into(),
-    }
+    Splice { position: conflict.position, deleted: conflict.text.chars().count(), inserted: wording.into() }
 }

@@ -28,9 +28,8 @@ impl<'a> Gone<'a> {
     /// A dispute over the `place` of a seal, if its author has typed text `anew` where this passage was.
     pub fn dispute_with(&self, text: Text, anew: &Seal, place: &Range<usize>) -> Option<Seal> {
         let is_a_restored_section = || anew.demand == Demand::Settled && text.slice(place.clone()).lines().count() > 1;
-        let [had_start, had_end] = self.seal.bounds.has_text_ends;
-        let shares_an_end = (had_start || self.seal.passage.left.is_none()) && anew.passage.left.is_none()
-            || (had_end || self.seal.passage.right.is_none()) && anew.bounds.has_cut_the_end;
+        let [had_start, had_end] = self.seal.has_text_ends();
+        let shares_an_end = had_start && anew.passage.left.is_none() || had_end && anew.bounds.has_cut_the_end;
         let has_its_words = || {
             let words = self.seal.passage.all_runs().map(|run| run.text.as_deref()).collect::<Option<String>>();
             let new = text.slice(place.clone());

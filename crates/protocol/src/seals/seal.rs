@@ -134,6 +134,12 @@ impl Seal {
         self.follows.iter().any(|seen| seen.stream == edit.stream && *seen >= edit)
     }
 
+    /// Whether its author had nothing before the characters that it names, and nothing after them.
+    pub fn has_text_ends(&self) -> [bool; 2] {
+        let [has_start, has_end] = self.bounds.has_text_ends;
+        [has_start || self.passage.left.is_none(), has_end || self.passage.right.is_none()]
+    }
+
     /// With nothing beyond its neighbours.
     pub fn without_context(self) -> Seal {
         let bounds = Bounds { has_text_ends: [false; 2], has_subject: false, ..self.bounds };

@@ -42,12 +42,21 @@ fn pieces_of(text: Text, run: &Run) -> Vec<Piece> {
 
 /// What `seal` says of `extent`. None if nothing of it is left to say where it belongs.
 pub fn of_seal(text: Text, seal: &Seal, extent: &Range<usize>) -> Option<Wording> {
-    let mut pieces = Vec::from_iter(seal.all_runs().flat_map(|run| pieces_of(text, run)));
+    of_runs(text, seal, seal.all_runs(), extent)
+}
+
+/// The same, if its author had these `runs` in place of those that it names.
+pub fn of_runs<'a>(
+    text: Text,
+    seal: &Seal,
+    runs: impl IntoIterator<Item = &'a Run>,
+    extent: &Range<usize>,
+) -> Option<Wording> {
+    let mut pieces = Vec::from_iter(runs.into_iter().flat_map(|run| pieces_of(text, run)));
     let live = |piece: &Piece| if let Piece::Live(stretch) = piece { Some(stretch.clone()) } else { None };
     let within = |at: usize| at.clamp(extent.start, extent.end);
     let reach = hull(pieces.iter().filter_map(live).chain(seal.passage.place(text)))?;
-    let has_start = seal.passage.left.is_none() || seal.bounds.has_text_ends[0];
-    let has_end = seal.passage.right.is_none() || seal.bounds.has_text_ends[1];
+    let [has_start, has_end] = seal.has_text_ends();
     let replaces = within(reach.start)..within(reach.end);
     // Whoever deleted the last character that it names may have deleted any amount beyond that.
     if !has_start && matches!(pieces.first(), Some(Piece::Deleted(_))) {

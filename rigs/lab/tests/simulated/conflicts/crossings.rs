@@ -11,7 +11,7 @@ fn long_manual() -> String {
 }
 
 /// The ship is away for so long that any seal ashore has served.
-fn apart(text: &str, meanwhile: impl FnOnce(&mut Fleet)) -> Fleet {
+pub fn apart(text: &str, meanwhile: impl FnOnce(&mut Fleet)) -> Fleet {
     let mut fleet = fleet(text);
     fleet.run_for(HOUR / 10);
     fleet.isolate(&[SHIP, MATE]);

@@ -17,13 +17,15 @@ use crate::names::{Names, trash};
 use crate::naming::{ERASURES, Identity};
 use crate::recovery::Recovery;
 use crate::seals::Seals;
+use crate::selection::Selection;
 use crate::store;
 use driftline_text::{Id, StreamId};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// One line: the document's identity, the `tips` and the `bound`, with tabs between.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Order {
     line: Id,
     /// The last changes that its author had, beyond its checkpoint.
@@ -112,14 +114,17 @@ fn erasure_of(documents: &Documents, doc: DocId, orders: &[Order]) -> Erasure {
         erasure.level = erasure.level.max(level);
         erasure.tips.extend(order.tips.iter().map(|&tip| documents.renumberings.current(First(tip.into())).start));
     }
-    let unbounded = Vec::from_iter(orders.iter().filter(|order| order.bound.is_none()));
-    if !unbounded.is_empty() {
-        // The histories of folder format 9 know their finished erasures by this number.
-        let name = hash(&Vec::from_iter(unbounded.iter().map(|order| order.line))) | 1;
-        erasure.unbounded = unbounded.iter().all(|order| order.is_due(documents, doc)).then_some(name);
+    if let Some(name) = name_of_unbounded(orders) {
+        erasure.unbounded = orders.iter().all(|it| it.bound.is_some() || it.is_due(documents, doc)).then_some(name);
         if erasure.unbounded.is_some() { &mut erasure.due } else { &mut erasure.waiting }.push(name);
     }
     erasure
+}
+
+/// The histories of folder format 9 know their finished erasures by this number.
+fn name_of_unbounded(orders: &[Order]) -> Option<u64> {
+    let lines = Vec::from_iter(orders.iter().filter(|order| order.bound.is_none()).map(|order| order.line));
+    (!lines.is_empty()).then(|| hash(&lines) | 1)
 }
 
 /// What the work depends on: the held and the purged checkpoint, the orders, and how many documents have become empty.
@@ -131,12 +136,22 @@ pub struct Eraser {
     reviewed: Option<Inputs>,
     /// The documents that lack an edit which an order names, as they were when that was found.
     lacking: BTreeMap<DocId, (Revision, Vec<Order>)>,
+    /// The orders for documents that are not here, by identity. One may yet be sent, or its folder be added.
+    absent: BTreeMap<Arc<str>, Vec<Order>>,
+    /// The size of the catalog and the folders that were held, when those were last looked for.
+    sought: Option<(usize, Selection)>,
     /// Those whose journals may still have what is forgotten.
     uncompacted: BTreeSet<DocId>,
 }
 
 impl Eraser {
-    /// It costs next to nothing unless a checkpoint, an order, or an edit that one may wait for has come.
+    fn take_arrived(&mut self, documents: &Documents) -> BTreeMap<DocId, Vec<Order>> {
+        let here = |identity: &str| documents.catalog.find(identity).filter(|&doc| documents.is_selected(doc));
+        let arrived = self.absent.extract_if(.., |identity, _| here(identity).is_some());
+        arrived.filter_map(|(identity, orders)| Some((here(&identity)?, orders))).collect()
+    }
+
+    /// It costs next to nothing unless a checkpoint, an order, or a document or an edit that one may wait for has come.
     pub fn advance(
         &mut self,
         env: &mut Env,
@@ -149,15 +164,28 @@ impl Eraser {
         let revision = source.map(|doc| documents.catalog[doc].revision);
         let inputs = (progress.held().index, progress.purged().index, revision, env.chronicler.emptyings);
         let last = self.reviewed.replace(inputs);
-        let orders = if last == Some(inputs) {
+        let mut orders = if last == Some(inputs) {
             let changed = self.lacking.extract_if(.., |&doc, (then, _)| *then != documents.catalog[doc].revision);
             changed.map(|(doc, (_, orders))| (doc, orders)).collect()
         } else {
-            let orders = all_orders(env, documents, names, ledger, source);
+            let known = std::mem::replace(&mut self.absent, all_orders(env, documents, names, ledger, source));
+            let orders = self.take_arrived(documents);
             env.chronicler.erasures.retain(|doc, _| orders.contains_key(doc));
             self.lacking.clear();
+            for (identity, orders) in self.absent.iter().filter(|(identity, it)| known.get(*identity) != Some(it)) {
+                if !documents.holding.selection().covers(identity) {
+                    let names = orders.iter().filter_map(|it| Some(it.bound?.1)).chain(name_of_unbounded(orders));
+                    env.chronicler.tell(Note::OrderedElsewhere(identity.clone(), names.collect()));
+                }
+            }
             orders
         };
+        if !self.absent.is_empty() {
+            let held = (documents.catalog.numbers(), documents.holding.selection().clone());
+            if self.sought.replace(held) != self.sought {
+                orders.append(&mut self.take_arrived(documents));
+            }
+        }
         for (doc, orders) in orders {
             let erasure = erasure_of(documents, doc, &orders);
             if env.chronicler.erasures.insert(doc, erasure.clone()).is_none_or(|known| known != erasure) {
@@ -186,25 +214,24 @@ impl Eraser {
     }
 }
 
-/// For each document that is held here. An order covers the documents whose place its own has taken.
+/// By identity. An order covers the documents whose place its own has taken.
 fn all_orders(
     env: &mut Env,
     documents: &mut Documents,
     names: &mut Names,
     ledger: &Ledger,
     source: Option<DocId>,
-) -> BTreeMap<DocId, Vec<Order>> {
+) -> BTreeMap<Arc<str>, Vec<Order>> {
     let mut lines = source.and_then(|doc| hidden::lines(env, documents, doc).ok()).unwrap_or_default();
     lines.retain(|line| ledger.roster().get(PeerId::author_of(line.id.stream)).is_some_and(|it| it.is_operator()));
     names.refresh(env, documents);
-    let emptied = trash::emptied(documents, names).into_iter();
-    let emptied = emptied.map(|(doc, line)| (&**documents.identity(doc), Order { line, tips: vec![], bound: None }));
-    let mut orders = BTreeMap::<DocId, Vec<Order>>::new();
+    let emptied = trash::emptied(documents, names);
+    let emptied =
+        emptied.iter().map(|(identity, line)| (&**identity, Order { line: *line, tips: vec![], bound: None }));
+    let mut orders = BTreeMap::<Arc<str>, Vec<Order>>::new();
     for (identity, order) in lines.iter().filter_map(parse).chain(emptied) {
         let forebears = names.closings().forebears(identity).map(|(closed, _)| &**closed);
-        let docs = forebears.chain([identity]).filter_map(|identity| documents.catalog.find(identity));
-        docs.filter(|&doc| documents.is_selected(doc))
-            .for_each(|doc| orders.entry(doc).or_default().push(order.clone()));
+        forebears.chain([identity]).for_each(|it| orders.entry(it.into()).or_default().push(order.clone()));
     }
     orders
 }

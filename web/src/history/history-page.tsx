@@ -34,7 +34,7 @@ function Unopened({ why }: { why?: string }) {
 
 /** A version takes in later typing, and is then listed under a later id. */
 function versionWith(versions: EarlierVersion[], id: string | null | undefined): EarlierVersion | undefined {
-  return id ? versions.filter((it) => parseInt(it.id, 16) >= parseInt(id, 16)).pop() : undefined;
+  return id ? versions.filter((it) => it.id.padStart(16, "0") >= id.padStart(16, "0")).pop() : undefined;
 }
 
 function Versions({ identity: name }: { identity: string }) {

@@ -1,10 +1,11 @@
 //! The history of a folder that is joined late, or dropped.
 
 use crate::files::write;
-use crate::fleet::join;
+use crate::fleet::{join, place};
 use crate::history::{edit, has, is_cleaned_up, this_moment};
 use crate::station::{Station, fleet, until};
 use driftline::http::folders::{Hold, TopFolders};
+use driftline::http::history::EarlierVersion;
 
 async fn reads(station: &Station, doc: &str, text: &str) {
     until(&format!("{doc} reads {text:?}"), async || station.read(doc).await.ok().filter(|it| it.text == text)).await;
@@ -93,4 +94,52 @@ async fn a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss() {
     assert!(has(&history, "hunter2"));
     camp.start().await;
     until("the start has erased it", async || (!has(&history, "hunter2")).then_some(())).await;
+}
+
+#[tokio::test]
+async fn an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea() {
+    let [mut base] = fleet(["base"], "one").await;
+    write(&base, "crew/log", "Day 1.\n").await;
+    let mut aboard = [Station::new("sam"), Station::new("tim")];
+    for (it, folders) in aboard.iter_mut().zip(["ice,crew", "ice"]) {
+        it.settings.site = "vessel".into();
+        it.says(&format!("join {} {} --folders {folders}", base.says("invite --operator"), place(it)));
+        it.start().await;
+        it.reaches("it has caught up", |status| status.confirmed).await;
+    }
+    let [sam, tim] = &aboard;
+    write(tim, "ice/core", "12 m").await;
+    reads(sam, "ice/core", "12 m").await;
+    reads(&base, "ice/core", "12 m").await;
+    base.stop();
+    edit(sam, "crew/log", 0, 0, "hunter2").await;
+    edit(sam, "crew/log", 0, 7, "").await;
+    sam.says("history erase crew/log --yes");
+    write(sam, "ice/core", "!").await;
+    reads(tim, "ice/core", "12 m!").await;
+    write(sam, "crew/log", "Day 2.\n").await;
+    tim.says("folders add crew");
+    reads(tim, "crew/log", "Day 1.\nDay 2.\n").await;
+    for EarlierVersion { id, .. } in tim.client().get::<Vec<_>>("/v1/docs/crew%2Flog/versions").await.unwrap() {
+        assert!(!tim.says(&format!("history crew/log --version {id}")).contains("hunter2"));
+    }
+}
+
+#[tokio::test]
+async fn an_erasure_reaches_the_history_of_a_document_that_a_refilled_camp_no_longer_fetches() {
+    let (base, mut camp) = base_and_camp("ice").await;
+    write(&base, "crew/keys", "hunter2").await;
+    base.says("mv crew/keys ice/keys");
+    reads(&camp, "ice/keys", "hunter2").await;
+    write(&base, "ice/keys", "!").await;
+    reads(&camp, "ice/keys", "hunter2!").await;
+    camp.says("history ice/keys");
+    camp.stop();
+    assert!(has(&camp.folder.history(), "hunter2"));
+    std::fs::remove_dir_all(camp.folder.data()).unwrap();
+    base.says("mv ice/keys crew/keys");
+    edit(&base, "crew/keys", 0, 7, "").await;
+    base.says("history erase crew/keys --yes");
+    camp.start().await;
+    until("no file has it", async || (!has(&camp.folder.history(), "hunter2")).then_some(())).await;
 }

@@ -1,5 +1,6 @@
 //! "Undo a wipe" in the operator's guide, after each kind of wipe and of fault.
 
+use crate::files::write;
 use crate::history::{edit, is_cleaned_up, story, this_moment, versions};
 use crate::station::{Station, code, fleet, found, until};
 use driftline_node::Settings;
@@ -148,4 +149,61 @@ async fn a_removed_ship_keeps_its_voyage_through_a_restore_and_its_erased_secret
         assert!(!story(station).await.concat().contains("hunter2"));
     }
     assert!(ship.says(&format!("restore --all --before {} --yes", this_moment().await)).contains("Restored 0"));
+}
+
+async fn set_clock(station: &Station, offset_seconds: i64) {
+    station.client().put::<Value>("/v1/clock", &json!({ "offset_seconds": offset_seconds })).await.unwrap();
+}
+
+async fn with_a_clock(names: &[&str]) -> Station {
+    let [mut ada] = found(["ada"], names.iter().map(|it| (it.to_string(), "Day 1.\n".into())).collect());
+    ada.start_with(|command| _ = command.arg("--adjustable-clock")).await;
+    ada.reaches("it has caught up", |status| status.confirmed).await;
+    ada
+}
+
+#[tokio::test]
+async fn work_that_a_fast_clock_has_dated_after_a_wipe_is_not_taken_out_with_it() {
+    let mut ada = with_a_clock(&["log", "manual", "obsolete"]).await;
+    set_clock(&ada, 50).await;
+    edit(&ada, "manual", 7, 0, "Do not open valve 3.\n").await;
+    ada.says("rm obsolete");
+    set_clock(&ada, 0).await;
+    this_moment().await;
+    edit(&ada, "log", 0, 7, "").await;
+    let before = first_time_in(&ada.says("history log")).to_string();
+    ada.kill();
+    start_again(&mut ada).await;
+    ada.says(&format!("restore --all --before {before} --yes"));
+    assert_eq!([ada.says("cat log"), ada.says("cat manual")], ["Day 1.\n", "Day 1.\nDo not open valve 3.\n"]);
+    assert!(ada.says("trash").contains("obsolete"));
+}
+
+#[tokio::test]
+async fn a_time_that_the_clock_was_set_back_across_is_in_doubt_for_just_the_documents_that_have_changed() {
+    let ada = with_a_clock(&["log", "manual", "plan"]).await;
+    let before = this_moment().await;
+    set_clock(&ada, -3600).await;
+    edit(&ada, "log", 0, 7, "").await;
+    ada.says("rm plan");
+    ada.refuses(&format!("restore --all --before {before} --yes"), "cannot tell what 2 documents said");
+}
+
+#[tokio::test]
+async fn a_document_that_left_the_trash_while_the_data_was_lost_is_dated_by_its_next_deletion() {
+    let [ada, mut bo, _cy] = fleet(["ada", "bo", "cy"], "Day 1.\n").await;
+    ada.says("rm log");
+    until("it is in the trash", async || bo.says("trash").contains("ada").then_some(())).await;
+    bo.stop();
+    fs::remove_dir_all(bo.folder.data()).unwrap();
+    ada.says("trash restore log");
+    bo.start().await;
+    bo.shows("Day 1.\n").await;
+    write(&ada, "log", "Day 2.\n").await;
+    bo.shows("Day 1.\nDay 2.\n").await;
+    this_moment().await;
+    ada.says("rm log");
+    let trash = until("that arrives", async || Some(bo.says("trash")).filter(|it| it.contains("ada"))).await;
+    bo.says(&format!("restore --all --before {} --yes", first_time_in(&trash)));
+    ada.shows("Day 1.\nDay 2.\n").await;
 }

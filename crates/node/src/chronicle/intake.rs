@@ -3,6 +3,7 @@
 use super::files::{File, Folder};
 use super::frames::{self, Place};
 use super::record::{DocKey, Progress, Record};
+use super::timeline::{Timeline, era_of};
 use crate::random;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
@@ -11,6 +12,7 @@ use std::rc::Rc;
 const NAME: &str = "intake";
 const DRAFT: &str = "intake.new";
 /// The first frame has this key. It holds the batch, when the history began, and since format 10 two more times.
+/// Since format 11, one that follows a jump of the clock also has the [`Timeline`].
 const HEAD: DocKey = 0;
 /// Room for more than this is given back after a write.
 const USUAL_WRITE_BYTES: usize = 64 << 10;
@@ -27,12 +29,14 @@ pub struct Intake {
     /// Differs each time that it is begun anew. A crash can have one batch shelved twice, and this shows it.
     /// Its top bit is set, so that the length of the head does not depend on chance.
     pub batch: u64,
-    /// When this peer's history began, in milliseconds since 1970.
+    /// When this peer's history began.
     pub begun_ms: u64,
     /// When notes were last dropped, or a start found bytes here that it could not read.
     pub damaged_ms: u64,
     /// But for those, it has every note up to this time.
     pub complete_ms: u64,
+    /// What the clock has shown.
+    pub timeline: Timeline,
     /// What has been added since it was begun.
     pub new_bytes: u64,
     /// Only a build of format 9 had written to it.
@@ -41,9 +45,15 @@ pub struct Intake {
 
 impl Intake {
     /// Hands `visit` each record that can be read. Fails if there is a file, and it cannot be opened.
-    pub fn open(folder: Rc<dyn Folder>, now_ms: u64, mut visit: impl FnMut(DocKey, &Record)) -> io::Result<Intake> {
-        let mut intake = Intake { file: folder.open(NAME)?, ..Intake::empty(folder, now_ms) };
-        let (mut has_head, mut sound_bytes) = (false, 0);
+    /// If its timeline is lost, `recall` adds the times that are on the shelves.
+    pub fn open(
+        folder: Rc<dyn Folder>,
+        wall_ms: u64,
+        recall: impl FnOnce(&mut Timeline) -> io::Result<()>,
+        mut visit: impl FnMut(DocKey, &Record),
+    ) -> io::Result<Intake> {
+        let mut intake = Intake { file: folder.open(NAME)?, ..Intake::empty(folder, 0) };
+        let (mut has_head, mut has_timeline, mut sound_bytes) = (false, false, 0);
         if let Some(file) = intake.file.as_deref() {
             intake.written = frames::end(file)?;
             intake.new_bytes = intake.written;
@@ -51,8 +61,16 @@ impl Intake {
                 sound_bytes += u64::from(place.len);
                 if let Some(Ok((head, rest))) = (key == HEAD).then(|| postcard::take_from_bytes(contents)) {
                     ((intake.batch, intake.begun_ms), has_head, intake.is_old) = (head, true, rest.is_empty());
-                    (intake.damaged_ms, intake.complete_ms) = postcard::from_bytes(rest).unwrap_or_default();
-                } else if let Ok(record) = postcard::from_bytes(contents) {
+                    let (times, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+                    (intake.damaged_ms, intake.complete_ms) = times;
+                    if let Ok(timeline) = postcard::from_bytes(rest) {
+                        (intake.timeline, has_timeline) = (timeline, true);
+                    } else if !has_timeline && era_of(intake.complete_ms) == 0 {
+                        intake.timeline = Timeline::unbroken(intake.begun_ms, intake.complete_ms);
+                    }
+                    intake.timeline.extend_to(intake.complete_ms);
+                } else if let Ok(record) = postcard::from_bytes::<Record>(contents) {
+                    record.times().into_iter().for_each(|time| intake.timeline.witness(time));
                     visit(key, &record);
                     if is_read_back(&record) {
                         intake.places.entry(key).or_default().push(place);
@@ -62,12 +80,19 @@ impl Intake {
             });
             scanned.unwrap_or_else(|error| tracing::warn!(%error, "some of the history cannot be read"));
         }
-        let is_damaged = sound_bytes < intake.written;
+        if !has_head || !has_timeline && era_of(intake.timeline.latest()) > 0 {
+            recall(&mut intake.timeline)?;
+        }
+        let has_jumped = intake.timeline.advance(wall_ms, None);
+        let (now_ms, is_damaged) = (intake.timeline.latest(), sound_bytes < intake.written);
+        if !has_head {
+            intake.begun_ms = now_ms;
+        }
         if is_damaged {
             intake.damaged_ms = intake.damaged_ms.max(now_ms);
         }
-        if !has_head || intake.is_old || is_damaged {
-            intake.push_head();
+        if !has_head || intake.is_old || is_damaged || has_jumped {
+            intake.push_head_with_timeline();
         }
         Ok(intake)
     }
@@ -86,6 +111,7 @@ impl Intake {
             begun_ms,
             damaged_ms: 0,
             complete_ms: 0,
+            timeline: Timeline::default(),
             new_bytes,
             is_old: false,
         }
@@ -93,12 +119,20 @@ impl Intake {
 
     /// The last one counts.
     pub fn push_head(&mut self) {
+        self.push_head_with(&[]);
+    }
+
+    pub fn push_head_with_timeline(&mut self) {
+        match self.timeline.is_unbroken_since(self.begun_ms) {
+            true => self.push_head(),
+            false => self.push_head_with(&encode(&self.timeline)),
+        }
+    }
+
+    fn push_head_with(&mut self, more: &[u8]) {
         let start = self.unwritten.len();
-        frames::push(
-            &mut self.unwritten,
-            HEAD,
-            &encode(&(self.batch, self.begun_ms, self.damaged_ms, self.complete_ms)),
-        );
+        let head = encode(&(self.batch, self.begun_ms, self.damaged_ms, self.complete_ms));
+        frames::push(&mut self.unwritten, HEAD, &[&head, more].concat());
         self.new_bytes += (self.unwritten.len() - start) as u64;
     }
 
@@ -179,9 +213,10 @@ impl Intake {
             file: Some(self.folder.create(DRAFT)?),
             damaged_ms: self.damaged_ms,
             complete_ms: self.complete_ms,
+            timeline: self.timeline.clone(),
             ..Intake::empty(self.folder.clone(), self.begun_ms)
         };
-        next.push_head();
+        next.push_head_with_timeline();
         documents.iter().for_each(|(&key, progress)| next.push(key, &Record::Progress(Box::new(progress.clone()))));
         let done = next.write().and_then(|()| next.sync()).and_then(|()| self.folder.rename(DRAFT, NAME));
         done.inspect_err(|_| drop(self.folder.remove(DRAFT)))?;

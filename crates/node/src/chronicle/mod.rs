@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `record`, `frames` | What is written, and how it is told from damage |
 //! | `progress` | What stays in memory about one document |
+//! | `timeline` | A time that never goes back, and what the clock showed |
 //! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
 //! | `format_9` | What an earlier build wrote |
 //! | `intake`, `shelves` | The one file to which all is appended, and the compressed ones to which that is moved |
@@ -37,12 +38,14 @@ mod shelves;
 mod stamping;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod weave;
 
 pub use difference::{Difference, Part};
 pub use past::{Past, Version, VersionId, no_such_version};
 pub use weave::{Deed, Kind, Point};
 
+use crate::platform::uptime;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
@@ -55,6 +58,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use timeline::Reading;
 use tokio::sync::oneshot;
 
 /// If the thread is this far behind, chapters and times are dropped.
@@ -62,6 +66,8 @@ const MOST_QUEUED_BYTES: usize = 32 << 20;
 /// Under load, notes gather for this long or up to this size, so that they share a write.
 const LINGER: Duration = Duration::from_secs(2);
 const MOST_LINGERING_BYTES: usize = 1 << 20;
+/// The clock is read at least so often, which says when it has been set.
+const READING_PACE: Duration = Duration::from_secs(10);
 /// Room for more than these is given back once a burst is over.
 const USUAL_JOBS: usize = 1024;
 
@@ -75,25 +81,30 @@ enum Job {
 
 #[derive(Default)]
 struct Queue {
-    /// Each with the time at which it came, in milliseconds since 1970.
-    jobs: Vec<(u64, Job)>,
+    /// Each with the time at which it came.
+    jobs: Vec<(Reading, Job)>,
     bytes: usize,
     is_urgent: bool,
     /// The thread has found nothing to do after lingering, and must be woken for any job.
     is_asleep: bool,
     is_closed: bool,
-    /// When a note was last dropped.
-    dropped_ms: u64,
+    /// A note has been dropped since the thread's last turn.
+    has_dropped: bool,
     wall_offset_seconds: i64,
 }
 
 impl Queue {
-    fn oldest_ms(&self) -> u64 {
-        self.jobs.first().map_or_else(|| self.now_ms(), |(at, _)| *at)
+    fn oldest(&self) -> Reading {
+        self.jobs.first().map_or_else(|| self.now(), |(at, _)| *at)
     }
 
-    fn now_ms(&self) -> u64 {
-        (since_1970().as_millis() as u64).saturating_add_signed(self.wall_offset_seconds.saturating_mul(1000))
+    fn now(&self) -> Reading {
+        // A thread that is held up between the two clocks would seem to see one of them jump.
+        let read = || (uptime(), since_1970(), uptime());
+        let prompt = (0..3).map(|_| read()).find(|(before, _, after)| after.abs_diff(*before).as_millis() < 20);
+        let (_, wall, uptime) = prompt.unwrap_or_else(read);
+        let wall_ms = (wall.as_millis() as u64).saturating_add_signed(self.wall_offset_seconds.saturating_mul(1000));
+        Reading { wall_ms, uptime_ms: uptime.as_millis() as u64 }
     }
 }
 
@@ -116,8 +127,8 @@ impl Keeper {
             let mut has_warned = false;
             loop {
                 let work = || {
-                    let started_ms = theirs.queue().oldest_ms();
-                    Recorder::open(Rc::new(OnDisk(folder.clone())), Box::new(Instant::now), cap_bytes, started_ms)
+                    let started = theirs.queue().oldest();
+                    Recorder::open(Rc::new(OnDisk(folder.clone())), Box::new(Instant::now), cap_bytes, started)
                         .map(|recorder| theirs.work(recorder))
                 };
                 if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(work))
@@ -197,12 +208,12 @@ impl Chronicle {
     fn push(&self, job: Job, bytes: usize, is_urgent: bool) {
         let mut queue = self.queue();
         if bytes > 0 && queue.bytes > MOST_QUEUED_BYTES {
-            queue.dropped_ms = queue.now_ms();
+            queue.has_dropped = true;
             return;
         }
         let is_urgent = is_urgent || queue.bytes + bytes > MOST_LINGERING_BYTES;
-        let (now_ms, wakes) = (queue.now_ms(), std::mem::take(&mut queue.is_asleep) || is_urgent && !queue.is_urgent);
-        queue.jobs.push((now_ms, job));
+        let (now, wakes) = (queue.now(), std::mem::take(&mut queue.is_asleep) || is_urgent && !queue.is_urgent);
+        queue.jobs.push((now, job));
         (queue.bytes, queue.is_urgent) = (queue.bytes + bytes, queue.is_urgent || is_urgent);
         drop(queue);
         if wakes {
@@ -213,22 +224,25 @@ impl Chronicle {
     fn work(&self, mut recorder: Recorder) {
         let (mut lingers_until, mut jobs) = (Instant::now(), Vec::new());
         loop {
-            let mut queue = self.queue();
+            let (mut queue, next_reading) = (self.queue(), Instant::now() + READING_PACE);
             while !queue.is_urgent && !queue.is_closed {
                 queue.is_asleep = queue.jobs.is_empty() && lingers_until <= Instant::now();
                 let due = recorder.deadline().into_iter().chain((!queue.is_asleep).then_some(lingers_until));
-                queue = match due.min().map(|due| due.saturating_duration_since(Instant::now())) {
-                    Some(Duration::ZERO) => break,
-                    Some(wait) => self.0.1.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0,
-                    None => self.0.1.wait(queue).unwrap_or_else(PoisonError::into_inner),
+                queue = match due.fold(next_reading, Instant::min).saturating_duration_since(Instant::now()) {
+                    Duration::ZERO => break,
+                    wait => self.0.1.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0,
                 };
             }
             std::mem::swap(&mut jobs, &mut queue.jobs);
             (queue.bytes, queue.is_urgent, queue.is_asleep) = (0, false, false);
-            let is_closed = queue.is_closed;
-            recorder.note_loss(queue.dropped_ms);
+            let (is_closed, has_dropped, now) = (queue.is_closed, std::mem::take(&mut queue.has_dropped), queue.now());
             drop(queue);
-            for (now_ms, job) in jobs.drain(..) {
+            let times = Vec::from_iter(jobs.iter().map(|(at, _)| recorder.time_of(*at)));
+            let (now_ms, is_idle) = (recorder.time_of(now), jobs.is_empty());
+            if has_dropped {
+                recorder.note_loss(now_ms);
+            }
+            for (now_ms, (_, job)) in times.into_iter().zip(jobs.drain(..)) {
                 match job {
                     Job::Note(note) => recorder.take(now_ms, note),
                     Job::WereTrashed(docs, time, answer) => {
@@ -254,7 +268,9 @@ impl Chronicle {
             if is_closed {
                 return;
             }
-            lingers_until = Instant::now() + LINGER;
+            if !is_idle {
+                lingers_until = Instant::now() + LINGER;
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use super::backwards::{Leg, legs};
 use super::difference::Difference;
 use super::record::{Chapter, Moment, Record};
 use super::shelves::Shelf;
+use super::timeline::{Timeline, on_the_clock};
 use super::weave::{Deed, Point, Weave};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::Revision;
@@ -112,6 +113,7 @@ pub struct Past {
     /// Those in the intake, oldest first.
     pub(super) records: Vec<Record>,
     pub(super) shelf: Option<Shelf>,
+    pub(super) timeline: Timeline,
 }
 
 impl Past {
@@ -122,6 +124,14 @@ impl Past {
 
     /// Newest first. It reads only as far back as it is asked.
     pub fn versions(&mut self) -> impl Iterator<Item = Version> {
+        self.versions_on_the_timeline().map(|it| Version {
+            at_ms: on_the_clock(it.at_ms),
+            began_ms: on_the_clock(it.began_ms),
+            ..it
+        })
+    }
+
+    fn versions_on_the_timeline(&mut self) -> impl Iterator<Item = Version> {
         // Moments wait here until no leg can have a later one.
         let (mut legs, mut waiting, mut earlier) = (self.legs().fuse(), BTreeMap::<u64, Draft>::new(), u64::MAX);
         let (mut open, mut origin, mut begins_empty, mut is_read) = (None::<Draft>, None, false, false);
@@ -170,11 +180,19 @@ impl Past {
         })
     }
 
+    /// The same as [`Past::place`] for a time of the clock, which may have shown it more than once.
+    fn place_by_the_clock(&mut self, wall_ms: u64) -> Result<Option<u64>, Problem> {
+        let places: Vec<_> =
+            self.timeline.meanings(wall_ms).into_iter().map(|time| self.place(time)).collect::<Result<_, _>>()?;
+        let why = "this peer cannot tell which text is meant, since its clock has been set back across that time";
+        places.iter().all(|it| *it == places[0]).then_some(places[0]).ok_or_else(|| Code::NoSuchVersion.because(why))
+    }
+
     /// The serial of the text that was shown just before this time. None if the history begins later.
     fn place(&mut self, time: u64) -> Result<Option<u64>, Problem> {
         let unplaced = |from: u64, until: u64| {
             let [from, until] =
-                [from, until].map(|it| jiff::Timestamp::from_millisecond(it as i64).unwrap_or_default());
+                [from, until].map(|it| jiff::Timestamp::from_millisecond(on_the_clock(it) as i64).unwrap_or_default());
             Err(Code::NoSuchVersion.because(format!("this peer cannot tell what the text was from {from} to {until}")))
         };
         let now = self.newest.told_ms;
@@ -221,8 +239,11 @@ impl Past {
         if self.is_being_erased && !matches!(old, Point::At(_) | Point::Before(0)) {
             return Err(Code::NoSuchVersion.because("the history of the document is being erased"));
         }
-        let old =
-            if let Point::Before(time) = old { Point::AsOf(VersionId(self.place(time)?.unwrap_or(0))) } else { old };
+        let old = match old {
+            Point::Before(0) => Point::AsOf(VersionId(0)),
+            Point::Before(wall_ms) => Point::AsOf(VersionId(self.place_by_the_clock(wall_ms)?.unwrap_or(0))),
+            _ => old,
+        };
         self.weave(old, new).ok_or_else(no_such_version)
     }
 

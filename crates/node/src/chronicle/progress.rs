@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 const CHAPTERS_PER_TEXT: u64 = 4;
 const LEAST_BYTES_PER_TEXT: u64 = 4096;
 
-/// In milliseconds since 1970.
+/// Of the [timeline](super::timeline).
 #[derive(Clone, Copy)]
 pub struct Times {
     /// When this peer's history began.

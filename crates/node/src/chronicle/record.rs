@@ -1,4 +1,6 @@
 //! What is written about a document. These bytes are stored, so a new variant goes last, and no field changes.
+//!
+//! Every time is one of the [timeline](super::timeline).
 
 use super::format_9;
 use compact_str::CompactString;
@@ -18,7 +20,7 @@ pub fn key_of(identity: &str) -> DocKey {
 /// When something reached this peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
-    /// Rises from one to the next within a document, and names a version. It is the time, unless the clock has been set back.
+    /// Rises from one to the next within a document, and names a version. It is the time, or just above the one before.
     pub serial: u64,
     /// How far that is ahead of its earliest time.
     pub lead_ms: u64,
@@ -52,7 +54,6 @@ impl Moment {
         Moment { serial, lead_ms: serial - earliest_ms, span_ms: latest_ms.saturating_sub(earliest_ms), ..self }
     }
 
-    /// In milliseconds since 1970.
     pub fn earliest_ms(self) -> u64 {
         self.serial.saturating_sub(self.lead_ms)
     }
@@ -179,6 +180,19 @@ pub enum Record {
     Spilled(Vec<Stamp>),
     Filed(Moment, bool),
     Found(Found),
+}
+
+impl Record {
+    /// Some at which the peer has run.
+    pub fn times(&self) -> Vec<u64> {
+        match self {
+            Record::Stamp(Stamp { moment, .. }) | Record::Filed(moment, _) => vec![moment.at_ms()],
+            Record::Chapter(it, _) => it.moments.iter().map(|(moment, _)| moment.at_ms()).chain([it.told_ms]).collect(),
+            Record::Progress(it) => it.stamps.iter().map(|stamp| stamp.moment.at_ms()).chain([it.told_ms]).collect(),
+            Record::Begun(at_ms, _) | Record::Found(Found { at_ms, .. }) => vec![*at_ms],
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// The chapters among these records, back to an erasure.

@@ -8,11 +8,13 @@ use super::progress::Times;
 use super::record::{Chapter, DocKey, Found, Moment, Progress, Record, Stamp, Told, chapters, key_of};
 use super::shelves::{Shelf, Shelves};
 use super::stamping::Typing;
+use super::timeline::{Reading, on_the_clock};
 use crate::random;
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::{Arrival, Held, Note, Shown, is_within};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -37,6 +39,8 @@ pub struct Recorder {
     shelves: Shelves,
     documents: FxHashMap<DocKey, Progress>,
     cap_bytes: u64,
+    /// At the last reading of the clock.
+    uptime_ms: u64,
     /// No note has been lost since then.
     started_ms: u64,
     typing: FxHashMap<DocKey, Typing>,
@@ -59,10 +63,12 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn open(folder: Rc<dyn Folder>, clock: Clock, cap_bytes: u64, started_ms: u64) -> io::Result<Recorder> {
+    pub fn open(folder: Rc<dyn Folder>, clock: Clock, cap_bytes: u64, started: Reading) -> io::Result<Recorder> {
         let (mut documents, mut undone, mut owes_erasure) =
             (FxHashMap::<_, Progress>::default(), FxHashSet::default(), false);
-        let intake = Intake::open(folder.clone(), started_ms, |key, record| {
+        let shelves = Shelves { folder: folder.clone() };
+        let recall = |timeline: &mut _| shelves.recall(timeline);
+        let intake = Intake::open(folder, started.wall_ms, recall, |key, record| {
             documents.entry(key).or_default().apply(record);
             undone.extend(matches!(record, Record::Undone(_)).then_some(key));
             owes_erasure |= matches!(record, Record::Erased(..));
@@ -71,11 +77,12 @@ impl Recorder {
         Ok(Recorder {
             typing: FxHashMap::default(),
             open_stamps: FxHashMap::default(),
+            uptime_ms: started.uptime_ms,
+            started_ms: intake.timeline.latest(),
             intake,
-            shelves: Shelves { folder },
+            shelves,
             documents,
             cap_bytes,
-            started_ms,
             room_for_stamps: 0,
             batch_bytes: (BATCH_BYTES + u64::from_le_bytes(random()) % BATCH_BYTES).min(cap_bytes / 8),
             // The last run may have been killed before its sync.
@@ -87,6 +94,16 @@ impl Recorder {
             clock,
             retry: None,
         })
+    }
+
+    /// The time that the other methods take. Readings must come in the order in which they were made.
+    pub fn time_of(&mut self, Reading { wall_ms, uptime_ms }: Reading) -> u64 {
+        let passed = uptime_ms.saturating_sub(std::mem::replace(&mut self.uptime_ms, uptime_ms));
+        if self.intake.timeline.advance(wall_ms, Some(passed)) {
+            self.intake.push_head_with_timeline();
+            self.next_sync = Some((self.clock)());
+        }
+        self.intake.timeline.latest()
     }
 
     fn times(&self, now: u64) -> Times {
@@ -127,11 +144,9 @@ impl Recorder {
                 docs.into_iter().for_each(|(doc, is_trashed)| self.file(key_of(&doc), is_trashed, now))
             }
             Note::Flushed => self.next_sync = Some((self.clock)()),
-            Note::Dropped(doc) => {
-                let key = key_of(&doc);
-                if self.documents.get(&key).is_some_and(|it| it.end.is_some() || it.has_begun) {
-                    self.erase(key);
-                }
+            Note::Dropped(doc) => self.erase_if(key_of(&doc), |_| true),
+            Note::OrderedElsewhere(doc, orders) => {
+                self.erase_if(key_of(&doc), |it| orders.iter().any(|order| !it.erasures.contains(order)))
             }
         }
         (self.intake.complete_ms, self.owes_head) = (now_ms, true);
@@ -154,6 +169,8 @@ impl Recorder {
         let since_ms = self.intake.complete_ms + 1;
         let since = |then: u64| Moment::default().spanning(then.min(now_ms), now_ms);
         self.started_ms = now_ms;
+        // A document that the disk has lost is no longer in its trash, and no note will say so if it comes back live.
+        let mut trash = BTreeMap::from_iter(self.documents.keys().map(|&key| (key, false)));
         for Held { doc, level, tips, is_trashed } in docs {
             let key = key_of(&doc);
             let progress = self.progress(key);
@@ -179,6 +196,9 @@ impl Recorder {
                     self.note_unknown(key, since(last_ms));
                 }
             }
+            trash.insert(key, is_trashed);
+        }
+        for (key, is_trashed) in trash {
             let filed_ms = self.progress(key).filings.last().map_or(0, |(moment, _)| moment.at_ms());
             self.file(
                 key,
@@ -199,15 +219,17 @@ impl Recorder {
         }
     }
 
-    /// See [`Progress::was_trashed`].
-    pub fn was_trashed(&self, doc: &str, time: u64) -> Option<bool> {
-        self.documents.get(&key_of(doc)).filter(|it| !it.filings.is_empty())?.was_trashed(time)
+    /// What [`Progress::was_trashed`] says, if that is the same whenever the clock has shown this time.
+    pub fn was_trashed(&self, doc: &str, wall_ms: u64) -> Option<bool> {
+        let progress = self.documents.get(&key_of(doc)).filter(|it| !it.filings.is_empty())?;
+        let answers = self.intake.timeline.meanings(wall_ms).into_iter().map(|time| progress.was_trashed(time));
+        answers.reduce(|one, other| one.filter(|_| one == other))?
     }
 
     /// The last time at which a trashed document is known to have been out of the trash.
     pub fn trashed_at(&self, doc: &str) -> Option<u64> {
         let (moment, is_trashed) = *self.documents.get(&key_of(doc))?.filings.last()?;
-        Some(moment.earliest_ms()).filter(|&at_ms| is_trashed && at_ms > 0)
+        Some(on_the_clock(moment.earliest_ms())).filter(|&at_ms| is_trashed && at_ms > 0)
     }
 
     fn stamp(&mut self, now_ms: u64, key: DocKey, arrival: Arrival) {
@@ -250,6 +272,12 @@ impl Recorder {
                 }
                 self.record(key, Record::Spilled(stamps));
             }
+        }
+    }
+
+    fn erase_if(&mut self, key: DocKey, is_due: impl Fn(&Progress) -> bool) {
+        if self.documents.get(&key).is_some_and(|it| (it.end.is_some() || it.has_begun) && is_due(it)) {
+            self.erase(key);
         }
     }
 
@@ -339,7 +367,7 @@ impl Recorder {
             true => (Vec::new(), None),
             false => (self.intake.records(key), self.shelves.open(key, self.intake.batch)),
         };
-        Past { text, revision, seen, is_being_erased, newest, records, shelf }
+        Past { text, revision, seen, is_being_erased, newest, records, shelf, timeline: self.intake.timeline.clone() }
     }
 
     pub fn look(&mut self, now_ms: u64, doc: &str) -> Option<VersionId> {
@@ -361,6 +389,11 @@ impl Recorder {
     /// Writes what has come. It leaves nothing for later if this `is_last`.
     pub fn write(&mut self, is_last: bool) {
         self.close_stamps();
+        if is_last && self.intake.complete_ms < self.intake.timeline.latest() {
+            // The next start must know how far the clock had got.
+            (self.intake.complete_ms, self.owes_head) = (self.intake.timeline.latest(), false);
+            self.intake.push_head();
+        }
         if self.retry.is_some_and(|retry| (self.clock)() < retry) && !is_last {
             return;
         }

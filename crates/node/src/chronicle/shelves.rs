@@ -5,6 +5,7 @@ use super::files::{File, Folder};
 use super::frames::{self, Place};
 use super::intake::{Intake, encode};
 use super::record::{DocKey, Record};
+use super::timeline::Timeline;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -96,6 +97,17 @@ impl Shelves {
         Ok(())
     }
 
+    /// Adds the times of all that they have. It reads every shelf.
+    pub fn recall(&self, timeline: &mut Timeline) -> io::Result<()> {
+        for name in (0..SHELVES).map(name_of) {
+            let Some(file) = self.folder.open(&name)? else { continue };
+            frames::scan(&*file, file.bytes()?, |_, _, contents| {
+                decompress(contents).iter().flatten().flat_map(Record::times).for_each(|time| timeline.witness(time));
+            })?;
+        }
+        Ok(())
+    }
+
     /// As it is now, whatever is done to it later. What it has of the `batch` that is still in the intake is left out.
     pub fn open(&self, key: DocKey, batch: u64) -> Option<Shelf> {
         let file = self.folder.open(&name_of(key)).ok()??;
@@ -172,5 +184,9 @@ impl Shelf {
 
 fn unpack(file: &dyn File, place: Place) -> Option<Vec<Record>> {
     let frame = frames::read(file, place).ok()?;
-    postcard::from_bytes(&zstd::decode_all(frames::parse(&frame)?.1.get(8..)?).ok()?).ok()
+    decompress(frames::parse(&frame)?.1)
+}
+
+fn decompress(contents: &[u8]) -> Option<Vec<Record>> {
+    postcard::from_bytes(&zstd::decode_all(contents.get(8..)?).ok()?).ok()
 }

@@ -4,6 +4,7 @@ use super::files::OnDisk;
 use super::frames::scan;
 use super::record::Record;
 use super::recorder::Recorder;
+use super::timeline::Reading;
 use super::{Kind, Past, Point, VersionId};
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
@@ -21,6 +22,7 @@ use std::time::Instant;
 const MINUTE: u64 = 60_000;
 
 fn open(home: &tempfile::TempDir, cap_bytes: u64, now: u64) -> Recorder {
+    let now = Reading { wall_ms: now, uptime_ms: 0 };
     Recorder::open(Rc::new(OnDisk(home.path().join("history"))), Box::new(Instant::now), cap_bytes, now).unwrap()
 }
 

@@ -5,6 +5,7 @@
 
 use super::past::VersionId;
 use super::record::{Moment, Step};
+use super::timeline::on_the_clock;
 use driftline_protocol::identity::PeerId;
 
 /// Longer texts are cut up, so that splitting a piece is cheap.
@@ -52,7 +53,7 @@ pub struct Deed {
 
 impl Deed {
     pub(super) fn of(moment: Moment, author: Option<PeerId>) -> Deed {
-        Deed { author, at_ms: moment.at_ms(), version: VersionId(moment.serial) }
+        Deed { author, at_ms: on_the_clock(moment.at_ms()), version: VersionId(moment.serial) }
     }
 }
 

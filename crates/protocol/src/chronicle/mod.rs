@@ -39,6 +39,8 @@ pub enum Note {
     Flushed,
     /// The document has left the disk with its folder, and its history goes too. Each start tells it again.
     Dropped(Arc<str>),
+    /// These orders to erase are about a document outside the folders that are held. Its history may have outlasted a lost disk.
+    OrderedElsewhere(Arc<str>, Vec<u64>),
 }
 
 /// A document as a start finds it.

@@ -288,6 +288,11 @@ impl Catalog {
         self.all.get(doc.0 as usize).is_some_and(|meta| !meta.identity.is_empty())
     }
 
+    /// How many numbers have been given out.
+    pub fn numbers(&self) -> usize {
+        self.all.len()
+    }
+
     /// In order of their numbers, including the absent.
     pub fn iter(&self) -> impl Iterator<Item = (DocId, &Metadata)> {
         (0..).map(DocId).zip(&self.all)

@@ -18,6 +18,7 @@ use crate::recovery::Recovery;
 use driftline_rules::Rule;
 use driftline_text::{Document, Id, Splice};
 use rustc_hash::FxHashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// By the fleet's age, from when the fleet got the line. So neither a wrong clock nor a long voyage shortens it.
@@ -51,15 +52,19 @@ pub(super) fn edited(env: &mut Env, documents: &mut Documents, names: &mut Names
     all.iter().filter(|(doc, _)| is_edited(env, documents, names, *doc)).map(|&(doc, _)| doc).collect()
 }
 
-/// The documents of which emptying has left nothing here, each with the id of the line that says so.
-pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(DocId, Id)> {
+/// The documents of which emptying has left nothing here, or which lie outside the folders that are held, each with the id of the line that says so.
+pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(Arc<str>, Id)> {
     let is_bare = |doc: DocId| {
         let meta = &documents.catalog[doc];
         meta.base.live_bytes == 0 && meta.journal.is_empty() && !documents.visible(doc).covers_the_base()
     };
     let all = names.not_live(&documents.catalog);
     let all = all.iter().filter(|(doc, entry)| entry.state == State::Emptying && is_bare(*doc));
-    all.filter_map(|&(doc, _)| Some((doc, names.place(documents.identity(doc))?.entries[0].0))).collect()
+    let elsewhere = names.table.places.iter().filter(|(identity, place)| {
+        place.state() == State::Emptying && !documents.holding.selection().covers(identity)
+    });
+    let all = all.map(|&(doc, _)| documents.identity(doc)).chain(elsewhere.map(|(identity, _)| identity));
+    all.filter_map(|identity| Some((identity.text(), names.place(identity)?.entries[0].0))).collect()
 }
 
 fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: DocId) -> bool {

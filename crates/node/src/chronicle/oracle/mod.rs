@@ -6,6 +6,7 @@ mod drive;
 mod truth;
 
 use super::recorder::Recorder;
+use super::timeline::Reading;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
 use driftline_protocol::change::{Change, Index};
@@ -20,6 +21,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use truth::{Showing, Truth};
+
+const PACE_MS: u64 = super::READING_PACE.as_millis() as u64;
 
 #[derive(Clone, Default)]
 struct Store {
@@ -71,7 +74,7 @@ struct Life {
     drive: Drive,
     cap_bytes: u64,
     recorder: Option<Recorder>,
-    queue: Vec<(u64, Note)>,
+    queue: Vec<(Reading, Option<Note>)>,
     /// How many showings have been handed over in a `Shown`, and how many of them each store can no longer give.
     told: usize,
     compacted: usize,
@@ -82,7 +85,18 @@ struct Life {
 }
 
 impl Life {
+    fn reading(&self) -> Reading {
+        Reading { wall_ms: self.now, uptime_ms: self.uptime.get().as_millis() as u64 }
+    }
+
+    fn note(&mut self, note: Note) {
+        self.queue.push((self.reading(), Some(note)));
+    }
+
     fn pass(&mut self, ms: u64) {
+        let Reading { wall_ms, uptime_ms } = self.reading();
+        let readings = (PACE_MS - uptime_ms % PACE_MS..=ms).step_by(PACE_MS as usize);
+        self.queue.extend(readings.map(|it| (Reading { wall_ms: wall_ms + it, uptime_ms: uptime_ms + it }, None)));
         self.now += ms;
         self.uptime.update(|it| it + Duration::from_millis(ms));
         self.truth.shown.iter_mut().rev().take(1).for_each(|it| it.until_ms = self.now);
@@ -122,7 +136,7 @@ impl Life {
         self.bursts[author] =
             (change.span().len == 1 && view.len().abs_diff(before.chars().count()) == 1).then_some((burst, self.now));
         self.truth.corrections.extend(before.chars().filter(|&it| u32::from(it) >= burst && !view.text().contains(it)));
-        self.queue.push((self.now, Note::Arrived("log".into(), Arrival::of(&change))));
+        self.note(Note::Arrived("log".into(), Arrival::of(&change)));
         self.durable.journal.push(change.clone());
         self.store.journal.push(change);
         self.show();
@@ -149,7 +163,7 @@ impl Life {
     }
 
     fn tell(&mut self, shown: Shown) {
-        self.queue.push((self.now, Note::Shown(shown.into())));
+        self.note(Note::Shown(shown.into()));
     }
 
     fn compact(&mut self, changes: usize) {
@@ -203,9 +217,13 @@ impl Life {
 
     /// The history's thread has a turn, which takes a millisecond.
     fn work(&mut self, is_last: bool) {
-        let is_sound = self.is_sound();
+        let (is_sound, now) = (self.is_sound(), self.reading());
         let recorder = self.recorder.as_mut().unwrap();
-        self.queue.drain(..).for_each(|(at, note)| recorder.take(at, note));
+        for (at, note) in self.queue.drain(..) {
+            let at = recorder.time_of(at);
+            note.into_iter().for_each(|note| recorder.take(at, note));
+        }
+        recorder.time_of(now);
         recorder.write(is_last);
         let is_synced = recorder.deadline().is_none();
         self.pass(1);
@@ -223,24 +241,27 @@ impl Life {
         if self.flushed > kept.told || self.truth.is_harmed && kept.dated < self.truth.shown.len() {
             self.truth.lose_from(kept.told);
         }
-        (self.store, self.queue, self.compacted) = (self.durable.clone(), Vec::new(), self.flushed);
+        (self.store, self.compacted) = (self.durable.clone(), self.flushed);
         (self.written, self.told) = (kept, kept.told);
         self.mend();
         self.pass(after_ms);
+        self.queue.clear();
         let (zero, uptime) = (Instant::now(), self.uptime.clone());
         let (folder, clock) = (Rc::new(self.drive.clone()), Box::new(move || zero + uptime.get()));
-        self.recorder = Some(Recorder::open(folder, clock, self.cap_bytes, self.now).unwrap());
+        self.recorder = Some(Recorder::open(folder, clock, self.cap_bytes, self.reading()).unwrap());
         let held =
             Held { doc: "log".into(), level: self.store.level, tips: self.store.tips(), is_trashed: self.is_trashed };
         let docs = Vec::from_iter((self.typed > 0).then_some(held));
-        self.queue.push((self.now, Note::Opened { docs, may_be_old: false }));
+        self.note(Note::Opened { docs, may_be_old: false });
         self.tell_of_the_erasure();
     }
 
     fn check(&mut self, rng: &mut SmallRng) {
         self.work(false);
         let (recent, was_sound) = (Recent { shown: self.shown(), revision: Revision(0) }, self.is_sound());
-        let mut past = self.recorder.as_mut().unwrap().read(self.now, recent);
+        let (now, recorder) = (self.reading(), self.recorder.as_mut().unwrap());
+        let now = recorder.time_of(now);
+        let mut past = recorder.read(now, recent);
         self.truth.check(&mut past, was_sound, rng);
         self.work(false);
         for it in self.truth.shown.iter().filter(|it| it.from_ms < it.until_ms) {
@@ -267,12 +288,12 @@ impl Life {
             12..15 if !self.store.journal.is_empty() => self.compact(rng.random_range(1..=self.store.journal.len())),
             15 => {
                 (self.durable, self.flushed) = (self.store.clone(), self.compacted);
-                self.queue.push((self.now, Note::Flushed));
+                self.note(Note::Flushed);
             }
             16 => self.take_a_new_base(patch()),
             17 if self.typed > 0 => {
                 self.is_trashed = !self.is_trashed;
-                self.queue.push((self.now, Note::Filed(vec![("log".into(), self.is_trashed)])));
+                self.note(Note::Filed(vec![("log".into(), self.is_trashed)]));
                 self.show();
             }
             18..20 if self.typed > 0 => self.check(rng),
@@ -297,7 +318,7 @@ impl Life {
             39 => {
                 let to = self.now + rng.random_range(0..600_000) - 300_000;
                 self.truth.ambiguous_until_ms =
-                    self.truth.ambiguous_until_ms.max(if to < self.now { self.now } else { 0 });
+                    self.truth.ambiguous_until_ms.max(if to < self.now { self.now + PACE_MS } else { 0 });
                 self.pass(to.saturating_sub(self.now));
                 self.now = to;
                 // Only the clock keeps an id that the files may lack from being given out again.

@@ -35,5 +35,18 @@ To demand full proof there would make one of every reworded line and every undo.
 
 **Wrong guess.** At first a moved file's lines all counted as a colleague's, and a block with two changes as a second entry of a form. So two corrections after a rename doubled the whole document, under a conflict.
 
+**That a save follows another was still a guess.** A cherry-pick keeps that save's change on an older text. So a colleague's line now also needs a *trace* in the save:
+
+| Trace | Why an older text cannot have it |
+|---|---|
+| A correction of the line, or the line in another place | It would take a like entry at the same place, as well as the repeated change. |
+| Another line from the same update | No version of the file, and so no commit, has one without the other. |
+| A later line from outside, right beside it | A patch that adds that one does not apply without its neighbour. |
+
+To demand a conflict for every deleted line of a colleague's would be simpler. But then no line could ever be deleted from a document that came after the mirror's start.
+
+**Two editors in one folder cannot be told from one person** by their bytes. The system could tell only by which process writes. `fanotify` names that only to root, and a lease makes every editor wait for the mirror.
+Reads prove nothing, since `cat` reads too. None of these was built. So the rules for lines that were typed here stay guesses, chosen so that a lone writer can work.
+
 **Polling.** It looks four times a second, and takes a file for whole once it has stood still for one look. That needs no watches, and works on any file system. With 2,000 files of 22 kB,
 one run on a busy machine took 0.5 s to bring a save in and 0.1 s to bring a change out. At rest it took 7% of a core, and its peer 2%. Notifications would save that, and were not tried.

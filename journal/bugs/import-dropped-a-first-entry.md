@@ -20,4 +20,5 @@ corrected alike, which is promised to stand once. So it does, with the warning: 
 
 **Since then** [it stands once again](import-doubled-a-correction-in-brackets.md).
 
-**Now.** [Import by lines](../import-by-lines.md) does not guess that a line is a stub. The same replacement counts once, and is always named.
+**Now.** If both sides put equal lines in the place of one line of up to four words, and keep none of those, both stand, as a conflict: `two_equal_entries_in_the_place_of_one_line_both_stay`.
+Any other equal replacement counts once, and is named.

@@ -1,19 +1,18 @@
-# A save whose lines recur is taken for a stale one
+# A save whose lines recur was taken for a stale one
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: an independent test of the fixes to `mirror`
 - Cases: none
-- Test: `known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stale_one` in `crates/daemon/tests/processes/habits.rs`
+- Test: `a_save_that_returns_to_an_earlier_value_goes_in` in `crates/daemon/tests/processes/habits.rs`, and `values_go_in_as_they_are_saved_and_one_that_may_be_unseen_is_a_side_of_a_conflict` and `an_entry_that_recurs_in_an_emptied_log_stays` in `crates/daemon/src/files/versions/tests.rs`
 
-**How it shows.** A lone writer saves "pump: on", and then "pump: off" with "heater: on". The document and her file keep "pump: on", and her wording is only in a conflict. All of 30 status files that a script rewrote went so. b400a554 takes that one save, but garbled 26 of the 30 with no conflict.
+**How it showed.** A lone writer saved "pump: on", and then "pump: off" with "heater: on". The document and her file kept "pump: on". All of 15 status files and 15 sign-out lists that a script rewrote went so.
+A line that was appended again to a log that a colleague had cleared was taken out again.
 
-**Cause.** `nearest` in `files/versions/reading.rs` picks an old version, since its lines recur. The bytes are those that a stale editor would save.
+**Cause.** The save is nearest to an old version, since its lines recur. The bytes are those that a stale editor would save.
 
-**Also new since b400a554**, and with no test yet:
+**Fix.** A save that only gives names other values goes in as it is, unless a colleague or a logger wrote one of those lines. A value that it may not have seen is the other side of a conflict, unless that value has come and gone before.
+One old line that is added where nothing tells `echo >>` from a save goes in too, under a conflict. All 15 status files now read as they were saved.
 
-- After a log is rotated, its old rows come back into the new file, under a conflict.
-- In a folder that was once mirrored, a plain `import` of a correction to a colleague's newer line is a conflict.
-- A save that replaces the last two lines by one with no line end is refused as cut off.
-
-**In b400a554 too:** a line that is appended again to a log that a colleague has cleared is taken out again. A logger's half line can be doubled around a colleague's append. Both show a conflict.
+**Left.** A list whose lines come and go still keeps a line that may be a second editor's, under a conflict: `known_issue_a_list_whose_lines_come_and_go_reads_as_it_was_saved`.
+"Out", "Out / Anna" and "Out / Boris" are also the saves of two editors that each add a name.

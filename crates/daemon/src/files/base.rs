@@ -27,7 +27,7 @@ pub struct Base {
     pub edition: Edition,
     /// What else an editor may have loaded from its path. None if only this text.
     pub versions: Option<Versions>,
-    /// `mirror` has had its file, which may therefore be updated behind an editor's back.
+    /// `mirror` has had its file since the last export without one, so it may be updated behind an editor's back.
     pub is_mirrored: bool,
     /// Its file has been in UTF-8, whatever `--encoding` says of others.
     pub is_utf8: bool,
@@ -105,11 +105,12 @@ impl Base {
     }
 
     pub fn is_like(&self, other: &Base) -> bool {
+        let is_versioned = other.versions.is_some();
         let [this, other] =
             [self, other].map(|Base { fleet, peer, identity, digest, origins, edition, is_mirrored, .. }| {
                 (is_mirrored, fleet, peer, identity, digest, origins, &edition.ids, edition.held, edition.term)
             });
-        this == other
+        this == other && self.versions.is_some() == is_versioned
     }
 
     /// With its text as the last. None if its file is only ever updated at its user's word.

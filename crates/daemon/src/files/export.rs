@@ -3,6 +3,7 @@
 
 use super::base::Base;
 use super::bases::{Bases, Replaced};
+use super::saved::end_of_whole_lines;
 use super::versions::Versions;
 use super::{Outcome, compare, warn};
 use crate::client::Client;
@@ -12,7 +13,8 @@ use crate::http::status::Status;
 use crate::platform::has_writer;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
-use std::path::Path;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 
 /// Writes documents to the files of one folder, whose bases it has to itself.
 pub struct Exporter<'a> {
@@ -23,6 +25,8 @@ pub struct Exporter<'a> {
     pub fleet: String,
     pub key: String,
     pub purpose: Purpose,
+    /// A logger has paused in mid-line in each of these. That line is imported from the file that is kept.
+    pub with_half_a_line: HashSet<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -51,7 +55,7 @@ impl Exporter<'_> {
             Bases::open(&root).map(|bases| (root, bases))
         };
         let (root, bases) = open().with_context(|| format!("cannot write in {}", path.display()))?;
-        Ok(Exporter { peer, path, root, bases, fleet, key, purpose: Purpose::Update })
+        Ok(Exporter { peer, path, root, bases, fleet, key, purpose: Purpose::Update, with_half_a_line: HashSet::new() })
     }
 
     pub async fn export(&self, name: &str, identity: &str, file: &Path) -> Result<Outcome> {
@@ -86,18 +90,21 @@ impl Exporter<'_> {
             warn(&format!("{name} lacks saved edits that its file had, so that file is kept as {}", kept.display()));
             old = None;
         }
+        let was_mirrored = old.as_ref().is_some_and(|old| old.is_mirrored);
         let mut new = Base {
             fleet: self.fleet.clone(),
             peer: self.key.clone(),
-            is_mirrored: self.purpose.is_mirror() || old.as_ref().is_some_and(|old| old.is_mirrored),
+            is_mirrored: self.purpose.is_mirror() || bases.may_have_a_mirror(),
             is_utf8: true,
             ..Base::of(&held)
         };
-        new.versions = self.versions_after(file, old.as_ref(), &new, name);
+        // What a mirror has written behind an editor's back is remembered through one export more.
+        let is_by_hand = old.is_some() && !was_mirrored && !new.is_mirrored;
+        new.versions = self.versions_after(file, old.as_ref(), &new, name).filter(|_| !is_by_hand);
         // A file may spell the same text in its own way. A backup is to have the document's very bytes.
         if let Some(old) = old.as_ref().filter(|old| old.text == new.text)
             && (old.digest == new.digest || self.purpose.is_mirror() || has_writer(root, file) == Some(true))
-            && root.read(file).is_ok_and(|bytes| old.is_of(&bytes))
+            && root.read(file).is_ok_and(|bytes| self.says_only(file, &bytes, old))
         {
             (new.digest, new.is_utf8, new.is_log) = (old.digest, old.is_utf8, old.is_log);
         }
@@ -134,20 +141,27 @@ impl Exporter<'_> {
                 None => None,
             },
         };
-        let earlier = earlier.or_else(|| (self.purpose == Purpose::Mirror).then(Versions::default))?;
+        let earlier =
+            earlier.or_else(|| (new.is_mirrored && self.purpose != Purpose::NewMirror).then(Versions::default))?;
         Some(earlier.followed_by_new(&new.text))
+    }
+
+    /// Whether `file`, which has these `bytes`, says no more than its `base`.
+    fn says_only(&self, file: &Path, bytes: &[u8], base: &Base) -> bool {
+        let end = end_of_whole_lines(bytes).filter(|_| self.with_half_a_line.contains(file));
+        base.is_of(bytes) || end.is_some_and(|end| base.is_of(&bytes[..end]))
     }
 
     fn write(&self, file: &Path, old: Option<&Base>, new: &Base, held: &Compared) -> Result<Outcome> {
         let Exporter { root, bases, .. } = self;
         let (on_disk, path) = (root.read(file).ok(), self.path.join(file));
-        if on_disk.as_deref().is_some_and(|bytes| new.is_of(bytes)) {
+        if on_disk.as_deref().is_some_and(|bytes| self.says_only(file, bytes, new)) {
             return Ok(Outcome::Unchanged);
         }
         if self.purpose != Purpose::Replace && root.exists(file) {
             let only_grows = on_disk.as_deref().is_some_and(|text| held.text.as_bytes().starts_with(text));
             let is_untouched = on_disk.as_deref().is_some_and(|text| match old {
-                Some(old) => old.is_of(text),
+                Some(old) => self.says_only(file, text, old),
                 // It may be somebody's own file that only has the document's name.
                 None => only_grows || held.confirmed && bases.was_exported(file, text),
             });

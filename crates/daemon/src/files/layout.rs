@@ -34,6 +34,11 @@ struct Known {
     identity: String,
 }
 
+/// Begins the name that a document's file has while it is moved.
+fn name_aside(identity: &str) -> String {
+    format!("renamed-{}-", hex(&digest(identity)[..8]))
+}
+
 impl Layout {
     /// Each document's can be taken once.
     pub fn file_of(&mut self, identity: &str) -> io::Result<PathBuf> {
@@ -57,8 +62,11 @@ impl Exporter<'_> {
         };
         let mut known = Vec::from_iter(walk.files.iter().filter_map(know));
         let is_in_place = |it: &Known| names.get(&it.identity) == Some(&it.name);
-        // Of a document's files, it keeps the one that is in its place, or else one with changes.
-        known.sort_by_cached_key(|it| (!is_in_place(it)).then(|| self.is_untouched(&it.file)));
+        // Of a document's files, it keeps the one that is in its place, or on its way there, or else one with changes.
+        let is_aside = |it: &Known| {
+            it.file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&name_aside(&it.identity)))
+        };
+        known.sort_by_cached_key(|it| (!is_in_place(it)).then(|| (!is_aside(it), self.is_untouched(&it.file))));
 
         let (mut layout, mut placed) = (Layout::default(), HashSet::new());
         let (own, spare): (Vec<_>, Vec<_>) =
@@ -108,6 +116,7 @@ impl Exporter<'_> {
     }
 
     fn walk(&self) -> io::Result<Walk> {
+        self.bases.bring_back_kept_files();
         Walk::of(&self.root, Path::new(""), Some(&self.bases))
     }
 
@@ -116,7 +125,7 @@ impl Exporter<'_> {
     async fn move_all(&self, documents: &[Listed], moving: &[&Known], layout: &mut Layout) {
         let mut aside = HashMap::new();
         for Known { file, identity, .. } in moving {
-            let mut places = (1..).map(|n| file.with_file_name(format!("renamed-{}-{n}", hex(&digest(identity)[..8]))));
+            let mut places = (1..).map(|n| file.with_file_name(format!("{}{n}", name_aside(identity))));
             let place = places.find(|it| it == file || !self.root.exists(it)).expect("there are always more numbers");
             let moved = if place == *file { Ok(()) } else { self.step_aside(identity, file, &place) };
             match layout.try_to("move", file, moved) {

@@ -8,7 +8,7 @@ use super::decoding::Decoding;
 use super::export::{Exporter, Purpose};
 use super::import::{Destination, Importer, Options, Source, Walk};
 use super::names::document_of;
-use super::saved::Save;
+use super::saved::{Save, end_of_whole_lines};
 use super::stamp::{PAUSE, Stamp};
 use super::{Bases, FILES_AT_ONCE, Outcome, tell, warn};
 use crate::client::Client;
@@ -47,6 +47,8 @@ pub struct Watch {
     /// The folder had no bases at the start, and has not been filled yet.
     is_new: bool,
     has_looked: bool,
+    /// Tells `export` that a mirror runs.
+    announcement: Option<std::fs::File>,
     /// [`TIME_TO_FINISH`], but in tests.
     pub patience: Duration,
 }
@@ -70,6 +72,8 @@ struct File {
     was_gone: bool,
     /// Since when some of it has been held back, because a program has it open.
     unfinished_since: Option<Instant>,
+    /// It counts as imported without that, for as long as a program has it open.
+    has_half_a_line: bool,
 }
 
 impl Watch {
@@ -89,6 +93,7 @@ impl Watch {
             troubles: (troubles, Instant::now()),
             is_new,
             has_looked,
+            announcement: None,
             patience: TIME_TO_FINISH,
         })
     }
@@ -139,7 +144,10 @@ impl Watch {
     }
 
     fn notice_saves(&mut self, was_found: bool) -> Result<()> {
-        let walk = Walk::of(&self.root, Path::new(""), Some(&Bases::open_to_read(&self.root)?))?;
+        let bases = Bases::open_to_read(&self.root)?;
+        self.announcement = bases.announce_a_mirror().ok();
+        bases.bring_back_kept_files();
+        let walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
         let notes = HashSet::from_iter(walk.notes());
         notes.difference(&self.notes).for_each(|note| tell(note));
         self.notes = notes;
@@ -152,6 +160,9 @@ impl Watch {
             let stamp = walk.files.binary_search(path).ok().and_then(|_| Stamp::of(&self.root, path));
             if stamp == file.stamp {
                 file.restless = 0;
+                if file.has_half_a_line && has_writer(&self.root, path) != Some(true) {
+                    (file.has_half_a_line, file.is_imported) = (false, false);
+                }
             } else {
                 let (restless, tripwire) = (file.restless + 1, file.tripwire.take());
                 let (was_gone, unfinished_since) = (file.was_gone || stamp.is_none(), file.unfinished_since);
@@ -172,7 +183,12 @@ impl Watch {
                 file.is_imported =
                     file.stamp.is_none() || self.root.read(path).is_ok_and(|bytes| bases.is_in_step(path, &bytes));
                 file.was_gone &= !file.is_imported || file.stamp.is_none();
-                if file.is_imported { file.tripwire = tripwire } else { saves.push((path, file, tripwire)) }
+                if !file.is_imported {
+                    saves.push((path, file, tripwire));
+                } else if file.tripwire.is_none() || has_writer(&self.root, path) != Some(true) {
+                    // Otherwise a save may have paused just where the old text ended.
+                    file.tripwire = tripwire;
+                }
             }
         }
         if saves.is_empty() {
@@ -231,7 +247,8 @@ impl Watch {
         }
         let purpose = if self.is_new { Purpose::NewMirror } else { Purpose::Mirror };
         let path = self.path.clone();
-        let exporter = &Exporter { purpose, ..Exporter::open(peer, &path).await? };
+        let with_half_a_line = self.files.iter().filter(|it| it.1.has_half_a_line).map(|it| it.0.clone()).collect();
+        let exporter = &Exporter { purpose, with_half_a_line, ..Exporter::open(peer, &path).await? };
         if needs_layout {
             self.give_out_files(exporter, &all).await?;
         }
@@ -244,12 +261,15 @@ impl Watch {
         let mut spare_tripwires = self.spare_tripwires();
         for (outcome, path, version) in exported {
             let (stamp, file) = (Stamp::of(&self.root, &path), self.files.entry(path.clone()).or_default());
-            if outcome.as_ref().is_ok_and(|it| !matches!(it, Outcome::Unchanged)) {
+            let is_new_file = outcome.as_ref().is_ok_and(|it| !matches!(it, Outcome::Unchanged));
+            if is_new_file {
                 file.tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, &path));
             }
             // If it has been saved to meanwhile, the next look finds a new stamp.
             let is_as_written = stamp == file.stamp
                 || self.root.read(&path).is_ok_and(|bytes| exporter.bases.is_in_step(&path, &bytes));
+            // That save may have emptied the file just before the tripwire was laid.
+            file.tripwire.take_if(|_| !is_as_written && is_new_file);
             let has_succeeded = (is_as_written || outcome.is_ok()) && file.tell(outcome);
             if has_succeeded && is_as_written {
                 (file.stamp, file.version, file.is_imported) = (stamp, Some(version), true);
@@ -310,31 +330,38 @@ impl File {
     ) -> Result<Option<Save>> {
         let root = &bases.root;
         let mut save = Save { is_new_work: !self.was_found, was_gone: self.was_gone, ..Save::read(root, path)? };
-        save.is_appended = self.tripwire.as_ref().map_or(save.is_unfinished, |it| it.is_intact(root, path));
-        save.may_be_appended = self.tripwire.is_none() && takes_a_tripwire;
+        save.is_appended = self.tripwire.as_ref().is_some_and(|it| it.is_intact(root, path));
+        save.may_be_appended = self.tripwire.is_none() && (takes_a_tripwire || save.is_unfinished);
         if self.restless == 0 && Stamp::of(root, path) != self.stamp {
             return Ok(None);
         }
         let may_finish =
             save.is_unfinished && self.unfinished_since.get_or_insert_with(Instant::now).elapsed() < patience;
+        let is_rewritten = |bytes: &[u8]| match bases
+            .proposed(path)
+            .and_then(|it| it.map_or_else(|| bases.get(path), |it| Ok(Some(it))))
+        {
+            Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => {
+                versions.has_lost_any_of(&String::from_utf8_lossy(bytes))
+            }
+            Ok(Some(base)) => !base.is_start_of(bytes),
+            _ => bases.vacated(path).is_some(),
+        };
+        let end = end_of_whole_lines(&save.bytes);
         if self.restless == 0 && !may_finish {
-            *is_whole = true;
+            // "-2" may become "-25.5" at any time.
+            let is_of_a_log =
+                |&end: &usize| save.is_unfinished && end < save.bytes.len() && !is_rewritten(&save.bytes[..end]);
+            let end = end.filter(is_of_a_log);
+            (*is_whole, self.has_half_a_line) = (true, end.is_some());
+            save.bytes.truncate(end.unwrap_or(usize::MAX));
             return Ok(Some(save));
         }
-        let Some(last) = memchr::memrchr2(b'\n', b'\r', &save.bytes) else { return Ok(None) };
-        // In UTF-16, a line's end may be followed by its zero.
-        let end = last + 1 + usize::from(last % 2 == 0 && save.bytes.get(last + 1) == Some(&0));
+        let was_emptied = self.tripwire.is_some() && !save.is_appended;
+        let Some(end) = end.filter(|_| !may_finish || !was_emptied) else { return Ok(None) };
         *is_whole = self.restless == 0 && end == save.bytes.len();
         save.bytes.truncate(end);
-        let is_rewritten =
-            || match bases.proposed(path).and_then(|it| it.map_or_else(|| bases.get(path), |it| Ok(Some(it)))) {
-                Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => {
-                    versions.has_lost_any_of(&String::from_utf8_lossy(&save.bytes))
-                }
-                Ok(Some(base)) => !base.is_start_of(&save.bytes),
-                _ => bases.vacated(path).is_some(),
-            };
-        Ok((!may_finish || !is_rewritten()).then_some(Save { is_unfinished: true, ..save }))
+        Ok((!may_finish || !is_rewritten(&save.bytes)).then_some(Save { is_unfinished: true, ..save }))
     }
 
     fn may_be_tried(&self) -> bool {

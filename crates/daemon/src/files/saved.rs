@@ -2,7 +2,7 @@
 
 use super::common::{Stretch, common};
 use super::diff::hunks;
-use super::lines::Lines;
+use super::lines::{Line, Lines};
 use crate::platform::has_writer;
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
@@ -11,6 +11,10 @@ use std::path::Path;
 const BYTE_ORDER_MARK: char = '\u{feff}';
 /// A write to a full disk stops at the end of one.
 const BLOCK_BYTES: usize = 4096;
+/// No disk and no limit on a file's size has smaller steps.
+const SECTOR_BYTES: usize = 512;
+/// A save that stops in a new line, and lacks more than this many after it, is taken to be cut short wherever it stops.
+const LINES_OF_AN_ENDING: usize = 3;
 
 /// A file's bytes, and what is known of how they got there.
 #[derive(Default)]
@@ -34,6 +38,13 @@ impl Save {
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
         Ok(Save { bytes, is_unfinished, ..Save::default() })
     }
+}
+
+/// None if these bytes have no line end.
+pub fn end_of_whole_lines(bytes: &[u8]) -> Option<usize> {
+    let last = memchr::memrchr2(b'\n', b'\r', bytes)?;
+    // In UTF-16, a line's end may be followed by its zero.
+    Some(last + 1 + usize::from(last % 2 == 0 && bytes.get(last + 1) == Some(&0)))
 }
 
 /// `file` with the byte order mark of the text that it was `made_from`, which decoding has taken off.
@@ -80,6 +91,12 @@ pub fn require_whole([base, at_stake]: [&str; 2], file: &str, save: &Save) -> Re
     let is_in_an_old_line =
         new.is_open() && added > 0 && base.all[lacked.clone()].iter().any(|it| it.words.starts_with(last));
     let is_in_a_new_line = new.is_open() && !at_stake.is_open() && (1..new.count()).contains(&typed);
+    // Many editors end no last line. One that is cut short begins like a line that it was to replace, or ends a sector.
+    let begins_alike = |it: &Line| it.words.split_whitespace().next() == last.split_whitespace().next();
+    let is_in_a_new_line = is_in_a_new_line
+        && (save.bytes.len().is_multiple_of(SECTOR_BYTES)
+            || deleted.len() > typed + LINES_OF_AN_ENDING
+            || !last.ends_with(['.', '!', '?']) && at_stake.all[deleted.clone()].iter().any(begins_alike));
     let (lacked, deleted) = (count(&base, lacked), count(&at_stake, deleted));
     let is_shorter = lacked > added || lacked > 0 && new.is_open() && (is_in_an_old_line || !base.is_open());
     // As when a logger begins a file whose document a colleague has begun too.
@@ -135,5 +152,11 @@ mod tests {
         let line_end = file.find("\nStep 90:").unwrap();
         assert!([line_end, line_end + 1, file.len() - 3].iter().all(|&bytes| is_accepted(&base, &file[..bytes])));
         assert!(is_accepted(&base, "All new") && is_accepted("a\nb\nc", "a\nz"));
+    }
+
+    #[test]
+    fn a_new_ending_needs_no_line_end() {
+        let base = "Pump\nReplace the seal\nOpen the valve\n";
+        assert!(is_accepted(base, "Pump\nCall the engineer") && !is_accepted(base, "Pump\nReplace the gas"));
     }
 }

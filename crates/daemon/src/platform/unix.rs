@@ -107,6 +107,12 @@ pub fn save_mark(file: &Metadata) -> [i64; 3] {
     [file.ino() as i64, file.ctime(), file.ctime_nsec()]
 }
 
+/// No other user can enter it.
+pub fn create_private_folder(root: &Dir, folder: &Path) -> io::Result<()> {
+    use cap_std::fs::{DirBuilder, DirBuilderExt};
+    root.create_dir_with(folder, DirBuilder::new().mode(0o700))
+}
+
 /// The bits of `chmod`.
 pub fn permission_bits(file: &Metadata) -> u32 {
     file.mode()

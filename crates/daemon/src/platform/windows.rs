@@ -136,6 +136,10 @@ pub fn has_other_names(_: &Metadata) -> bool {
     false
 }
 
+pub fn create_private_folder(root: &Dir, folder: &Path) -> io::Result<()> {
+    root.create_dir(folder)
+}
+
 pub fn make_like(file: &cap_std::fs::File, old: &Metadata) -> io::Result<()> {
     file.set_permissions(old.permissions())
 }

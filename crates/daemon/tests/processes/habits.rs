@@ -260,8 +260,7 @@ async fn after_saving(station: &Station, text: &str, word: &str) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "her own change is taken back")]
-async fn known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stale_one() {
+async fn a_save_that_returns_to_an_earlier_value_goes_in() {
     let (ada, _mirror) = mirrored("pump: off\nheater: off\n").await;
     after_saving(&ada, "pump: on\nheater: off\n", "pump: on").await;
     let last = "pump: off\nheater: on\n";
@@ -269,12 +268,112 @@ async fn known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stal
 }
 
 #[tokio::test]
-#[should_panic(expected = "the colleague's line is deleted")]
-async fn known_issue_the_same_fix_in_a_stale_editor_deletes_a_colleagues_line() {
+async fn the_same_fix_in_a_stale_editor_deletes_no_colleagues_line() {
     let (ada, _mirror) = mirrored("Pump\nCheck the seal\nDrain it\n").await;
     write(&ada, "log", "FUEL LEAK\n").await;
     has(&ada, "work/log", Some("Pump\nCheck the seal\nDrain it\nFUEL LEAK\n")).await;
     after_saving(&ada, "Pump\nCheck the gasket\nDrain it\nFUEL LEAK\n", "gasket").await;
     let text = after_saving(&ada, "Mine\nPump\nCheck the gasket\nDrain it\n", "Mine").await;
     assert!(text.contains("FUEL LEAK"), "the colleague's line is deleted");
+}
+
+fn logger(station: &Station) -> fs::File {
+    fs::File::options().create(true).append(true).open(station.path("work/log")).unwrap()
+}
+
+/// A mirror that looks only when it is told to, and has no patience with an open file.
+struct Stepped(Station, Watch);
+
+impl Stepped {
+    async fn of(text: &str) -> Stepped {
+        let [ada] = fleet(["ada"], text).await;
+        let mut watch = Watch::open(&ada.folder, &ada.path("work"), Default::default()).unwrap();
+        watch.patience = std::time::Duration::ZERO;
+        let mut it = Stepped(ada, watch);
+        it.shows(text).await;
+        it
+    }
+
+    async fn shows(&mut self, text: &str) {
+        for _ in 0..4 {
+            self.1.look(&self.0.client()).await.unwrap();
+        }
+        assert_eq!(self.0.read("log").await.unwrap().text, text);
+        assert!(self.0.says("conflicts").contains("no conflicts"));
+    }
+}
+
+#[tokio::test]
+async fn a_rotated_log_begins_anew() {
+    for is_moved in [true, false] {
+        let mut it = Stepped::of("time,temp\n").await;
+        logger(&it.0).write_all(b"1,-20\n2,-21\n").unwrap();
+        it.shows("time,temp\n1,-20\n2,-21\n").await;
+        let (log, old) = (it.0.path("work/log"), it.0.path("work/log.1"));
+        if is_moved { fs::rename(&log, old) } else { fs::copy(&log, old).and_then(|_| fs::write(log, "")) }.unwrap();
+        let mut logger = logger(&it.0);
+        logger.write_all(b"time,temp\n3,-30\n").unwrap();
+        it.shows("time,temp\n3,-30\n").await;
+        assert_documents(&it.0, &[("log", "time,temp\n3,-30\n"), ("log.1", "time,temp\n1,-20\n2,-21\n")]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_loggers_half_line_waits_for_its_end_and_holds_up_no_update() {
+    let mut it = Stepped::of("Log\n").await;
+    let mut logger = logger(&it.0);
+    logger.write_all(b"-20\n-2").unwrap();
+    it.shows("Log\n-20\n").await;
+    write(&it.0, "log", "Iced\n").await;
+    it.shows("Log\n-20\nIced\n").await;
+    has(&it.0, "work/log", Some("Log\n-20\nIced\n")).await;
+    logger.write_all(b"5.5\n-3").unwrap();
+    it.shows("Log\n-20\nIced\n-25.5\n").await;
+    drop(logger);
+    let _mirror = mirror(&it.0);
+    it.0.shows("Log\n-20\nIced\n-25.5\n-3").await;
+}
+
+#[tokio::test]
+async fn a_logger_goes_on_though_its_kept_file_is_cleaned_away() {
+    let mut it = Stepped::of("Log\n").await;
+    let mut logger = logger(&it.0);
+    write(&it.0, "log", "Iced\n").await;
+    it.shows("Log\nIced\n").await;
+    let mut files = fs::read_dir(it.0.path("work")).unwrap().map(|it| it.unwrap().path());
+    let kept = files.find(|it| it.to_string_lossy().contains("saved-during-export")).unwrap();
+    fs::remove_file(&kept).unwrap();
+    logger.write_all(b"-20\n").unwrap();
+    it.shows("Log\nIced\n-20\n").await;
+    // As `git stash` does, if it was committed.
+    fs::remove_file(&kept).and_then(|()| fs::write(&kept, "Log\n")).unwrap();
+    logger.write_all(b"-21\n").unwrap();
+    it.shows("Log\nIced\n-20\n-21\n").await;
+    drop(logger);
+    let _mirror = mirror(&it.0);
+    until("the kept file goes", async || (!kept.exists()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_is_no_longer_mirrored_is_a_plain_export() {
+    let Stepped(ada, watch) = Stepped::of("Pump\n").await;
+    drop(watch);
+    for (theirs, file) in [("Torque 45 Nm\n", "Pump\nTorque 48 Nm\n"), ("Draft\n", "Pump\nTorque 48 Nm\n")] {
+        write(&ada, "log", theirs).await;
+        ada.says("export work");
+        put_file(&ada, "work/log", file);
+        ada.says("import work");
+        assert_documents(&ada, &[("log", file)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_file_from_the_template_of_a_renamed_one_is_edited_with_no_conflict() {
+    let mut it = Stepped::of("Rounds\nPump\nMast\n").await;
+    it.0.says("mv log monday");
+    it.1.look(&it.0.client()).await.unwrap();
+    for text in ["Rounds\nPump\nMast\n", "Rounds\nMast\n"] {
+        put_file(&it.0, "work/log", text);
+        it.shows(text).await;
+    }
 }

@@ -27,6 +27,8 @@ const VACATED: &str = "vacated";
 const DRAFT: &str = "draft";
 /// Otherwise `git stash` would put older bases back, and `git clean` remove them.
 const GITIGNORE: &str = ".gitignore";
+/// A running mirror holds a lock on it.
+const MIRROR: &str = "mirror";
 const SALVAGE: &str = "salvage";
 
 /// Only one command at a time has a folder's bases open for writing.
@@ -51,6 +53,7 @@ impl Bases {
         for new in bases.entries()?.iter().filter(|name| name.ends_with(".new")) {
             let _or_that_file_alone_is_refused = bases.settle(new);
         }
+        bases.bring_back_kept_files();
         Ok(Bases { lock: Some(lock), ..bases })
     }
 
@@ -61,6 +64,19 @@ impl Bases {
             lock: None,
             files_by_identity: OnceCell::new(),
         })
+    }
+
+    /// The folder [has a mirror](Bases::may_have_a_mirror) for as long as this is open.
+    pub fn announce_a_mirror(&self) -> io::Result<std::fs::File> {
+        let file = self.dir.open_with(MIRROR, OpenOptions::new().create(true).read(true).write(true))?.into_std();
+        file.lock_shared().map(|()| file)
+    }
+
+    pub fn may_have_a_mirror(&self) -> bool {
+        match self.dir.open_with(MIRROR, OpenOptions::new().write(true)) {
+            Ok(file) => file.into_std().try_lock().is_err(),
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        }
     }
 
     pub fn is_writable(&self) -> bool {

@@ -6,12 +6,18 @@
 use super::{Bases, DRAFT, folder_of, key};
 use crate::files::base::{Base, digest};
 use crate::files::probe::change;
-use crate::platform::{creating, exchange, has_other_names, has_writer, rename_to_new, sync_folder};
+use crate::files::saved::end_of_whole_lines;
+use crate::platform::{
+    create_private_folder, creating, exchange, file_number, has_other_names, has_writer, rename_to_new, sync_folder,
+};
 use driftline_node::{hex, random};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 const KEPT: &str = "saved-during-export-";
+/// A folder among the bases, with a hard link to each kept file that a program has open. `git clean` and people take a kept
+/// file for litter, and the program would then write into the void.
+const OPEN: &str = "open";
 
 #[derive(Debug, PartialEq)]
 pub enum Replaced {
@@ -62,12 +68,42 @@ impl Bases {
 
     /// Removes a file that was kept, if all of it is imported and nothing more can come. Returns whether it has.
     pub fn remove_if_spent(&self, kept: &Path, base: &Base) -> io::Result<bool> {
+        if self.is_linked(kept) && has_writer(&self.root, kept) == Some(false) {
+            self.dir.remove_file(link_of(kept))?;
+        } else if self.dir.exists(link_of(kept)) {
+            return Ok(false);
+        }
         // In this order, since a writer may add its last bytes and then close.
         if self.may_be_written_to(kept, base) || !self.is_in_step(kept, &self.root.read(kept)?) {
             return Ok(false);
         }
         change(|| self.root.remove_file(kept))?;
         self.forget(&self.key(kept, "")).map(|()| true)
+    }
+
+    fn is_linked(&self, kept: &Path) -> bool {
+        file_number(&self.dir, &link_of(kept)).is_some_and(|it| Some(it) == file_number(&self.root, kept))
+    }
+
+    /// Those that were removed while a program had them open.
+    pub fn bring_back_kept_files(&self) {
+        for name in self.dir.read_dir(OPEN).into_iter().flatten().flatten().map(|entry| entry.file_name()) {
+            let (link, name) = (Path::new(OPEN).join(&name), name.to_string_lossy());
+            let Some((stem, name)) = name.split_once('.') else { continue };
+            let _or_it_is_there = match self.read(&format!("{stem}.base")).map(|base| base?.place) {
+                Ok(Some(place)) => {
+                    let kept = Path::new(&place).with_file_name(name);
+                    // As when git has put an earlier state of it there.
+                    let is_its_start = |bytes: Vec<u8>| self.dir.read(&link).is_ok_and(|all| all.starts_with(&bytes));
+                    if !self.is_linked(&kept) && self.root.read(&kept).is_ok_and(is_its_start) {
+                        let _or_it_is_tried_again = self.root.remove_file(&kept);
+                    }
+                    self.root.create_dir_all(folder_of(&kept)).and_then(|()| self.dir.hard_link(link, &self.root, kept))
+                }
+                Ok(None) => self.dir.remove_file(link),
+                Err(error) => Err(error),
+            };
+        }
     }
 
     /// Gives a file the name of one that is kept, and no base, so that it stays until its user removes it.
@@ -100,7 +136,13 @@ impl Bases {
         let base = Base { place: Some(spelt(file)), ..base.clone() };
         self.write(&self.key(file, "new"), file, &base)?.sync_all()?;
         let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
-        for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
+        // A file with half a line more than its base does not count as exported, so it is kept, with that base.
+        let seen = seen.unwrap_or_default();
+        let lines =
+            end_of_whole_lines(seen).filter(|&end| end < seen.len() && base.is_mirrored).map(|end| &seen[..end]);
+        let is_the_base =
+            |lines: &&[u8]| matches!(self.read(&self.key(file, "base")), Ok(Some(old)) if old.is_of(lines));
+        for text in [lines.filter(is_the_base).unwrap_or(seen), base.text.as_bytes()] {
             change(|| hashes.write_all(&digest(text)))?;
         }
         hashes.sync_all()?;
@@ -130,7 +172,7 @@ impl Bases {
     /// a kept one. Returns whether there was such a save, and it is back in its place.
     fn swap_a_save_back(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<bool> {
         let draft = draft_of(file);
-        if seen.zip(self.root.read(&draft).ok()).is_none_or(|(seen, now)| now.starts_with(seen)) {
+        if seen.zip(self.root.read(&draft).ok()).is_none_or(|(seen, now)| now == seen) {
             return Ok(false);
         }
         let is_untouched = |new: &Path| {
@@ -203,8 +245,16 @@ impl Bases {
             self.sync()?;
         }
         change(|| self.root.rename(displaced, &self.root, &kept))?;
+        if base.is_some() && has_writer(&self.root, &kept) == Some(true) {
+            let _or_it_is_there = create_private_folder(&self.dir, OPEN.as_ref());
+            let _if_the_volume_has_links = self.root.hard_link(&kept, &self.dir, link_of(&kept));
+        }
         sync_folder(&self.root, &folder_of(place)).map(|()| kept)
     }
+}
+
+fn link_of(kept: &Path) -> PathBuf {
+    Path::new(OPEN).join(key(kept, &kept.file_name().unwrap_or_default().to_string_lossy()))
 }
 
 /// Beside its place, which may be on another volume than the bases.

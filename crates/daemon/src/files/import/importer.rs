@@ -7,7 +7,7 @@ use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
-use crate::files::versions::{Doubts, Reading, Versions};
+use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::{Outcome, compare, note, warn};
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -179,11 +179,15 @@ impl Importer<'_> {
             return self.add(save, None).await;
         }
         let (mut whole, mut overruled) = (None, Vec::new());
+        let mut known = if base.is_mirrored { Known::Nothing } else { Known::Exported };
         base.versions = base.all_versions();
         let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
         let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
             Some(added) if base.text.is_empty() => save.is_unfinished && !versions.has_lost_any_of(added),
-            Some(added) => save.is_appended || may_be_appended && !versions.has_lost_any_of(added),
+            Some(_) if save.is_appended => true,
+            Some(added) => {
+                may_be_appended && (save.is_unfinished && versions.is_of_a_log() || !versions.has_lost_any_of(added))
+            }
             None => false,
         };
         match base.versions.clone() {
@@ -191,20 +195,30 @@ impl Importer<'_> {
                 contents.versions = Some(versions.after_append(&contents.text));
             }
             Some(versions) => {
-                let is_begun_anew = save.was_gone && !has_most_of(&base.text, &contents.text);
+                if versions.is_of_a_log() && self.is_rotated(&base, &contents.text, save) {
+                    known = Known::Rotated;
+                } else if known == Known::Nothing
+                    && (base.text.is_empty() || may_be_appended)
+                    && contents.text.starts_with(&base.text)
+                {
+                    known = Known::MayBeAppended;
+                }
+                let is_begun_anew =
+                    known != Known::Rotated && save.was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
                 let Reading { text, origins, doubts, overruled: lines, versions } =
-                    versions.read((&base.text, &base.origins), &contents.text);
+                    versions.read((&base.text, &base.origins), &contents.text, known);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
                 (contents.doubts, contents.versions, overruled) = (doubts, Some(versions), lines);
             }
             None => {}
         }
-        if !self.options.force {
+        if !self.options.force && known != Known::Rotated {
             require_whole([whole.as_ref().unwrap_or(&base.text), &base.text], &contents.text, save).map_err(
                 |cause| {
                     anyhow!(
-                        "{cause}; delete it and export again, or use `import --force` if {name} is to lose that text"
+                        "{cause}; if {name} is to lose that text, use `import --force`, and otherwise delete the file and \
+                         export again"
                     )
                 },
             )?;
@@ -280,7 +294,8 @@ impl Importer<'_> {
         let base = Base { is_mirrored: self.options.is_mirror, versions, ..Base::of(&held) };
         if save.is_new_work {
             let earlier = vacated.and_then(|it| it.versions).unwrap_or_default();
-            contents.versions = Some(earlier.read((&base.text, &base.origins), &contents.text).versions);
+            let earlier = if base.text.is_empty() { earlier } else { earlier.ending_with(&base.text) };
+            contents.versions = Some(earlier.after_first_save(&contents.text));
         }
         self.bring_in(base, &contents, held, None, id).await
     }

@@ -2,9 +2,9 @@
 
 use super::{Importer, Walk};
 use crate::files::base::Base;
-use crate::files::bases::is_kept;
+use crate::files::bases::{has_a_kept_name, is_kept};
 use crate::files::names::{composed, document_of};
-use crate::files::warn;
+use crate::files::{Save, warn};
 use crate::http::documents::Compared;
 use anyhow::{Result, bail};
 use driftline_protocol::naming::{parts_of, pinned};
@@ -37,6 +37,19 @@ impl Importer<'_> {
         self.require_writable()?;
         warn(&format!("{file} is taken for a new file, since {cause}"));
         self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
+    }
+
+    /// Whether a log has been begun anew with this `text`, while another file that is imported has all of its `base`.
+    pub(super) fn is_rotated(&self, base: &Base, text: &str, save: &Save) -> bool {
+        let old = HashSet::<_>::from_iter(base.text.lines());
+        let is_begun_anew = text.ends_with('\n')
+            && 2 * text.lines().filter(|line| old.contains(line)).count() <= base.text.lines().count()
+            && !(save.is_unfinished && base.text.starts_with(text));
+        let Some(bases) = self.bases.filter(|_| is_begun_anew) else { return false };
+        let has_the_old = |file: &PathBuf| {
+            !has_a_kept_name(file) && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
+        };
+        Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default().files.iter().any(has_the_old)
     }
 
     /// The document that a salvaged file is from, if that has been renamed or deleted since.

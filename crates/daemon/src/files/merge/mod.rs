@@ -24,6 +24,7 @@ use std::ops::Range;
 
 /// In bytes. A peer holds edits to the same measure.
 const SHORTEST_PARAGRAPH: usize = 80;
+const MAX_WORDS_OF_A_PLACEHOLDER: usize = 4;
 
 /// One edit to the document.
 pub struct Merged {
@@ -103,8 +104,8 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
         change
     };
     let mut changes = Vec::from_iter(regions.iter().enumerate().map(change).zip(&regions).map(|(change, region)| {
-        let is_in_doubt = doubts.are_about(&texts.file.all[region.file.clone()])
-            || region.is_theirs && doubts.are_about(&texts.document.all[region.document.clone()]);
+        let theirs = if region.is_theirs { &texts.document.all[region.document.clone()] } else { &[] };
+        let is_in_doubt = doubts.are_about(theirs, &texts.file.all[region.file.clone()]);
         let is_news = is_in_doubt && !is_same(region) && change.finding != Some(Finding::Conflict);
         if is_news { change.in_conflict(region.clone()) } else { change }
     }));
@@ -188,6 +189,9 @@ impl<'a> Texts<'a> {
     /// The lines with which both wordings begin or end stand once. Of the rest, the document's come first.
     fn both_changed(&self, region: &Region) -> Change {
         let (theirs, ours) = (&self.document.all[region.document.clone()], &self.file.all[region.file.clone()]);
+        if self.is_a_placeholder(region) && share_a_line(theirs, ours) {
+            return Change::insert(region.document.end, region.file.clone()).in_conflict(region.clone());
+        }
         let head = theirs.iter().zip(ours).take_while(|(a, b)| a == b).count();
         let tail = theirs[head..].iter().rev().zip(ours[head..].iter().rev()).take_while(|(a, b)| a == b).count();
         let [document, file] = [&region.document, &region.file].map(|lines| lines.start + head..lines.end - tail);
@@ -198,6 +202,16 @@ impl<'a> Texts<'a> {
         } else {
             change.in_conflict(Region { document, file, ..region.clone() })
         }
+    }
+
+    /// As "(none yet)" is: one short line, of which the file keeps no word. Equal lines in its place may be two entries.
+    fn is_a_placeholder(&self, region: &Region) -> bool {
+        let words = |line: &Line<'a>| line.words.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
+        let [old] = &self.base.all[region.base.clone()] else { return false };
+        let mut new = self.file.all[region.file.clone()].iter().flat_map(words);
+        (1..=MAX_WORDS_OF_A_PLACEHOLDER).contains(&words(old).count())
+            && new.clone().count() > 1
+            && !new.any(|word| words(old).any(|it| it == word))
     }
 
     /// The lines that the base has once, and that both sides have taken from their place. If one of them stands

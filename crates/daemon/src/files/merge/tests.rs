@@ -290,8 +290,7 @@ fn what_both_added_is_a_conflict_across_a_blank_line_and_at_the_end_unless_it_ma
 }
 
 #[test]
-#[should_panic(expected = "Same")]
-fn known_issue_two_equal_entries_in_the_place_of_one_line_both_stay() {
+fn two_equal_entries_in_the_place_of_one_line_both_stay() {
     check("Fuel\n{(none yet)|Took 1.}\n", "Fuel\nTook 1.\n", "Fuel\nTook 1.\nTook 1.\n", &[(Conflict, 2)]);
 }
 

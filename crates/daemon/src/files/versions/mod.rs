@@ -3,13 +3,14 @@
 //!
 //! They are kept as one list of all the lines that any of them had, each with the versions that had it.
 
+mod evidence;
 mod format_4;
 mod reading;
 #[cfg(test)]
 mod tests;
 
 pub use format_4::Unseen;
-pub use reading::{Doubts, Reading};
+pub use reading::{Doubts, Known, Reading};
 
 use super::base::digest;
 use super::common::{Pair, Stretch, common};
@@ -63,6 +64,11 @@ impl Entry {
         self.born <= version && self.died.is_none_or(|died| version < died)
     }
 
+    /// An update has brought it.
+    fn is_a_colleagues(&self) -> bool {
+        self.source == Source::Document && self.born > 0
+    }
+
     fn is_typed(&self) -> bool {
         matches!(self.source, Source::Typed | Source::TypedFirst)
     }
@@ -92,6 +98,11 @@ impl Versions {
     /// A program has made it `text` by adding to its end.
     pub fn after_append(self, text: &str) -> Versions {
         self.changed_to(text, Source::Appended)
+    }
+
+    /// Whether a program has appended any line that the file still has.
+    pub fn is_of_a_log(&self) -> bool {
+        self.entries.iter().any(|it| it.died.is_none() && it.source == Source::Appended)
     }
 
     /// Whether an earlier version had a line of this `text`, which has gone since.

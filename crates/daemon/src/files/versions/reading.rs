@@ -1,15 +1,16 @@
 //! What a save means, given that its editor may have loaded any version of the file.
 //!
 //! Two questions are kept apart. The version that the save is nearest to is a guess, and only decides which lines are
-//! new. The version that its editor has *surely* had decides which lines it may delete. Whatever else the save would
+//! new. What its editor has [*surely* had](super::evidence) decides which lines it may delete. Whatever else the save would
 //! undo is a [doubt](Doubts): the document keeps its text there, under a conflict whose other side is the save's.
 
+use super::evidence::rewords_all;
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
 use crate::files::origins::{Origin, Origins};
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 /// So many of the likeliest versions are compared line by line.
@@ -18,6 +19,21 @@ const MAX_COMPARED: usize = 16;
 const LONGEST_FORM: usize = 40;
 /// Stands for an earlier wording that both sides have replaced.
 const UNKNOWN_WORDING: Line = Line { words: "\u{fffc}", end: "\n" };
+
+/// Of a line such as "wind: 10 kn NW". A longer one is somebody's sentence.
+const MAX_WORDS_OF_A_VALUE: usize = 3;
+
+/// What is known of a save besides its text.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Known {
+    Nothing,
+    /// It only adds to the end, and nothing tells whether an editor or `echo >>` has done that.
+    MayBeAppended,
+    /// Its user has asked for the file's last version, with `export`.
+    Exported,
+    /// It begins a log anew, and another file has all of the old one.
+    Rotated,
+}
 
 pub struct Reading {
     /// The text that the save has changed: what its editor had, without the lines that it may not delete.
@@ -32,23 +48,30 @@ pub struct Reading {
 
 /// The lines that a save would delete or bring back, perhaps only because its editor has an older text.
 #[derive(Default)]
-pub struct Doubts(HashSet<u64>);
+pub struct Doubts {
+    anywhere: HashSet<u64>,
+    /// Lines that one save has deleted and this one brings back. A colleague may have moved them in between.
+    in_the_document: HashSet<u64>,
+}
 
 impl Doubts {
-    pub fn are_about(&self, lines: &[Line]) -> bool {
-        !self.0.is_empty() && lines.iter().any(|line| self.0.contains(&hash(line)))
+    /// `theirs` are lines that others have written, and `ours` what the file has in their place.
+    pub fn are_about(&self, theirs: &[Line], ours: &[Line]) -> bool {
+        let has =
+            |all: &HashSet<u64>, lines: &[Line]| !all.is_empty() && lines.iter().any(|it| all.contains(&hash(it)));
+        has(&self.anywhere, ours) || has(&self.anywhere, theirs) || has(&self.in_the_document, theirs)
     }
 }
 
 /// One version, held against another text.
-struct Comparison {
-    version: u32,
+pub(super) struct Comparison {
+    pub version: u32,
     /// The places of its lines among the entries.
-    lines: Vec<usize>,
-    pairs: Vec<Pair>,
+    pub lines: Vec<usize>,
+    pub pairs: Vec<Pair>,
     others: usize,
     /// The other text is just that of an earlier version, since which nobody but editors here has changed anything.
-    is_undo: bool,
+    pub is_undo: bool,
 }
 
 impl Comparison {
@@ -56,7 +79,7 @@ impl Comparison {
         Stretch::whole(self.lines.len(), self.others).split(self.pairs.iter().copied())
     }
 
-    fn hunks(&self) -> Vec<Stretch> {
+    pub fn hunks(&self) -> Vec<Stretch> {
         self.stretches().map(|(hunk, _)| hunk).filter(|it| !it.old.is_empty() || !it.new.is_empty()).collect()
     }
 }
@@ -70,17 +93,40 @@ fn any_touches(hunks: &[Stretch], lines: &Range<usize>) -> bool {
 
 impl Versions {
     /// `file` has been saved over the text of its `base`.
-    pub fn read(self, base: (&str, &Origins), file: &str) -> Reading {
+    pub fn read(self, base: (&str, &Origins), file: &str, known: Known) -> Reading {
         let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
         let saved = hashes(&new);
         let mut loaded = versions.past_own_saves(versions.nearest(&saved), &saved);
-        if loaded.lines.is_empty() && rewords_all(&old, &new) {
+        // A log's entries recur. Several different old lines are an editor's.
+        let is_one_entry =
+            || loaded.pairs.iter().filter(|it| it.1 >= old.count()).map(|it| saved[it.1]).is_sorted_by(|a, b| a == b);
+        let is_of_the_last = match known {
+            Known::Nothing => loaded.lines.is_empty() && rewords_all(&old, &new),
+            Known::MayBeAppended => {
+                is_one_entry() && (old.count() == 0 || saved[old.count()..].is_sorted_by(|a, b| a == b))
+            }
+            Known::Exported | Known::Rotated => true,
+        };
+        if is_of_the_last {
             loaded = versions.compare(versions.last, &saved);
         }
-        let surely_had = versions.surely_had(&loaded, &new);
+        let surely_had = if known == Known::Exported { loaded.version } else { versions.surely_had(&loaded, &new) };
         let present = versions.lines_of(versions.last);
         let text_of = |line: usize| Some(old.all[present.binary_search(&loaded.lines[line]).ok()?]);
-        let is_sure = versions.may_be_deleted(&loaded, surely_had, text_of, &new);
+        let mut is_sure = versions.may_be_deleted(&loaded, surely_had, text_of, &new);
+        let mut marked = Vec::new();
+        if known == Known::Rotated {
+            is_sure = Vec::from_iter(present.iter().map(|&at| !versions.entries[at].is_a_colleagues()));
+        } else if let Some(changed) = versions.changed_values(&old, &new) {
+            let is_had = |at: usize| loaded.lines.binary_search(&at).is_ok_and(|line| is_sure[line]);
+            let recurring =
+                HashSet::<_>::from_iter(versions.entries.iter().filter(|it| it.is_deleted).map(|it| it.hash));
+            let is_in_doubt = |&&line: &&usize| !is_had(present[line]) && !recurring.contains(&hash(&old.all[line]));
+            marked.extend(changed.iter().filter(is_in_doubt).map(|&line| saved[line]));
+            let pairs = (0..old.count()).filter(|line| changed.binary_search(line).is_err()).map(|line| (line, line));
+            loaded = Comparison { pairs: pairs.collect(), ..versions.compare(versions.last, &saved) };
+            is_sure = vec![true; present.len()];
+        }
         versions.keep_forms_apart(&mut loaded, &is_sure, &new);
 
         let line_of_base = |line: usize| present.binary_search(&loaded.lines[line]).ok();
@@ -88,6 +134,12 @@ impl Versions {
         let undone = versions.entries.iter().filter(|it| it.died > Some(surely_had) && !it.is_deleted);
         let undone = HashSet::<_>::from_iter(undone.map(|it| it.hash));
         for (Stretch { old: gone, new: typed }, same) in loaded.stretches() {
+            // A line that is back in its very place may be from an older text, whichever save this one seems to follow.
+            let from = gone.start.checked_sub(1).map_or(0, |line| loaded.lines[line]);
+            let between = &versions.entries[from..loaded.lines.get(gone.end).map_or(versions.entries.len(), |at| *at)];
+            let undone_here = between.iter().filter(|it| !typed.is_empty() && it.died.is_some() && !it.is_deleted);
+            let undone_here = HashSet::<_>::from_iter(undone_here.map(|it| it.hash));
+            let is_back = |&line: &usize| undone.contains(&saved[line]) || undone_here.contains(&saved[line]);
             for line in gone {
                 match line_of_base(line) {
                     Some(at) if is_sure[line] => {
@@ -98,7 +150,7 @@ impl Versions {
                     _ => {}
                 }
             }
-            let back = Vec::from_iter(typed.filter(|&line| undone.contains(&saved[line])).map(|line| new.all[line]));
+            let back = Vec::from_iter(typed.filter(is_back).map(|line| new.all[line]));
             lines.extend(back.iter().any(|line| !line.is_blank()).then_some((UNKNOWN_WORDING, None)));
             overruled.extend(back);
             if let Some((at, twin)) = same.map(|(line, twin)| (line_of_base(line), new.all[twin])) {
@@ -110,17 +162,57 @@ impl Versions {
         overruled.extend((0..old.count()).filter(|at| !accounted_for.contains(at)).map(|at| old.all[at]));
         overruled.retain(|line| !line.is_blank());
 
+        let cut = HashSet::<_>::from_iter(versions.entries.iter().filter(|it| it.is_deleted).map(|it| it.hash));
+        let typed = loaded.hunks().into_iter().flat_map(|it| it.new).filter(|&line| new.all[line].says_something());
+        let in_the_document = typed.map(|line| saved[line]).filter(|hash| cut.contains(hash)).collect();
         deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
-        let known = HashSet::<_>::from_iter(versions.entries.iter().map(|it| it.hash));
-        let is_first = |line: usize| new.all[line].says_something() && !known.contains(&saved[line]);
-        versions.saves.push(versions.last + 1);
-        versions.saves.drain(..versions.saves.len().saturating_sub(super::MAX_SAVES));
-        let source = |line| if is_first(line) { Source::TypedFirst } else { Source::Typed };
-        versions.add(&loaded.lines, &loaded.pairs, &saved, source);
-
+        versions.add_save(&loaded, &new);
         let (text, origins) = joined(&lines, (&old, base.1), &new);
-        let doubts = Doubts(overruled.iter().map(hash).collect());
+        let doubts = Doubts { anywhere: overruled.iter().map(hash).chain(marked).collect(), in_the_document };
         Reading { text, origins, doubts, overruled: overruled.iter().map(|it| it.words.into()).collect(), versions }
+    }
+
+    /// `file` begins a document. An editor that has its lines may have them from the file that the path had before.
+    pub fn after_first_save(self, file: &str) -> Versions {
+        let (mut versions, [new]) = (Versions::default().followed_by(self), Lines::of([file]));
+        versions.add_save(&versions.compare(versions.last, &hashes(&new)), &new);
+        versions
+    }
+
+    fn add_save(&mut self, loaded: &Comparison, file: &Lines) {
+        let (known, saved) = (HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash)), hashes(file));
+        let is_first = |line: usize| file.all[line].says_something() && !known.contains(&saved[line]);
+        self.saves.push(self.last + 1);
+        self.saves.drain(..self.saves.len().saturating_sub(super::MAX_SAVES));
+        // A line that an editor has only moved, or brought back, does not become its own.
+        let kept = HashSet::<_>::from_iter(loaded.pairs.iter().map(|&(line, _)| loaded.lines[line]));
+        let is_another_s = |&(at, it): &(usize, &Entry)| match it.died {
+            Some(_) => !it.is_deleted,
+            None => !kept.contains(&at) && (it.is_a_colleagues() || it.source == Source::Appended),
+        };
+        let others = HashSet::<_>::from_iter(self.entries.iter().enumerate().filter(is_another_s).map(|it| it.1.hash));
+        let source = |line| match is_first(line) {
+            true => Source::TypedFirst,
+            false if others.contains(&saved[line]) && !file.all[line].is_blank() => Source::Document,
+            false => Source::Typed,
+        };
+        self.add(&loaded.lines, &loaded.pairs, &saved, source);
+    }
+
+    /// The lines that differ, if each only gives a name another value, as in "pump: on", and none is from outside an editor.
+    /// Values recur, so such a save is often nearest to an old version that its writer has not loaded.
+    fn changed_values(&self, old: &Lines, new: &Lines) -> Option<Vec<usize>> {
+        (old.count() == new.count()).then_some(())?;
+        let changed = Vec::from_iter((0..old.count()).filter(|&line| old.all[line].words != new.all[line].words));
+        let present = self.lines_of(self.last);
+        let is_a_value = |&line: &usize| {
+            let (entry, name) = (self.entries[present[line]], name_of_value(&old.all[line]));
+            !entry.is_a_colleagues()
+                && entry.source != Source::Appended
+                && name.is_some()
+                && name == name_of_value(&new.all[line])
+        };
+        changed.iter().all(is_a_value).then_some(changed)
     }
 
     fn compare(&self, version: u32, others: &[u64]) -> Comparison {
@@ -189,96 +281,6 @@ impl Versions {
         found.map_or(nearest, |version| Comparison { is_undo, ..self.compare(version, saved) })
     }
 
-    /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
-    fn surely_had(&self, loaded: &Comparison, file: &Lines) -> u32 {
-        // Two editors may type the same line. One that has several lines from before that save does not follow it.
-        let had = HashSet::<_>::from_iter(self.hashes_of(&loaded.lines));
-        let older = self.entries.iter().filter(|it| it.born < loaded.version && !it.is_deleted).map(|it| it.hash);
-        let older = HashSet::<_>::from_iter(older.filter(|hash| !had.contains(hash)));
-        if file.all.iter().filter(|line| line.says_something() && older.contains(&hash(line))).count() > 1 {
-            return 0;
-        }
-        let kept = loaded.pairs.iter().filter(|&&(_, line)| file.all[line].says_something());
-        let kept = kept.map(|&(line, _)| self.entries[loaded.lines[line]]);
-        // One of those may be chance.
-        let moved = kept.clone().filter(|it| it.source == Source::Moved).skip(usize::from(loaded.lines.len() > 3));
-        kept.filter(|it| it.source == Source::TypedFirst).chain(moved).map(|it| it.born).max().unwrap_or(0)
-    }
-
-    /// For each line of the `loaded` version. `present` gives those of them that the file still had.
-    fn may_be_deleted<'a>(
-        &self,
-        loaded: &Comparison,
-        surely_had: u32,
-        present: impl Fn(usize) -> Option<Line<'a>>,
-        file: &Lines,
-    ) -> Vec<bool> {
-        let entries = || loaded.lines.iter().map(|&at| self.entries[at]);
-        let mut all = Vec::from_iter(entries().map(|it| it.born <= surely_had));
-        let saved = HashSet::<_>::from_iter(hashes(file));
-        // A save that only deleted has no line of its own by which a later one could show that it follows.
-        let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
-        let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
-        let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
-        let is_replaced_whole = loaded.pairs.is_empty() && entries().all(|it| it.is_typed() || it.born <= surely_had);
-        let stand_ins = self.stand_ins(&saved, surely_had);
-        for Stretch { old, new } in loaded.hunks() {
-            let is_no_shorter = new.len() >= old.len();
-            let words = HashSet::from_iter(
-                file.all[new.clone()].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts),
-            );
-            for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
-                let entry = self.entries[loaded.lines[line]];
-                let is_reworded = || match text.says_something() {
-                    true => is_mostly_among(&text, &words),
-                    false => file.all[new.clone()].iter().any(|it| it.words.contains(text.words.trim())),
-                };
-                all[line] |= match entry.is_typed() {
-                    true if loaded.is_undo || is_replaced_whole || text.is_blank() => true,
-                    true => stand_ins.contains(&loaded.lines[line]) || is_reworded(),
-                    false => {
-                        (entry.source == Source::Moved || Some(entry.born) < last_shared_delete)
-                            && is_no_shorter
-                            && is_reworded()
-                    }
-                };
-            }
-        }
-        // A line is not gone if its twin is there, among the neighbours that the editor may never have had.
-        let is_old = |line: usize| self.entries[loaded.lines[line]].born <= surely_had;
-        let is_kept = |line: &usize| loaded.pairs.binary_search_by_key(line, |it| it.0).is_ok();
-        let hash_of = |line: usize| self.entries[loaded.lines[line]].hash;
-        for Stretch { old, .. } in loaded.hunks().into_iter().filter(|it| it.old.clone().any(is_old)) {
-            let (above, below) = ((0..old.start).rev(), old.end..all.len());
-            let near = above.take_while(|&it| !is_old(it)).chain(below.take_while(|&it| !is_old(it)));
-            let mut twins = HashSet::<_>::from_iter(near.filter(is_kept).map(hash_of));
-            old.filter(|&line| is_old(line) && twins.remove(&hash_of(line))).for_each(|line| all[line] = false);
-        }
-        // What a logger added just after a save was taken for part of that.
-        if self.entries.iter().any(|it| it.source == Source::Appended && it.born > loaded.version) {
-            let last_lines = entries().rev().take_while(Entry::is_typed).count();
-            all[loaded.lines.len() - last_lines..].fill(false);
-        }
-        all
-    }
-
-    /// The places of the lines that a save typed in the stead of others, which are not among the `saved` either. Whatever
-    /// its editor had there, this save has replaced it.
-    fn stand_ins(&self, saved: &HashSet<u64>, surely_had: u32) -> HashSet<usize> {
-        let (mut all, mut replacing_saves) = (HashSet::new(), BTreeSet::new());
-        for (at, entry) in self.entries.iter().enumerate() {
-            // A line that a save has left alone ends that save's hunk.
-            replacing_saves.retain(|&save| entry.born == save || !entry.is_in(save));
-            all.extend(replacing_saves.contains(&entry.born).then_some(at));
-            let had_its_place =
-                entry.born <= surely_had || all.contains(&at) || entry.is_typed() && !self.saves.contains(&entry.born);
-            replacing_saves
-                .extend(entry.died.filter(|_| had_its_place && entry.is_deleted && !saved.contains(&entry.hash)));
-            replacing_saves.retain(|save| self.saves.contains(save));
-        }
-        all
-    }
-
     /// Two people who fill in one form write blocks that share lines. So where a save has a block that it may never have
     /// loaded, but under another heading or with other words in several places, it is taken to have typed all of it.
     fn keep_forms_apart(&self, loaded: &mut Comparison, is_sure: &[bool], file: &Lines) {
@@ -306,21 +308,9 @@ impl Versions {
     }
 }
 
-/// The first three letters of each word, so that one which is being typed or corrected stays the same.
-fn word_starts<'a>(line: &Line<'a>) -> impl Iterator<Item = &'a str> + use<'a> {
-    let words = line.words.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
-    words.map(|word| word.char_indices().nth(3).map_or(word, |(end, _)| &word[..end]))
-}
-
-fn rewords_all(old: &Lines, new: &Lines) -> bool {
-    let words = HashSet::from_iter(new.all.iter().flat_map(word_starts));
-    old.count() <= new.count() && old.all.iter().all(|line| line.says_something() && is_mostly_among(line, &words))
-}
-
-fn is_mostly_among(line: &Line, words: &HashSet<&str>) -> bool {
-    let is_known =
-        |start: &&str| words.contains(start) || start.len() < 3 && words.iter().any(|it| it.starts_with(start));
-    !words.is_empty() && 2 * word_starts(line).filter(is_known).count() >= word_starts(line).count()
+fn name_of_value<'a>(line: &Line<'a>) -> Option<&'a str> {
+    let (name, value) = line.words.split_once([':', '='])?;
+    (name.contains(char::is_alphabetic) && value.split_whitespace().count() <= MAX_WORDS_OF_A_VALUE).then_some(name)
 }
 
 /// These `lines` as one text. Each has its place in the `base`, or else is from the `file`.

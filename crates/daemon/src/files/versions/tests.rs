@@ -30,7 +30,8 @@ impl Mirrored {
     #[track_caller]
     fn save(self, file: &str, expected: &str, is_conflict: bool) -> Mirrored {
         let (mut text, origins) = (self.text, Origins::default());
-        let it = self.versions.read((&text, &origins), file);
+        let known = if text.is_empty() { Known::MayBeAppended } else { Known::Nothing };
+        let it = self.versions.read((&text, &origins), file, known);
         let merged = merge((&it.text, &it.origins), (&text, &origins), file, &it.doubts);
         merged.patches.iter().for_each(|Patch(at, deleted, inserted)| text.replace_range(*at..at + deleted, inserted));
         assert_eq!((&*text, merged.passages.iter().any(|it| it.rival.is_some())), (expected, is_conflict));
@@ -56,8 +57,48 @@ fn a_line_from_the_shell_stays_and_shows_nothing() {
 #[test]
 fn a_colleagues_line_that_one_has_saved_can_be_corrected() {
     let mirrored = || Mirrored::of("Log\nOld\n").update("Log\nOld\nWind 10 kn\n");
-    mirrored().plain_save("Log\nOld\nWind 10 kn\nMine\n").plain_save("Log\nOld\nMine\n");
+    mirrored().plain_save("Log\nOld\nWind 10 kn\nMine\n").plain_save("Log\nOld\nWind 12 kn\nMine\n");
     mirrored().plain_save("Log\nWind 10 kn\n").plain_save("Log\nWind 12 kn\n");
+}
+
+#[test]
+fn a_change_that_is_repeated_on_an_older_text_undoes_nothing_of_a_colleagues() {
+    let fixed = |theirs: &str| {
+        Mirrored::of("Seal\nEnd\nWind 10 kn\n").update(theirs).plain_save(&theirs.replace("Seal", "Gasket"))
+    };
+    let stale = "Gasket\nEnd\nWind 10 kn\n";
+    fixed("Seal\nLEAK\nEnd\nWind 10 kn\n").save(stale, "Gasket\nLEAK\nEnd\nWind 10 kn\n", true);
+    fixed("Seal\nEnd\nWind 40 kn\n").save(stale, "Gasket\nEnd\nWind 40 kn\nWind 10 kn\n", true);
+    fixed("Seal\nEnd\n").save(stale, stale, true);
+    let both = "Gasket\nEnd\nWind 11 kn\nWind 40 kn\n";
+    fixed("Seal\nEnd\nWind 10 kn\nWind 40 kn\n").save("Gasket\nEnd\nWind 11 kn\n", both, true);
+    // The commit that is picked has a later line of theirs too.
+    let mirrored = Mirrored::of("Seal\nEnd\n").update("Seal\nEnd\nLEAK\n").update("Calm\nSeal\nEnd\nLEAK\n");
+    mirrored.plain_save("Calm\nGasket\nEnd\nLEAK\n").save("Calm\nGasket\nEnd\n", "Calm\nGasket\nEnd\nLEAK\n", true);
+}
+
+#[test]
+fn a_colleagues_line_can_be_deleted_from_among_their_others() {
+    let mirrored = || {
+        let theirs = Mirrored::of("Jobs\n").update("Jobs\nDig\n").update("Jobs\nDig\nCook\nWash\n");
+        theirs.plain_save("Today\nDig\nCook\nWash\n")
+    };
+    mirrored().plain_save("Today\nCook\nWash\n");
+    mirrored().plain_save("Today\nDig\nCook\n");
+}
+
+#[test]
+fn values_go_in_as_they_are_saved_and_one_that_may_be_unseen_is_a_side_of_a_conflict() {
+    let [off, pump, heater] = [("off", "off"), ("on", "off"), ("off", "on")].map(|(a, b)| format!("a: {a}\nb: {b}\n"));
+    let mirrored = Mirrored::of(&off).plain_save(&pump).save(&heater, &heater, true);
+    mirrored.plain_save(&pump).plain_save(&heater).plain_save("a: on\nb: on\n").plain_save(&off);
+    Mirrored::of(&off).update(&pump).save(&heater, "a: on\nb: on\n", true);
+}
+
+#[test]
+fn an_entry_that_recurs_in_an_emptied_log_stays() {
+    Mirrored::of("ALARM\n").update("").save("ALARM\n", "ALARM\n", true);
+    Mirrored::of("Old\nplan\n").update("").save("Old\nplan\nMine\n", "Mine\n", true);
 }
 
 #[test]
@@ -118,4 +159,10 @@ fn known_issue_a_second_editors_like_entry_is_not_taken_for_a_rewording() {
 #[should_panic(expected = "Leak")]
 fn known_issue_a_line_that_two_editors_type_is_no_proof() {
     Mirrored::of("Log\n").plain_save("Log\nLeak\nAll well\n").save("Log\nAll well\n", "Log\nLeak\nAll well\n", true);
+}
+
+#[test]
+#[should_panic(expected = "Anna")]
+fn known_issue_a_list_whose_lines_come_and_go_reads_as_it_was_saved() {
+    Mirrored::of("Out\n").plain_save("Out\nAnna\n").plain_save("Out\nBoris\n");
 }

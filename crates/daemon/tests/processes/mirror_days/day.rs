@@ -83,6 +83,7 @@ impl<'a> Day<'a> {
             logger: None,
             slow_save: None,
             commit: None,
+            last_change: None,
         };
         let name = desk.names[0].clone();
         let scene = Rc::new(Scene { desk: desk.into(), surprise: None.into(), told: RefCell::default() });

@@ -5,6 +5,7 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::PathBuf;
 
@@ -23,6 +24,8 @@ pub struct Desk {
     pub slow_save: Option<(String, File, String)>,
     /// A file's name and text, as git has them.
     pub commit: Option<(String, String)>,
+    /// An editor's buffer before the last save, and its text after it.
+    pub last_change: Option<(Buffer, String)>,
 }
 
 #[derive(Clone)]
@@ -50,7 +53,8 @@ impl Desk {
             60..70 => self.append(&name),
             70..86 => self.log(&name),
             86..88 => self.logger = None,
-            88..94 => {
+            88..90 => self.repeat_a_change(editor),
+            90..95 => {
                 self.commit =
                     self.read(&name).filter(|text| !is_cut(text) && !text.trim().is_empty()).map(|text| (name, text))
             }
@@ -97,18 +101,33 @@ impl Desk {
                 _ => lines.insert(at, self.judge.new_line(&mut self.rng)),
             }
         }
-        let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
+        self.save_lines(editor, Buffer { name, text: old }, &lines, may_falter);
+    }
+
+    fn save_lines(&mut self, editor: usize, loaded: Buffer, lines: &[impl AsRef<str>], may_falter: bool) {
+        let Buffer { name, text: old } = loaded;
+        let text = String::from_iter(lines.iter().flat_map(|line| [line.as_ref(), "\n"]));
         if text == old || text.trim().is_empty() {
             return;
         }
-        self.judge.editor_saved(&old, &text, &self.read(&name).unwrap_or_default());
-        // Two saves that no look comes between are one, and an editor that has the first seems to have had both.
-        let is_second = self.folder.join(&name).metadata().is_ok_and(|it| self.rewritten.contains_key(&it.ino()));
-        let typed = lines.into_iter().filter(|line| count(&text, line) > count(&old, line));
-        self.judge.deleted.extend(typed.filter(|line| self.editors.len() > 1 && (is_second || line.is_empty())));
+        self.judge.editor_saved(&name, &old, &text, &self.read(&name).unwrap_or_default());
+        self.last_change = Some((Buffer { name: name.clone(), text: old }, text.clone()));
         self.story.push(format!("editor {editor} saves {name}: {text:?}"));
         self.save(&name, &text, may_falter);
         self.editors[editor] = Some(Buffer { name, text });
+    }
+
+    /// An editor with the committed text gets the lines of the last save, as by a cherry-pick or the same fix made twice.
+    fn repeat_a_change(&mut self, editor: usize) {
+        let Some((Buffer { name, text: before }, after)) = self.last_change.take() else { return };
+        let Some((_, old)) = self.commit.clone().filter(|it| it.0 == name) else { return };
+        let mut lines = Vec::from_iter(old.lines().filter(|line| count(&before, line) == 0 || count(&after, line) > 0));
+        for (at, line) in after.lines().enumerate().filter(|(_, it)| count(&before, it) + count(&old, it) == 0) {
+            lines.insert(at.min(lines.len()), line);
+            self.judge.revived.insert(line.into());
+        }
+        self.story.push(format!("editor {editor} repeats the last change on the commit"));
+        self.save_lines(editor, Buffer { name, text: old.clone() }, &lines, true);
     }
 
     fn save(&mut self, name: &str, text: &str, may_falter: bool) {
@@ -175,9 +194,13 @@ impl Desk {
         self.story.push(format!("{who}: {line:?}"));
         let it = file.metadata().unwrap();
         self.rewritten.extend((it.len() == 0).then_some((it.ino(), 0)));
-        self.judge.deleted.extend(self.rewritten.contains_key(&it.ino()).then(|| line.trim_end().into()));
         file.write_all(line.as_bytes()).unwrap();
         self.judge.wrote(&line);
+        if self.rewritten.contains_key(&it.ino()) {
+            self.judge.typed(line.trim_end());
+            let text = fs::read_to_string(format!("/proc/self/fd/{}", file.as_raw_fd()));
+            self.judge.may_be_imported_as_one(&text.unwrap());
+        }
     }
 
     fn log(&mut self, name: &str) {
@@ -198,13 +221,10 @@ impl Desk {
         self.add_line(&file, "the logger writes");
     }
 
-    /// That takes back what was done in editors here since the commit, and nothing of anybody else's.
     fn check_out(&mut self) {
         let Some((name, text)) = self.commit.clone() else { return };
         self.story.push(format!("git checks {name} out: {text:?}"));
-        let Judge { typed, deleted, revived, .. } = &mut self.judge;
-        revived.extend(text.lines().filter(|&line| deleted.contains(line)).map(String::from));
-        deleted.extend(typed.iter().cloned());
+        self.judge.checked_out(&name, &text, &self.read(&name).unwrap_or_default());
         self.unlink(&name);
         self.save(&name, &text, false);
     }

@@ -20,14 +20,18 @@ pub struct Judge {
     /// By identity.
     pub documents: BTreeMap<String, Shown>,
     invented: BTreeSet<String>,
-    /// Those of them that were typed in an editor here.
-    pub typed: BTreeSet<String>,
-    /// For each line, those that an editor has typed in a stretch that had it.
+    /// How often each line has been typed in an editor here, and not excused since.
+    typed: BTreeMap<String, usize>,
+    /// For each line, those that an editor has typed in its stead.
     heirs: BTreeMap<String, Vec<String>>,
+    /// For each line that was typed here, the texts with which it may have been imported first.
+    first_texts: BTreeMap<String, Vec<String>>,
     /// They were put in a file, and no document has had them yet.
     pub awaited: BTreeSet<String>,
-    /// An editor that had them has been saved without them.
-    pub deleted: BTreeSet<String>,
+    /// How many copies of each line may go. A common line uses one up when it does.
+    deleted: BTreeMap<String, usize>,
+    /// How many copies of each common line may come with no conflict.
+    added: BTreeMap<String, usize>,
     /// Somebody has put them back on purpose.
     pub revived: BTreeSet<String>,
     /// All that a file or a document has had.
@@ -40,6 +44,31 @@ pub struct Judge {
 
 pub fn count(text: &str, line: &str) -> usize {
     text.lines().filter(|it| *it == line).count()
+}
+
+/// The lines that a save has taken from each place, and those that it has put there. Only lines that are written once, and
+/// have kept their order, part two places.
+fn stretches(old: &str, new: &str) -> Vec<(Vec<String>, Vec<String>)> {
+    let place = |text: &str, line: &str| text.lines().position(|it| it == line);
+    let shared =
+        Vec::from_iter(old.lines().filter(|&it| !COMMON.contains(&it) && count(old, it) * count(new, it) == 1));
+    let is_in_order =
+        |a: &str| shared.iter().all(|b| (place(old, a) < place(old, b)) == (place(new, a) < place(new, b)));
+    let [was, is] = [old, new].map(|text| {
+        let lines = Vec::from_iter(text.lines().map(String::from));
+        Vec::from_iter(lines.split(|line| shared.contains(&&**line) && is_in_order(line)).map(Vec::from))
+    });
+    was.into_iter().zip(is).filter(|(was, is)| was != is).collect()
+}
+
+impl Shown {
+    /// How many copies of a line are in a conflict.
+    fn marked(&self, line: &str) -> usize {
+        let is_marked = |(at, _): &(usize, &str)| {
+            self.conflicts.iter().any(|it| it.position < at + line.len() && *at < it.position + it.text.len())
+        };
+        self.text.match_indices(line).filter(is_marked).count()
+    }
 }
 
 fn word(rng: &mut SmallRng) -> String {
@@ -68,33 +97,96 @@ impl Judge {
         self.doubles.extend(text.lines().filter(|line| count(text, line) > 1).map(String::from));
         let new = text.lines().filter(|&line| self.invented.contains(line) && !self.homes.contains_key(line));
         self.awaited.extend(new.map(String::from));
+        self.may_be_imported_as_one(text);
     }
 
-    /// No file can tell two editors here that each rewrite a stretch from one that does so twice. So the later save counts.
-    pub fn editor_saved(&mut self, old: &str, new: &str, on_disk: &str) {
-        let [was, is] = [old, new].map(|text| Vec::from_iter(text.lines().map(String::from)));
-        let head = was.iter().zip(&is).take_while(|(a, b)| a == b).count();
-        let tail = was[head..].iter().rev().zip(is[head..].iter().rev()).take_while(|(a, b)| a == b).count();
-        let stretch = &was[head..was.len() - tail];
-        let mut rewritten = stretch.to_vec();
-        let mut heirs = BTreeSet::from_iter(stretch.iter().filter(|line| COMMON.contains(&&***line)).cloned());
-        while let Some(line) = rewritten.pop() {
-            rewritten
-                .extend(self.heirs.get(&line).into_iter().flatten().filter(|&it| heirs.insert(it.clone())).cloned());
+    pub fn may_be_imported_as_one(&mut self, text: &str) {
+        let is_new = |line: &str| self.awaited.contains(line) || COMMON.contains(&line);
+        for line in text.lines().filter(|&line| is_new(line) && self.typed.contains_key(line)) {
+            self.first_texts.entry(line.into()).or_default().push(text.into());
         }
-        let typed = Vec::from_iter(
-            is.iter().filter(|line| count(new, line) > count(old, line) || self.awaited.contains(*line)).cloned(),
-        );
-        stretch.iter().for_each(|line| self.heirs.entry(line.clone()).or_default().extend(typed.clone()));
-        // Nor can it tell a line that the other has deleted from one that is cut, and pasted after a save.
-        self.revived.extend(is.iter().filter(|&line| self.deleted.contains(line)).cloned());
-        // Nor a file that is begun anew from one that is replaced, nor an earlier text from an undo.
-        if is.iter().all(|line| count(on_disk, line) == 0 || COMMON.contains(&&**line)) || self.texts.contains(new) {
-            heirs.extend(self.typed.iter().cloned());
+    }
+
+    pub fn typed(&mut self, line: &str) {
+        *self.typed.entry(line.into()).or_default() += 1;
+        *self.added.entry(line.into()).or_default() += 1;
+    }
+
+    /// One person could have had `text`, and saved `new`. So the lines that were typed here and that it lacks may go.
+    fn excuse(&mut self, text: &str, new: &str) {
+        for line in BTreeSet::from_iter(text.lines()) {
+            if let Some(typed) = self.typed.get_mut(line) {
+                let lacked = count(text, line).saturating_sub(count(new, line)).min(*typed);
+                *typed -= lacked;
+                *self.deleted.entry(line.into()).or_default() += lacked;
+            }
         }
-        self.deleted.extend(heirs.into_iter().filter(|line| !is.contains(line) || COMMON.contains(&&**line)));
-        self.deleted.extend(was.into_iter().filter(|line| count(new, line) < count(old, line)));
-        self.typed.extend(typed);
+    }
+
+    /// What a file and its document have at present.
+    fn present(&self, name: &str, on_disk: &str) -> [String; 2] {
+        let document = self.documents.values().find(|it| it.name.as_deref() == Some(name));
+        [on_disk.into(), document.map_or("", |it| &it.text).into()]
+    }
+
+    /// That takes back what was done in editors here since the commit, and nothing of anybody else's.
+    pub fn checked_out(&mut self, name: &str, new: &str, on_disk: &str) {
+        self.revive(new);
+        let present = self.present(name, on_disk);
+        present.iter().for_each(|text| self.excuse(text, new));
+        for line in new.lines().filter(|line| present.iter().any(|text| count(text, line) < count(new, line))) {
+            self.typed(line);
+        }
+    }
+
+    /// No file can tell a line that another editor here has deleted from one that is cut, and pasted after a save.
+    fn revive(&mut self, new: &str) {
+        let deleted = new.lines().filter(|&line| self.deleted.get(line) > Some(&0));
+        self.revived.extend(deleted.map(String::from));
+    }
+
+    /// `docs/files-internals.md` lists what this excuses, and why no mirror could do better.
+    pub fn editor_saved(&mut self, name: &str, old: &str, new: &str, on_disk: &str) {
+        self.revive(new);
+        let present = self.present(name, on_disk);
+        let [was, is] = [old, new].map(|text| BTreeSet::from_iter(text.lines()));
+        let is_replaced = |text: &String| is.iter().all(|line| count(text, line) == 0);
+        if self.texts.contains(new) || present.iter().any(|text| !text.is_empty() && is_replaced(text)) {
+            present.iter().for_each(|text| self.excuse(text, new));
+            new.lines()
+                .filter(|line| COMMON.contains(line) && count(on_disk, line) == 0)
+                .for_each(|line| self.typed(line));
+        }
+        present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), new));
+        for text in Vec::from_iter(
+            is.iter().filter(|it| it.contains(' ')).filter_map(|&line| self.first_texts.get(line)).flatten().cloned(),
+        ) {
+            self.excuse(&text, new);
+        }
+        for (gone, typed) in stretches(old, new) {
+            let (mut rewritten, mut heirs) = (gone.clone(), BTreeSet::new());
+            while let Some(line) = rewritten.pop() {
+                let next = self.heirs.get(&line).into_iter().flatten();
+                rewritten.extend(next.filter(|&it| heirs.insert(it.clone() + "\n")).cloned());
+            }
+            self.excuse(&String::from_iter(heirs), new);
+            for line in COMMON.into_iter().filter(|line| count(new, line) >= count(old, line)) {
+                // It has been moved.
+                let [was, is] = [&gone, &typed].map(|lines| lines.iter().filter(|it| *it == line).count());
+                let moved =
+                    if gone.iter().any(|it| it != line && typed.contains(it)) { was } else { was.saturating_sub(is) };
+                *self.deleted.entry(line.into()).or_default() += moved.min(1);
+                *self.added.entry(line.into()).or_default() += moved.min(1);
+            }
+            gone.into_iter().for_each(|line| self.heirs.entry(line).or_default().extend(typed.clone()));
+        }
+        for &line in was.union(&is) {
+            *self.deleted.entry(line.into()).or_default() += count(old, line).saturating_sub(count(new, line));
+            for _ in count(old, line)..count(new, line) {
+                self.typed(line);
+                self.first_texts.entry(line.into()).or_default().push(new.into());
+            }
+        }
     }
 
     /// After a colleague's change, which needs no judging.
@@ -108,23 +200,28 @@ impl Judge {
     }
 
     /// After files may have been imported.
-    pub fn check(&self, identity: &str, now: &Shown) -> Result<(), String> {
+    pub fn check(&mut self, identity: &str, now: &Shown) -> Result<(), String> {
         let before = self.documents.get(identity).map_or("", |it| &it.text);
-        for line in before.lines() {
-            let lost = count(before, line).saturating_sub(count(&now.text, line));
-            let is_a_double_gone = self.invented.contains(line) && count(&now.text, line) > 0;
-            if lost > 0 && !is_a_double_gone && !self.deleted.contains(line) {
+        for line in COMMON {
+            let (was, is) = (count(before, line), count(&now.text, line));
+            let may_go = self.deleted.entry(line.into()).or_default();
+            *may_go = may_go.checked_sub(was.saturating_sub(is)).ok_or(format!("a {line:?} too many is gone"))?;
+            let (more, may_come) = (is.saturating_sub(was), self.added.entry(line.into()).or_default());
+            if more > *may_come + now.marked(line) && !line.is_empty() && !before.is_empty() {
+                return Err(format!("a {line:?} too many has come, with no conflict"));
+            }
+            *may_come = may_come.saturating_sub(more.saturating_sub(now.marked(line))) + was.saturating_sub(is);
+        }
+        for line in before.lines().filter(|line| !COMMON.contains(line)) {
+            if count(&now.text, line) == 0 && self.deleted.get(line) <= Some(&0) {
                 return Err(format!("{line:?} is gone, though no editor deleted it"));
             }
         }
         for line in now.text.lines().filter(|line| !COMMON.contains(line)) {
-            let is_marked = now.text.match_indices(line).any(|(at, _)| {
-                now.conflicts.iter().any(|it| it.position < at + line.len() && at < it.position + it.text.len())
-            });
             let homes = self.homes.get(line);
             let fault = match (count(before, line), count(&now.text, line)) {
                 _ if !self.invented.contains(line) => "was written by nobody",
-                _ if is_marked => continue,
+                _ if now.marked(line) > 0 => continue,
                 (was, is) if is > was.max(1) && !self.doubles.contains(line) => "is doubled, with no conflict",
                 _ if self.revived.contains(line) => continue,
                 (0, _) if homes.is_some_and(|it| it.contains(identity)) => "is back, with no conflict",

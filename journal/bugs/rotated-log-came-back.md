@@ -1,0 +1,15 @@
+# The rows of a rotated log came back into the new file
+
+- Class: wrong
+- State: mended
+- Found by: an independent test of the fixes to `mirror`
+- Cases: none
+- Test: `a_rotated_log_begins_anew` in `crates/daemon/tests/processes/habits.rs`
+
+**How it showed.** After `mv t.csv t1.csv` and a new `t.csv`, all the old rows came back, under a conflict.
+
+**Cause.** No editor surely has a line that was appended.
+
+**Fix.** If a log is begun anew while another file of the folder has all of its old text, its rows go. A colleague's note among them stays, as a conflict.
+
+**Cost.** Such a save reads the folder's other files. A log that is moved out of the folder, or compressed at once, still keeps its rows, since no document would have them.

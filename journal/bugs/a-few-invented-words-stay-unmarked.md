@@ -25,3 +25,5 @@
 **What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them.
 They were not read. In the run before, those that were not mended had several people editing inside one unsettled conflict, while apart. A conflict's extent follows from characters that each of them may delete.
 Giving a conflict a seal of its own at the first edit inside it should end that, and would cost bytes.
+
+**A check that allows it.** `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` once demanded that no word be missed. Since 4dd986ec it lets one in 200 pass, where a seal has lost a neighbour.

@@ -13,3 +13,5 @@
 **Fix.** A side is partial unless it is proved to reach both ends of the passage (`seals/wording.rs`). The last bits of an id cover the sides, and `--side` refuses an id whose sides have changed.
 
 **Cost.** In `fuzz --crossings`, half of the conflicts have fewer than two sides that can be chosen with one click.
+
+**On the page.** A returning ship's side ended in "LLine", and after a cut in mid-sentence a side had a colleague's words. Those two have not been played again in a browser by an independent tester.

@@ -1,7 +1,7 @@
 # Four announcements on the local network made a peer forget where its shipmate was
 
 - Class: security
-- State: mended
+- State: partly mended
 - Found by: an independent reader
 - Cases: none
 - Test: `one_host_s_announcements_push_out_no_other_s` in `crates/node/src/transport/address_book.rs`
@@ -15,3 +15,5 @@
 **Cost.** None. A stranger who forges four addresses of the local network can still do it, until the shipmate announces itself again.
 
 **Independent reading.** Read the change, and found nothing.
+
+**Reopened.** The forged addresses under "Cost" break X3.

@@ -1,7 +1,7 @@
 # Two concurrent inserts change sides on a third laptop, and neither is `moved`
 
 - Class: promise
-- State: mended
+- State: partly mended
 - Found by: the story `comings_and_a_lost_disk`, seeds 163757432 and 584361716
 - Cases: none
 - Test: `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` in `rigs/lab/tests/simulated/evidence.rs`
@@ -17,3 +17,6 @@ splits each word in which a ship lost its link, which is far commoner and worse.
 Voyage 1409531224, with signing on 9daea3ac, fails as `ORDER` for this. A crew's insert at the start of the log had key 19, and a third peer showed it after the shore's text. It was issued again with key 81, and came first.
 
 **The cure.** No program can prevent the swap, and the fault was its silence. The peer that shows it now [gives a notice](../notices-of-a-new-order.md).
+
+**Reopened.** The passages still change sides, and their authors are still told `exact`, so the stories break T3 now and then. Nothing proves that no program can prevent it: the way left under "Tried" has not been tried.
+[A later run](stranded-inserts-change-sides-on-a-third-peer.md) showed it with nobody removed.

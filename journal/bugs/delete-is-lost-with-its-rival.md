@@ -1,7 +1,7 @@
 # A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Found by: the fuzzer
 - Cases: none
 - Test: `a_delete_that_was_already_gone_is_not_lost_with_its_rival` and `a_retired_authors_delete_is_not_lost_with_its_rival` in `rigs/lab/tests/simulated/returns.rs`
@@ -34,3 +34,6 @@ By reading alone, the list also leaves out text that an earlier write-off had pu
 
 **The cure.** [A delete is now issued again unchanged](../deletes-issued-unchanged.md), so none rests on a rival, and claims list no targets. The two cases that were left are
 `a_retired_authors_delete_outlasts_a_rival_that_its_claim_knew_nothing_of`. Their old tests went further, and destroyed every member's copy of both deletes. They now demand the reported losses.
+
+**Reopened.** If damage destroys every member's copy of both deletes, and the author is retired, the text comes back, against S5, though the retired laptop still has its delete.
+`a_destroyed_delete_that_needed_no_claim_is_reported_lost_with_its_rival` demands only the report. Taking that laptop's word has not been tried.

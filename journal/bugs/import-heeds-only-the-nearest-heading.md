@@ -1,7 +1,7 @@
 # `import` does not name a change if a heading further up has been reworded
 
 - Class: wrong
-- State: mended
+- State: open
 - Found by: an independent tester of the page's last fixes
 - Cases: `import_fills_in_a_part_of_another_form`
 - Test: `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`
@@ -22,3 +22,5 @@ Nobody but its author has tried the fix.
 One line is no longer named: a field below an empty first line that the other side filled. A ruled title above another ruled title is not seen, as said above.
 
 **Now.** [Import by lines](../import-by-lines.md) knows no headings, and has given up this warning on purpose. The text is as before, and as typing in the page would leave it. It is in docs/limits.md, and the case demands only that text.
+
+**Reopened.** The fix was taken out, so the fault is back as first described. The expected failure under "Left" went with it. The case must demand a warning or a conflict again.

@@ -1,7 +1,7 @@
 # A roster or a subscription that outlasts each contact begins again
 
 - Class: hang
-- State: mended
+- State: partly mended
 - Found by: not recorded
 - Cases: none
 - Test: `a_subscription_that_outlasts_each_contact_crosses_in_several` and `a_first_ledger_that_outlasts_each_contact_crosses_in_several` in `rigs/lab/tests/simulated/transfers.rs`
@@ -22,3 +22,5 @@ A parent whose own subscription may be long waits for the child's greeting. The 
 
 **Independent reading.** On real peers at 2 kbit/s, in contacts of a minute or less. An emptied ship fetched 300 documents with long names in 54 contacts, where an older program stopped at 34 documents.
 A ledger of some 35 chunks reached an emptied ship in 18 contacts, with both ends killed between them, and a newcomer in 7. The older program had neither after 25 and 35. A removed ship came home through 14 kills, with each edit once. Damage to kept chunks was not tried.
+
+**Reopened.** With a message of over 400 KB, or a new parent in each contact, short contacts never bring the peer's edits across. That breaks S2 and N6.

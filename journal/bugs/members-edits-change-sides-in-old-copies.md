@@ -1,7 +1,7 @@
 # Members' edits beside stranded text change sides on a third laptop, unreported
 
 - Class: promise
-- State: mended
+- State: partly mended
 - Found by: the check from outside, seed 53 at 88f13e35
 - Cases: none
 - Test: `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` in `rigs/lab/tests/simulated/crews.rs`
@@ -17,3 +17,5 @@ It is the stranded kin of [this bug](concurrent-edits-change-sides.md).
 Seed 597548301 [at d922c34d](../runs-of-the-stories.md#at-d922c34d-after-the-last-fixes) looks the same, except that one of the two authors showed the first order itself, while unconfirmed. It reported nothing.
 
 **The cure.** No program can prevent the swap, and the fault was its silence. The peer that shows it now [gives a notice](../notices-of-a-new-order.md).
+
+**Reopened.** The notice tells of the swap, which still breaks T3. One order for concurrent passages in every merge has been neither tried nor shown to be impossible.

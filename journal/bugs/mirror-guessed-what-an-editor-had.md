@@ -11,3 +11,5 @@
 **Cause.** One long line counted as proof that an editor had all earlier updates, and several steps cleared the record of those.
 
 **Fix.** A base keeps its path's versions, and what is in doubt stays under a conflict. [The decision](../mirror.md) has the cost in needless conflicts.
+
+**The same cause.** `sed -i`, or swapping two files, doubled a colleague's line.

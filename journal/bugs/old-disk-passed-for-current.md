@@ -1,7 +1,7 @@
 # An old disk was confirmed by a peer just as stale, and answered before it had caught up
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: the check from outside
 - Cases: none
 - Test: `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
@@ -34,3 +34,6 @@ others are, a restored laptop answers reads with 503 for four minutes after it f
 the half minute was added, and left no record to trace. 16 of the 37 had a confirmed text without what it had shown. By the code, a socket still gets an old disk's text at once, as unconfirmed.
 
 **The cure.** After any start, a neighbour's word [counts only with half of the voters in contact](../old-disks-without-guessing.md). That ends the third case above. In the other two the newer text is on no disk in reach, and no program can mend that.
+
+**Reopened.** F2 is still broken. [A council of copies now waits](council-of-copies-answered-with-old-text.md), but a restored laptop among unconfirmed shipmates, or an only voter's copy, answers with old text after four minutes.
+Disks that are lost together are still `confirmed` without what only they had.

@@ -1,7 +1,7 @@
 # A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come
 
 - Class: promise
-- State: mended
+- State: partly mended
 - Found by: the fuzzer
 - Cases: none
 - Test: `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` in `crates/protocol/src/peer/tests/replica.rs`
@@ -15,3 +15,5 @@
 **Cost.** A preview that does not fit may cross the site's network twice a minute.
 
 **Independent reading.** By reading only, with nothing found. Between sites the pause can still be 68 minutes, for as long as one link lasts.
+
+**Reopened.** During that pause between sites, saved edits wait though there is contact, against S2. It has not been seen in a run.

@@ -1,7 +1,7 @@
 # A restored voter that restarts makes a council of copies wait for an operator
 
 - Class: hang
-- State: mended
+- State: open
 - Found by: the check from outside
 - Cases: none
 - Test: `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` in `rigs/lab/tests/simulated/council.rs`
@@ -24,3 +24,6 @@ With a restart aimed at that moment, three runs of four hung, and none of four w
 line of the roster, and now looks at the copy's own.
 
 **Since.** fef4883a took the guess out: a council of copies always waits for an operator, with a restart or without.
+
+**Reopened.** So the fix was reversed, and the test above demands the wait. It breaks F1 as first promised: all are in contact, one has a newer ledger, and cleanup still needs an operator. Editing and delivery go on.
+The wait was chosen because [going on could fork the fleet](../old-disks-without-guessing.md), and a second reader agreed. No safe way to go on has been found, and none has been shown to be impossible.

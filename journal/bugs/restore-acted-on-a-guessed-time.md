@@ -12,3 +12,5 @@
 **Fix.** A moment has an earliest and a latest time. A time between the two is `unknown`: the document is named and left alone, and the command fails. Stamps go to the files when there are many, and are never thinned.
 
 **Cost.** `restore --all --yes` now exits with 1 if it has left such a document alone.
+
+**Also mended with it.** While an erasure was pending, `restore` and `diff` said that nothing had changed.

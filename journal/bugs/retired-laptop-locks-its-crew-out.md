@@ -1,7 +1,7 @@
 # A retired laptop keeps its removed shipmates from returning
 
 - Class: hang
-- State: mended
+- State: partly mended
 - Found by: the audits of 0d7b917
 - Cases: `retired_laptop_locks_its_crew_out`
 - Test: `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` in `rigs/lab/tests/simulated/retiring.rs`
@@ -13,3 +13,5 @@
 **Fix.** A peer leaves its parent when it reads of its own expulsion (`network/upkeep.rs`), which ends the link, its feed and its turn. That came with [another fix](expelled-key-takes-over.md), and the test fails without it. A changed program could still keep the link.
 
 **Cost.** None.
+
+**Reopened.** The fix relies on the retired laptop to leave. With a changed program it keeps its link, and so its crew's turn, against X3. That is known only from reading.

@@ -1,7 +1,7 @@
 # Sound peers dropped their link as garbage
 
 - Class: promise
-- State: mended
+- State: partly mended
 - Found by: not recorded
 - Cases: none
 - Test: `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` in `rigs/lab/tests/simulated/scenarios.rs`
@@ -16,3 +16,5 @@ a message that is on its way for two hours, while updates go on flowing the othe
 **Cost.** A message of a few bytes each way, about every two minutes while edits flow. The wire format changes.
 
 **Independent reading.** Read, with updates in both directions and a neighbour that passes no documents in mind. Nothing was found.
+
+**Reopened.** A message that needs over two hours on its link, while updates flow the other way, still ends that sound link, against N6. That is known only from reading.

@@ -1,7 +1,7 @@
 # After a revert with memory, keystrokes that both lives had in common hid what only one had typed
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Found by: an independent tester of the old-disk fixes
 - Cases: none
 - Test: `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` in `crates/protocol/src/peer/tests/reverts.rs`
@@ -19,3 +19,5 @@ Two lives that write the very same line, or the same edit of several characters,
 The unfinished line has the test `known_issue_an_unfinished_line_from_just_before_the_snapshot_stands_twice`.
 
 **Independent reading.** On real peers and in the protocol's tests. An edit [was still lost](append-passed-for-the-start-of-another.md) if the other life's began with it.
+
+**Reopened.** What "Cost" names is still wrong. An unfinished line from just before the snapshot stands twice, against T2, and two lives that write the same line at one place keep only one.

@@ -1,7 +1,7 @@
 # A write-off could take text that a sound partial peer still held
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Found by: `driftline-lab fuzz --folders`, seeds 2222155763, 1724637442, 3082893015 and 385782633: about one in 3,000
 - Test: `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt`, `rigs/lab/histories/lost-cut-beneath-an-old-disk.txt`, `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder`
 
@@ -16,3 +16,6 @@ The write-off waits until all have said so for 30 s. Full peers are asked too, s
 **What it costs.** A member that can reach no other parent holds the write-off up, even if it has none of the text, until it can or an operator runs `restore-council`. It is cut off for two minutes in every ten meanwhile.
 
 **Not chosen.** Joining from an older list breaks `join-no-older`. Waiting for a partial peer to be starved would never end, since it can hold the checkpoint.
+
+**Reopened.** The loss is mended, but the wait under "What it costs" breaks F1 and S2: all are in contact, and the fleet needs a person. The last of the tests above demands that wait.
+After `restore-council`, the holder [puts its text back](forced-write-off-took-an-absent-peers-text.md).

@@ -1,0 +1,11 @@
+# A laptop that is cut off warns of a last copy that others have too
+
+- Class: promise
+- State: open
+- Found by: an independent test of the page
+- Cases: none
+- Test: none
+
+**How it shows.** A voter appends, in full contact. A camp is paused straight after, and restarted. It says that it may have the only copy of that voter's edits. Nothing is lost.
+
+**Cause.** `carries_for` in `peer/holders.rs` names any absent author whose edits no checkpoint has. It does not remember who was in contact when they came. By reading, that is unchanged.

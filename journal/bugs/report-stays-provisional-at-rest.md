@@ -1,0 +1,11 @@
+# In two voyages, a report was still provisional at rest
+
+- Class: promise
+- State: open
+- Found by: `driftline-lab fuzz --voyages`, seeds 885065003 and 3679535451 at f26ca71a
+- Cases: none
+- Test: none
+
+**How it showed.** The fleet was at rest, and a report was not final, against R6.
+
+**Cause.** Not traced. A third seed like them was [the judge's fault](../changed-checks/fuzzer-judged-too-soon.md), so these may be too. They must be read at f26ca71a, since later code gives them other histories.

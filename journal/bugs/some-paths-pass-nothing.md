@@ -1,0 +1,16 @@
+# Peers that could reach each other do not link, on some paths
+
+- Class: promise
+- State: open
+- Found by: [the audits](../audits.md), by reading
+- Cases: none
+- Test: none
+
+**How it shows.** Saved edits wait until a person changes the network or the settings, against N5:
+
+- With no UDP, a proxy that is set and out of reach is never bypassed.
+- Shipmates whose own network drops UDP make no tunnel.
+- A ship with no UDP loses a hub that takes [both a new name and an address that does not work](renamed-hub-is-not-tunnelled-to.md).
+- UDP that is rationed to a trickle may put the tunnel off for good. That has not been tried.
+
+**Cause.** Each is a way that the transport does not try. [Paths](../../docs/paths.md#limits) lists its limits. No fix has been tried.

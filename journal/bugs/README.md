@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-580 mended, 34 partly mended, 33 open, and 5 that no program can mend.
+578 mended, 49 partly mended, 42 open, and 6 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -11,48 +11,66 @@ Tests that are expected to fail have "known issue" in their names.
 |---|---|---|---|
 | [A flush can empty a log whose blobs have been damaged since](flush-empties-a-log-whose-blobs-are-damaged.md) | lost | open | see its file |
 | [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | open | `known_issue_a_line_that_two_editors_type_is_no_proof` |
-| [The same fix in a stale editor, or a cherry-pick, deletes a colleague's line](same-fix-twice-deletes-a-line.md) | lost | open | `known_issue_the_same_fix_in_a_stale_editor_deletes_a_colleagues_line` |
-| [Settling can still delete text that nobody deleted](settling-deletes-shared-text.md) | lost | open | see its file |
 | [A gap in a history goes unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | open | `known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | open | `known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict` |
 | [`bring-home` of an older folder after a newer one brings deleted text back](bring-home-in-the-wrong-order.md) | wrong | open | `known_issue_an_older_folder_after_a_newer_one_brings_deleted_text_back` |
 | [A dense storm with folders fails after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | open | see its file |
+| [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | open | `import_fills_in_a_part_of_another_form` |
 | [Putting written-off text back can undo a saved delete](put-back-undoes-a-delete.md) | wrong | open | see its file |
 | [A reader cannot finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | open | `known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost` |
-| [A save whose lines recur is taken for a stale one](recurring-lines-look-stale.md) | wrong | open | `known_issue_a_save_that_returns_to_an_earlier_value_is_taken_for_a_stale_one` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | open | see its file |
 | [Versions are listed twice after damage and a failed `open`](versions-are-listed-twice-after-two-faults.md) | wrong | open | `known_issue_versions_are_listed_once_though_damage_and_a_failed_open_come_together` |
+| [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
+| [A member can make a peer believe that it has been reverted](member-forges-a-revert.md) | security | open | see its file |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
+| [A shipmate's changes are not held to the size of one batch](shipmates-changes-have-no-bound.md) | security | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
+| [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
+| [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
+| [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | open | see its file |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | see its file |
+| [Two first entries in an empty log run together](first-entries-run-together.md) | promise | open | see its file |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
 | [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | open | see its file |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |
 | [A site stays metered after its last rule is lifted, while its former gateway is shut](metered-outlives-its-rule.md) | promise | open | `known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` |
+| [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | promise | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | see its file |
 | [Without a peer that holds every folder, the council cannot be restored](partial-peers-cannot-restore-the-council.md) | promise | open | `known_issue_a_camp_cannot_restore_the_council_once_the_last_full_peer_is_gone` |
 | [With everyone in contact, a whole peer takes more than four times its text](peers-outgrow-their-text.md) | promise | open | `make test` |
 | [Renaming a top-level folder empties the list of each laptop that chose it](renamed-folder-leaves-the-camps.md) | promise | open | `known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed` |
+| [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
+| [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Two sites that hold only some folders exchange nothing without a full peer](two-camps-exchange-nothing.md) | promise | open | `known_issue_two_camps_exchange_their_folder_with_no_full_peer` |
+| [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | see its file |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
+| [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | partly mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [A forced write-off took text that an absent peer still had](forced-write-off-took-an-absent-peers-text.md) | lost | partly mended | `a_replacement_and_a_whole_document_come_back` |
 | [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | partly mended | `a_second_editor_does_not_delete_what_the_first_has_added` |
+| [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | partly mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
+| [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | partly mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | partly mended | `known_issue_a_reader_alone_brings_a_last_key_home_unsealed` |
 | [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | partly mended | `a_council_of_copies_answers_no_read_until_an_operator_restores_it` |
 | [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
+| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
+| [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [A correction is undone when two removed ships return to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | partly mended | `a_ship_puts_back_its_corrected_text_after_the_trash_was_emptied` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
+| [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
+| [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | partly mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
+| [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
+| [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | partly mended | `one_host_s_announcements_push_out_no_other_s` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
@@ -61,22 +79,29 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
+| [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | partly mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | promise | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
+| [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | promise | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
 | [Fleet, Link, the report and the list of documents left out what mattered](page-left-out-reasons.md) | promise | partly mended | `a paused ship is named as soon as there are markers, though the council gives it time` |
 | [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
+| [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | partly mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
+| [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | see its file |
+| [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | partly mended | see its file |
+| [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | partly mended | `neighbours.py restart_beside_a_slow_return` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
+| [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
@@ -91,11 +116,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
 | [The CodeMirror binding stopped saving, and said that all was saved](bound-editor-stopped-saving.md) | lost | mended | `a bound editor goes on saving after %s` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
+| [`git clean` took a logger's kept file, and its later lines were lost](cleaned-kept-file-lost-a-logger.md) | lost | mended | `a_logger_goes_on_though_its_kept_file_is_cleaned_away` |
 | [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
 | [Damage to a returning peer took a saved edit, and no loss named it](damage-in-a-return-names-no-loss.md) | lost | mended | `a_hole_in_a_journal_is_a_loss_though_the_preview_beneath_it_is_damaged_too` |
 | [A power cut and one damaged bit or sector lost saved edits, with no report](damage-passed-for-a-torn-write.md) | lost | mended | `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` |
 | [A waiting delete was dropped when its text had been renamed](delete-across-a-renaming.md) | lost | mended | `a waiting delete finds its text, though damage to an earlier edit has had that renamed` |
-| [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [A delete within an edit that may have been saved was neither made nor listed](delete-within-a-sent-edit-went-unlisted.md) | lost | mended | `a delete within an edit that may have been saved is listed with it` |
 | [A delta that was coded before a give-up brought the old text back, and an edit to that was lost](delta-outlived-a-give-up.md) | lost | mended | `a_delta_that_was_coded_before_a_give_up_does_not_bring_the_old_text_back` |
 | ["Dismiss" destroyed rescued texts that the page had never shown](dismiss-dropped-unseen-texts.md) | lost | mended | `Dismiss takes only the losses that are drawn, and asks before it drops a text` |
@@ -138,6 +163,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Read errors that passed made a peer replace its table and empty its logs](read-errors-destroyed-a-sound-disk.md) | lost | mended | `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were` |
 | [After a stop between two renames, a rebuilt table no longer said that it may be old](rebuilt-table-lost-its-doubt.md) | lost | mended | `a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys` |
 | [After a crash of the browser, a nearly full storage kept a draft from being recovered](recovery-in-a-full-storage.md) | lost | mended | `a draft that took the room which another gave up is recovered in a full storage` |
+| [After `data` was lost, history took a restored document for trashed](refilled-peer-kept-an-old-deletion.md) | lost | mended | `a_document_that_left_the_trash_while_the_data_was_lost_is_dated_by_its_next_deletion` |
 | [A peer that was refilling an empty disk counted as a copy](refilling-disk-counted-as-a-copy.md) | lost | mended | `a_peer_that_is_filling_an_empty_disk_is_no_copy_of_its_own_edits_or_of_others` |
 | [An import that was refused took effect later, and undid a colleague's work](refused-import-took-effect-later.md) | lost | mended | `a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work` |
 | [After a restore, a peer deleted a saved edit that it took for a doubled retry](repeated-edit-taken-for-a-double.md) | lost | mended | `the_same_edit_a_day_later_stays_when_a_backup_from_between_is_put_back` |
@@ -145,15 +171,18 @@ Tests that are expected to fail have "known issue" in their names.
 | [A restore to a time deleted good work, or did nothing and said "Restored"](restore-acted-on-a-guessed-time.md) | lost | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Data that was restored in place passed for a restart](restore-in-place-passed-for-a-restart.md) | lost | mended | `data_that_is_put_back_is_a_copy_however_that_is_done` |
 | [A restore under a running peer replaced its lock, and let a second process in](restore-replaced-the-lock.md) | lost | mended | `a_restore_of_every_file_does_not_let_a_second_process_in` |
+| [After a clock was set back, `restore --all` deleted work from before the wipe](restore-took-both-showings-of-a-time.md) | lost | mended | `work_that_a_fast_clock_has_dated_after_a_wipe_is_not_taken_out_with_it` |
 | [A retired carrier kept a revoked laptop's edits, and a log that it alone had stayed deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | mended | `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` |
 | [A retired laptop silently dropped a shipmate's log that it alone had](retired-laptop-dropped-its-shipmates-log.md) | lost | mended | `a_laptop_that_is_shut_out_goes_on_showing_its_shipmates_log_and_names_it` |
 | [After a write-off, a delete was both done again and named as lost, so that its retry deleted other text](retry-of-a-delete-that-was-done-again.md) | lost | mended | `a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect` |
 | [After a write-off, the retry of a lost delete takes other text, since its own was deleted again](retry-of-a-lost-rival-deletes-other-text.md) | lost | mended | `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` |
 | [A machine that was reverted with its memory used ids twice](revert-with-memory-used-ids-twice.md) | lost | mended | `a_revert_that_leaves_no_sign_keeps_both_texts` |
 | [At a write-off, a root that had lost its segments passed for the whole base](root-without-its-segments-passed-for-a-base.md) | lost | mended | `a_root_that_has_lost_its_segments_gives_way_to_a_newer_remnant` |
+| [The same fix in a stale editor, or a cherry-pick, deleted a colleague's line](same-fix-twice-deletes-a-line.md) | lost | mended | `the_same_fix_in_a_stale_editor_deletes_no_colleagues_line` |
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
+| [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
 | [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
 | [A new file took a stale base, and replaced another document](stale-base-led-a-new-file-into-an-old-document.md) | lost | mended | `a_new_file_never_goes_into_the_document_of_an_old_one` |
 | [A stale buffer wiped a new document of the same name](stale-buffer-wiped-a-namesake.md) | lost | mended | `a_stale_buffer_deletes_nothing_of_a_new_document_that_has_taken_its_name` |
@@ -162,7 +191,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing that a paused tab took back stayed in silence, if another tab had saved it](taken-back-typing-stays.md) | lost | mended | `typing that a paused tab takes back is deleted or listed, though another has saved it` |
 | [After a write-off, text that both sides had replaced is deleted again, though both new texts are lost](text-that-both-replaced-is-deleted-again.md) | lost | mended | `text_that_both_sides_replaced_stays_if_both_new_texts_are_lost` |
 | [Two histories of the ledger were taken for one, and saved edits vanished](two-histories-taken-for-one.md) | lost | mended | `histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer` |
-| [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [Two peers wrote one `data` folder, and saved lines vanished](two-peers-wrote-one-data-folder.md) | lost | mended | `two_folders_that_share_their_data_do_not_run_together` |
 | [A wording that was being typed for a conflict was thrown away](typed-wording-was-thrown-away.md) | lost | mended | `a wording that is being typed outlasts other conflicts, a colleague's key and their settlement` |
 | [An undo selected a colleague's new passage, and the next key deleted that](undo-selected-a-colleagues-passage.md) | lost | mended | `an undo does not select the text that has replaced %s of an old selection` |
@@ -175,7 +203,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Backspaces at a tab that is just waking delete saved text in front of its typing](woken-tab-deletes-saved-text.md) | lost | mended | `web/src/sync/tab.test.ts` |
 | [A tab that woke after a takeover could show a wrong text, and lose all later typing](woken-tab-went-on-with-shared-typing.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | mended | `and though the keys come before the other's writes` |
-| [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
@@ -241,6 +268,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
 | [A guest never gets a renamed folder, and at a camp cannot list](guest-lacks-moved-documents.md) | wrong | mended | `a_guest_gets_the_documents_that_were_moved_into_its_folder` |
+| [A logger's half line was imported, and then doubled](half-line-of-a-logger-was-imported.md) | wrong | mended | `a_loggers_half_line_waits_for_its_end_and_holds_up_no_update` |
 | [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [The History page showed another document, and offered to erase it](history-page-showed-another-document.md) | wrong | mended | `the page stays with its document through a rename, a reload, an erasure and the trash` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | mended | `a_change_goes_to_its_own_line_among_twins` |
@@ -249,7 +277,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [`import` doubled a ticked job in a plain list, and kept one that was struck](import-doubled-a-job-in-a-plain-list.md) | wrong | mended | `changes_to_different_lines_merge_in_silence` |
 | [`import` changed a form that had got another name, with no warning](import-filled-in-another-form.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
 | [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
-| [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | mended | `import_fills_in_a_part_of_another_form` |
 | [`import` put its lines ahead of a colleague's that went on with the same section](import-jumped-ahead-of-a-colleagues-lines.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
 | [`import` kept, with no warning, a line that one side deleted and the other moved and changed](import-kept-a-deleted-line-that-was-moved-and-changed.md) | wrong | mended | `a_line_that_one_moved_and_the_other_deleted_is_named` |
 | [`import` still put a reading under the wrong heading, in a text with a title, rules or no blank lines](import-knew-too-few-headings.md) | wrong | mended | `a_change_stays_under_its_heading_where_sections_have_the_same_lines` |
@@ -297,7 +324,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A damaged peer's old copy shows an edit that it has reported lost, and so a retry stands twice there](old-copy-shows-a-lost-edit.md) | wrong | mended | `an_edit_that_only_an_old_copy_still_has_is_not_lost` |
 | [A peer that was put back from a backup called its re-anchored edit `exact`](old-disk-calls-a-moved-edit-exact.md) | wrong | mended | `an_old_disk_does_not_call_exact_what_a_later_one_issued_again` |
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
-| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
 | [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | mended | `a draft whose next id a write-off may have taken is listed, and not saved under a later one` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
 | [With the parity lost, an old page of the table was believed, and a voter's records went back unseen](old-page-is-believed.md) | wrong | mended | `without_parity_no_old_page_or_sector_is_believed` |
@@ -344,6 +370,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place` |
 | [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
+| [The rows of a rotated log came back into the new file](rotated-log-came-back.md) | wrong | mended | `a_rotated_log_begins_anew` |
 | [Importing a salvage published documents again that had been deleted or renamed](salvage-brought-back-deleted-documents.md) | wrong | mended | `a_salvage_brings_back_no_document_that_was_deleted_or_renamed` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
@@ -418,7 +445,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed ship changed its parent every half minute, and never got a ledger that came in chunks](ledger-in-chunks-passed-for-idle.md) | hang | mended | `the_first_seeds_pass` |
 | [A large paste filled the logs of a nearly full disk, and could never be flushed](logged-paste-could-not-be-flushed.md) | hang | mended | `a_commit_goes_past_the_logs_if_they_would_leave_no_room_to_flush_it` |
 | [A lone voter waited for a restoration that it did not need](lone-voter-waited-for-a-needless-restoration.md) | hang | mended | `a_voter_that_was_put_back_unnoticed_is_named_in_the_roster_before_it_is_left_alone` |
-| [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [One long line froze the editor](long-line-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
 | [One edit with many patches on a long line froze every tab that had it open](many-patches-froze-the-editor.md) | hang | mended | `ten thousand changes to one long line of emoji are shown` |
 | [A peer that had been mended never offered its copy to a damaged leader](mended-peer-offered-no-remnant.md) | hang | mended | `a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader` |
@@ -437,10 +463,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [Python sent a huge append for ever, and waited a minute for a frozen peer](python-waited-past-its-patience.md) | hang | mended | `far_too_much_is_refused_like_a_little_too_much` |
 | [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines` |
 | [An older copy did not reach a damaged leader through a peer that was damaged too](remnant-stops-at-a-damaged-peer.md) | hang | mended | `an_older_copy_passes_through_a_peer_that_is_damaged_too` |
-| [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | mended | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [One voter that kept restarting stopped cleanup](restarting-voter-stops-cleanup.md) | hang | mended | `markers_go_while_one_voter_keeps_restarting` |
 | [A quorum that came and went put a restoration off for good](restless-quorum-put-off-a-restoration.md) | hang | mended | `a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good` |
-| [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
 | [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
 | [With short contacts, a ship never left a dead parent](ship-never-leaves-a-dead-parent.md) | hang | mended | `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` |
@@ -448,17 +472,16 @@ Tests that are expected to fail have "known issue" in their names.
 | [A small file that could not be put right ended the start](small-file-ended-a-start-on-a-full-disk.md) | hang | mended | `a_file_that_cannot_be_put_right_is_read_from_its_spare_until_it_can` |
 | [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | mended | `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` |
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
-| [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [Two removals waited for each other, since together they left only a camp](two-removals-leave-only-a-camp.md) | hang | mended | `of_two_removals_that_together_leave_only_a_camp_one_goes_first` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
-| [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | mended | `one_host_s_announcements_push_out_no_other_s` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
+| [An erasure was not carried out on a document that was not there yet, or no longer](erasure-missed-an-absent-document.md) | security | mended | `an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
 | [An expired ticket worked again when a clock was put back, and wrote an entry at each knock](expired-ticket-lives-on.md) | security | mended | `a_ticket_expires_by_either_clock_and_stays_dead` |
 | [A forged ledger with a date in the future could mute every operator for good](forged-ledger-dated-ahead.md) | security | mended | `no_forged_ledger_dates_anything_ahead` |
@@ -496,7 +519,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | mended | `a_copy_of_the_only_peer_that_is_not_metered_is_noticed` |
 | [A document that had been given up stayed damaged for good](closed-document-stayed-damaged.md) | promise | mended | `a_document_that_was_given_up_needs_no_neighbour_after_damage` |
 | [With no checkpoints, a peer read each long journal every two minutes](compactions-in-vain.md) | promise | mended | `a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again` |
-| [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [On a phone, the conflict panel hid the text](conflict-panel-hid-the-text.md) | promise | mended | `on a small phone, the conflicts leave room for a linked passage, and for the text under Find` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [Under heavy typing, a council of five copies was not restored](council-of-copies-is-not-restored-under-load.md) | promise | mended | `an_order_to_restore_goes_on_from_the_last_one_only_if_it_follows_at_once` |
@@ -544,6 +566,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [History filled the disk, held up saves, or lost more than a fault had hit](history-files-after-a-failure.md) | promise | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
 | [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | mended | `two_wordings_of_a_line_both_stay_whole_as_a_conflict` |
+| [`import` gave up on nearly every file if its peer restarted](import-gave-up-at-a-restart.md) | promise | mended | see its file |
 | [An `init` or `join` that was cut short could neither be run again nor its peer started](interrupted-init-could-not-be-repeated.md) | promise | mended | `a_peer_that_was_left_unfinished_cannot_run_and_can_be_made_again` |
 | [`invite` made no ticket if it was asked for as the link dropped](invitation-waited-as-the-link-dropped.md) | promise | mended | `an_invitation_that_is_asked_for_as_the_link_drops_still_makes_a_ticket` |
 | [A folder that could not be joined waited with no reason](joining-a-folder-gave-no-reason.md) | promise | mended | `a_camp_says_whom_to_ask_about_a_document_that_does_not_arrive` |
@@ -565,7 +588,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a give-up, markers stayed in other documents of an idle fleet, and status did not say why](markers-outlast-a-give-up.md) | promise | mended | `markers_go_when_a_give_up_takes_back_the_only_uncut_edit` |
 | [With no council, status said that a member in contact held up cleanup](member-in-contact-named-without-a-council.md) | promise | mended | `a_member_that_is_back_is_not_named_for_want_of_a_council` |
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
-| [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [Two crews in reach of each other took four minutes to link](metered-crews-are-slow-to-find-each-other.md) | promise | mended | `a_removed_crew_soon_finds_a_ship_that_comes_into_reach_after_a_long_outage` |
 | [After a start at sea, no new file became a document](mirror-refused-new-files-at-sea.md) | promise | mended | `a_new_file_becomes_a_document_after_a_start_at_sea` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
@@ -573,6 +595,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A disk that refused edits still made new documents](nearly-full-disk-took-new-documents.md) | promise | mended | `a_disk_that_refuses_edits_makes_no_empty_documents` |
 | [After an upgrade, a report says `unchecked` though its author deleted nothing there](needless-unchecked-after-an-upgrade.md) | promise | mended | `a_passage_rests_on_the_next_character_once_its_author_has_deleted_the_one_that_it_began_at` |
 | [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | mended | `rigs/lab/src/fleet/outcomes.rs` |
+| [A new last line with no line end was refused as cut off](new-ending-passed-for-a-cut.md) | promise | mended | `a_new_ending_needs_no_line_end` |
 | [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | mended | `a_new_link_at_rest_is_not_said_to_owe_a_document` |
 | [The page did not announce a new or corrected report](new-report-not-announced.md) | promise | mended | `a report is announced though there are no more than have been read` |
 | [A newcomer stayed refused for a name that had become free](newcomer-refused-for-a-freed-name.md) | promise | mended | `a_newcomer_joins_once_the_bearer_of_its_name_is_renamed` |
@@ -586,6 +609,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk cannot search while nobody can send it the rest of one document](old-disk-cannot-search-past-one-document.md) | promise | mended | `an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_send_the_rest_of` |
 | [An old disk beside a slow return refused reads for as long as its link to the voters came and went](old-disk-waited-out-a-slow-return.md) | promise | mended | `neighbours.py old_disk_beside_a_slow_return` |
 | [A ship's old request to return undid a later removal, while the ship was switched off](old-request-undid-a-removal.md) | promise | mended | `a_request_to_return_that_was_held_up_undoes_no_later_removal` |
+| [A folder that was once mirrored made conflicts of plain imports for ever](once-mirrored-folder-stayed-so.md) | promise | mended | `a_folder_that_is_no_longer_mirrored_is_a_plain_export` |
 | [A laptop that was removed long ago was stranded by a shipmate's return](once-removed-member-is-stranded.md) | promise | mended | `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` |
 | [One peer kept its markers after cleanup](one-peer-keeps-its-markers.md) | promise | mended | `a_view_that_is_built_thin_just_before_a_purge_ends_with_no_markers` |
 | [With a flipped bit in `format`, another version's data was changed](other-format-changed-past-a-flipped-bit.md) | promise | mended | `another_versions_data_is_left_alone_though_its_format_file_is_damaged` |
@@ -606,7 +630,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A read error that passed undid an edit of the settings, or brought back an old token](read-error-undid-an-edit-of-the-settings.md) | promise | mended | `a_read_error_does_not_undo_an_edit` |
 | [A report that had been read was announced as new](read-report-was-announced-again.md) | promise | mended | `a report that was read is no news when only its digest changes, as it does on becoming final` |
 | [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
-| [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A preview that was refused again and again stopped the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | mended | `a_refused_preview_holds_up_no_other_document` |
 | [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | mended | see its file |
 | [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | mended | `a_pause_shortens_when_the_link_proves_faster_and_never_grows` |
@@ -635,7 +658,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer that was always stopped within seconds never compacted](short-lives-never-compact.md) | promise | mended | `a_laptop_that_never_runs_for_long_still_compacts` |
 | [At a silent site, a laptop that had lost its data did not talk to its shipmate](silent-to-its-shipmate-after-a-lost-disk.md) | promise | mended | `a_laptop_that_loses_its_data_at_a_paused_site_fetches_it_from_its_shipmate` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
-| [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
+| [Small faults of the editor and the Fleet page](small-faults-of-the-editor-and-fleet-pages.md) | promise | mended | `Ctrl E works with Caps Lock on` |
 | [`start` gave up on a folder that was busy for a moment, or whose settings were damaged](start-started-nothing.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
 | [`status` stopped saying that a peer syncs through a tunnel](status-forgets-its-tunnel.md) | promise | mended | `a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep` |

@@ -29,8 +29,8 @@ A **rule** is in `crates/rules`, and its test fails when that rule is dropped. A
 
 | What goes | Where | Proof | Rule | Test |
 |---|---|---|---|---|
-| A log | `store/commit.rs` | The blobs that replace it are synced, and their head reads back. [They are not all read back](bugs/flush-empties-a-log-whose-blobs-are-damaged.md). | | `the_older_log_is_kept_until_a_sound_head_stands_for_it` |
-| Layers, at a start without a head | `store/recovery.rs` | None. [Their loss is reported](bugs/flush-empties-a-log-whose-blobs-are-damaged.md), but not their text. | | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
+| A log | `store/commit.rs` | The blobs that replace it are synced, and their head and its changes read back. | `ReadBackBeforeEmptying` | `no_flush_empties_the_log_that_has_the_last_copy_of_an_edit`, `the_older_log_is_kept_until_a_sound_head_stands_for_it` |
+| The older log, and layers without a head, at a start | `store/recovery.rs` | Their sound changes are in a sound journal, or are stranded in the same commit. | `SalvageLeftovers` | `a_start_takes_a_damaged_edit_from_the_older_log`, `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author` |
 | Unlisted segments | `documents/segments.rs` | Every list was read, or their text is reported. | `KeepUnlisted` | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
 | A document that has lost its name | `repair/startup.rs` | Its text is reported in the same commit. | | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
 | Unreadable logs or blobs | the node's `disk/aside.rs` | They are first set aside in a folder that is never deleted. | | `logs_that_are_given_up_are_set_aside` |

@@ -1,16 +1,20 @@
-# A flush can empty a log whose blobs have been damaged since
+# A peer erased its own last readable copy of an edit
 
 - Class: lost
-- State: open
+- State: mended
 - Found by: an independent trace of `driftline-lab fuzz`, seed 2579587306 at 9e573b87
-- Test: none
+- Cases: none
+- Test: `no_flush_empties_the_log_that_has_the_last_copy_of_an_edit` and the others in `rigs/lab/tests/simulated/leftovers.rs`, `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author`, and on real peers `edits_that_damage_takes_from_the_table_come_back_from_the_older_log`
 
-**How it shows.** In the simulator, blobs vanished under a running peer, the store's head among them. Two keystrokes could then be read only in the older log, which the next flush emptied. The next start reported `unknown` losses.
-It has not been shown on real peers.
+**How it showed.** In the simulator, blobs vanished under a running peer, the store's head among them. Two keystrokes could then be read only in the older log, which the next flush emptied. The next start reported `unknown` losses.
 
-**Cause.** A log is emptied once the blobs that replace it are synced. Only their head is read back first. A start that finds neither copy of the head also deletes the layers, which only the head can index.
+**Cause.** There were three. A flush read back only the head before it emptied the older log. A start that had a head never looked at that log. A start without one deleted the layers unread.
 
-**What holds.** A flush that finds the head gone writes it again from memory before it empties either log, as `the_older_log_is_kept_until_a_sound_head_stands_for_it` shows. So it takes damage past parity to the flushed edits themselves.
+**Fix.** All in `store/leftovers.rs`. Before a log is emptied, the blobs that have its changes are read back against their checksums. If one differs, the commit fails and the peer is opened again.
+A start gives the older log's changes to each document whose journal or stranded changes are damaged. Without a head it searches the layers for sound blocks, whose checksums show their slots.
 
-**What was considered, and not tried.** To reopen the store there would drop every layer, and so lose more. To read each flush back would only narrow the gap, since the same damage a moment later leaves no log either.
-The layers could be searched for blocks with sound checksums.
+**Cost.** Each flush reads back the journals' part of the one before, which is 2 to 8 MB at most unless a journal was written anew. A start after a crash goes through the older log too.
+
+**What is left.** The kernel may answer a reading from its cache. Damage that comes or shows after that log is emptied destroys the only copy on this disk. The older log does not stand in for a base, whose edits a majority of the voters have had.
+
+**Considered.** To keep the last flush in memory would mend without a restart, but take as much memory again.

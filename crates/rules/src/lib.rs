@@ -67,6 +67,10 @@ pub enum Rule {
     PutBackOnProof,
     /// Segments are not deleted as unlisted while a list of them cannot be read, unless their text has been handed back.
     KeepUnlisted,
+    /// A log is emptied only once the blobs that have its changes have read back.
+    ReadBackBeforeEmptying,
+    /// A start takes the changes that damage has hit from the older log, and from layers that have lost their index.
+    SalvageLeftovers,
     /// A voter holds every folder.
     VotersHoldAll,
     /// A commit counts as durable only once it is synced to disk.

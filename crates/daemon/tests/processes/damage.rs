@@ -81,6 +81,21 @@ async fn a_zeroed_sector_of_the_log_loses_nothing() {
     nothing_is_lost(&ship, &shore).await;
 }
 
+#[tokio::test]
+async fn edits_that_damage_takes_from_the_table_come_back_from_the_older_log() {
+    let [mut ship, shore, _camp] = ship_at_sea().await;
+    let is_flushed = |ship: &Station| !places_of(ship, "blobs.redb", AT_SEA[0].1).1.is_empty();
+    for paste in (0..).take_while(|_| !is_flushed(&ship)) {
+        assert!(ship.output("append cargo", &format!("{paste} {}\n", "flour ".repeat(40_000))).status.success());
+    }
+    ship.append("last", "Calm.").await.unwrap();
+    ship.kill();
+    fs::remove_file(ship.folder.data().join("blobs.parity")).unwrap();
+    flip(&ship, "blobs.redb", AT_SEA[0].1);
+    ship.start().await;
+    shore.shows(&[FIRST, ASHORE, AT_SEA[0].1, AT_SEA[1].1, "Calm."].concat()).await;
+}
+
 /// Starts it with these bytes of its table unreadable, until the returned file is removed.
 #[cfg(target_os = "linux")]
 fn launch_without(ship: &mut Station, bytes: std::ops::Range<u64>) -> std::path::PathBuf {

@@ -72,6 +72,8 @@ impl Loading {
     pub fn erase_unlisted(&mut self, env: &mut Env, doc: DocId) {
         assert!(!self.catalog.is_listed(doc), "a listed document is never erased");
         delete_slots(env, doc);
+        // Another document may get its number, and must never be given what is left of these in a layer.
+        env.store.want_thorough_flush();
     }
 
     /// See [`Previews::load`].

@@ -6,7 +6,8 @@ use crate::codec::JournalReader;
 use crate::documents::{journal, readable_base};
 use crate::recovery::in_causal_order;
 use crate::reports::{REPORTS_SLOT, ReportEntry};
-use crate::store::{Damaged, Kind, Orphan, Store, Write};
+use crate::store::{Damaged, Kind, Leftover, Orphan, Store, StoreLoss, Write};
+use driftline_rules::Rule;
 use driftline_text::Document;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
@@ -64,6 +65,27 @@ impl Orphans {
     }
 }
 
+/// The store's [second copies](Leftover) of changes.
+pub(super) struct Leftovers(Vec<Leftover>);
+
+impl Leftovers {
+    pub(super) fn take(store: &mut Store) -> Leftovers {
+        let mut all = store.take_leftovers();
+        all.retain(|_| Rule::SalvageLeftovers.holds());
+        all.sort_by_key(|it| it.slot.number);
+        Leftovers(all)
+    }
+
+    pub(super) fn changes(&self, doc: DocId) -> Vec<Change> {
+        let from = self.0.partition_point(|it| it.slot.number < doc.0);
+        let changes = |Leftover { slot, bytes }: &Leftover| match slot.kind {
+            Kind::Journal => Vec::from_iter(entries_of(&mut JournalReader::default(), bytes).into_iter().flatten()),
+            _ => values_of(bytes).collect(),
+        };
+        self.0[from..].iter().take_while(|it| it.slot.number == doc.0).flat_map(changes).collect()
+    }
+}
+
 /// A whole journal, with an error wherever changes are missing.
 pub fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, Damaged>> {
     let (mut reader, mut changes) = (JournalReader::default(), Vec::new());
@@ -103,12 +125,16 @@ pub(super) fn readable_copy(store: &mut Store, doc: DocId, more: Vec<Change>) ->
 /// Every change that can be read from a store which no peer is using, leaving out those that are compacted into bases. Each
 /// comes with the name of its document, unless that is lost.
 pub fn readable_changes(store: &mut Store) -> Vec<(Option<String>, Change)> {
-    let (orphans, mut all) = (Orphans::take(store), Vec::new());
+    let (orphans, leftovers, mut all) = (Orphans::take(store), Leftovers::take(store), Vec::new());
     let numbers = [Kind::Journal, Kind::Stranded].into_iter().flat_map(|kind| store.numbers(kind));
     for doc in BTreeSet::from_iter(numbers.map(DocId).chain(orphans.docs())) {
         let name = store.try_load(Kind::Metadata.slot(doc.0)).ok().and_then(|name| name.or_else(|| orphans.name(doc)));
         let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
-        all.extend(kept.flatten().chain(orphans.changes(doc)).map(|change| (name.clone(), change)));
+        let kept = Vec::from_iter(kept);
+        let is_in_doubt = store.loss().is_some_and(|it| it != StoreLoss::Commit) || kept.iter().any(Result::is_err);
+        let spare = if is_in_doubt { leftovers.changes(doc) } else { Vec::new() };
+        let changes = kept.into_iter().flatten().chain(spare).chain(orphans.changes(doc));
+        all.extend(changes.map(|change| (name.clone(), change)));
     }
     all
 }

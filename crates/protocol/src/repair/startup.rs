@@ -6,7 +6,7 @@
 //! follow, or name, what is lost. They are *loose*: they are stranded, so that no neighbour takes them for the whole
 //! story, until the fleet turns out to have them or they are issued again.
 
-use super::salvage::{Orphans, read_journal, readable_text};
+use super::salvage::{Leftovers, Orphans, read_journal, readable_text};
 use crate::api::{Cause, Lost};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{
@@ -31,7 +31,7 @@ enum Credence {
 /// Reads every document's name, journal and stranded changes, and the receipts. A sound disk is not written to.
 pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Documents {
     let documents = &mut loading;
-    let orphans = Orphans::take(&mut env.store);
+    let (orphans, leftovers) = (Orphans::take(&mut env.store), Leftovers::take(&mut env.store));
     reports.losses.report_own_holes(env);
     documents.load_catalog(env, orphans.values::<StoredMetadata>(Kind::Metadata));
 
@@ -45,7 +45,7 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
     for &doc in &nameless {
         // A document's changes mean nothing to others without its name.
         env.counts.bump("damage: nameless document");
-        let text = readable_text(&mut env.store, doc, orphans.changes(doc));
+        let text = readable_text(&mut env.store, doc, [leftovers.changes(doc), orphans.changes(doc)].concat());
         reports.losses.report(env, None, Lost::Text(text));
         documents.note_guessed_order(env, None);
         documents.erase_unlisted(env, doc);
@@ -64,7 +64,8 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
     for doc in listed {
         let is_in_doubt = documents.load_preview(&mut env.store, doc).is_err() || is_all_in_doubt;
         let trust = if is_in_doubt { Credence::Nothing } else { Credence::UpToAHole };
-        to_strand.extend(load_changes(env, documents, &mut reports.losses, doc, trust, &orphans).map(|it| (doc, it)));
+        let loose = load_changes(env, documents, &mut reports.losses, doc, trust, &orphans, &leftovers);
+        to_strand.extend(loose.map(|it| (doc, it)));
     }
     // Only now, because an old copy notes all that the peer has.
     for (doc, (changes, journalled)) in to_strand {
@@ -105,6 +106,7 @@ fn load_changes(
     doc: DocId,
     trust: Credence,
     orphans: &Orphans,
+    leftovers: &Leftovers,
 ) -> Option<(Vec<Change>, Version)> {
     let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
     let is_broken = trust == Credence::Nothing || documents.load_journal(env, doc).is_err();
@@ -138,6 +140,9 @@ fn load_changes(
     }
     // An old copy is a second record of the edits that were made on it.
     let mut later = if is_broken { stranded::live_changes(&mut env.store, doc) } else { Vec::new() };
+    if is_broken || !is_intact {
+        later.extend(leftovers.changes(doc));
+    }
     later.extend(orphans.changes(doc));
     later.retain(|change| !documents.holds(doc, change.span()));
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();

@@ -46,6 +46,13 @@ pub fn start_of(key: u64, bytes: &[u8]) -> Parsed {
     }
 }
 
+/// The length of the block that `bytes` begin with, if its header is sound and it fits. That needs no key.
+pub fn claimed_len(bytes: &[u8]) -> Option<usize> {
+    let mut rest = bytes;
+    let (len, sum, found) = take_header(&mut rest)?;
+    (found == check(len, sum) && len <= rest.len() as u64).then(|| bytes.len() - rest.len() + len as usize)
+}
+
 /// Takes the headers out, in place, since a slot can be many megabytes. None if there is a hole.
 pub fn entries_of(key: u64, mut blocks: Vec<u8>) -> Option<Vec<u8>> {
     let (mut read, mut kept) = (0, 0);

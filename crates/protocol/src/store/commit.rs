@@ -62,6 +62,7 @@ impl Store {
     /// The blobs hold this commit, so it needs no frame.
     fn flush_and_wait(&mut self) -> Result<(), DiskError> {
         self.syncs.finish(&mut *self.contents.disk)?;
+        self.read_back_last_flush()?;
         self.write_blobs()?;
         // One flipped bit can make the disk's table fall back to its previous commit, and the logs are about to be
         // emptied. So an empty commit follows, which makes this one the previous.
@@ -71,6 +72,7 @@ impl Store {
         self.wal.empty_log(&mut *self.contents.disk, 1 - log, generation.saturating_sub(1))?;
         self.wal.empty_log(&mut *self.contents.disk, log, generation)?;
         self.wal.frame.clear();
+        self.contents.successors = Default::default();
         self.syncs.note_all_durable();
         (self.flush, self.keeps_older_log) = (Flush::WhenDue, false);
         Ok(())
@@ -82,7 +84,7 @@ impl Store {
         if !self.is_flush_due() {
             return Ok(());
         }
-        self.contents.disk.sync_blobs()?;
+        self.read_back_last_flush()?;
         if !matches!(self.contents.try_read(HEAD), Ok(Some(_))) {
             // No layer can be read without a head, so the other log must stay until there is a new one.
             return self.flush_and_wait();
@@ -90,6 +92,11 @@ impl Store {
         self.wal.empty_log(&mut *self.contents.disk, 1 - self.wal.log, self.wal.generation.wrapping_add(1))?;
         self.keeps_older_log = true;
         self.write_blobs()
+    }
+
+    fn read_back_last_flush(&mut self) -> Result<(), DiskError> {
+        self.contents.disk.sync_blobs()?;
+        self.contents.successors.read_back(&mut *self.contents.disk)
     }
 
     fn is_flush_due(&self) -> bool {

@@ -7,6 +7,7 @@ use super::block::{self, Parsed};
 use super::disk::{Disk, DiskError};
 use super::entries::{Entries, Holds};
 use super::layers::{Layers, Settle, Writes};
+use super::leftovers::Successors;
 use super::log::{Wal, Write};
 use super::slot::{Kind, Slot};
 use super::spare::{is_kept_twice, original_of, spare_of};
@@ -64,6 +65,7 @@ pub struct Contents {
     pub disk: Box<dyn Disk>,
     pub blobs: Blobs,
     pub layers: Layers,
+    pub(super) successors: Successors,
     unflushed: FxHashMap<u64, SlotChange<Entries>>,
     unflushed_bytes: u64,
     /// The first failure of the disk, which every later commit returns.
@@ -73,8 +75,8 @@ pub struct Contents {
 impl Contents {
     /// The blobs alone. The layers are in the head, and the rest in the logs.
     pub fn open(mut disk: Box<dyn Disk>) -> Result<Contents, DiskError> {
-        let (blobs, layers) = (Blobs::open(&mut *disk)?, Layers::default());
-        Ok(Contents { disk, blobs, layers, unflushed: FxHashMap::default(), unflushed_bytes: 0, failure: None })
+        let (blobs, (layers, successors, unflushed)) = (Blobs::open(&mut *disk)?, Default::default());
+        Ok(Contents { disk, blobs, layers, successors, unflushed, unflushed_bytes: 0, failure: None })
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
@@ -136,6 +138,7 @@ impl Contents {
         self.unflushed_bytes = 0;
         let Writes { slots, sheets: mut blobs } = self.layers.lay(&mut *self.disk, blocks, settle)?;
         blobs.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
+        self.successors = Successors::among(&blobs);
 
         let (fingerprint, names) = (self.blobs.fingerprint(), self.blobs.names());
         let head = Superblock { format: FORMAT, generation: wal.generation, log: wal.log, fingerprint, names };
@@ -232,8 +235,12 @@ impl Contents {
 
     /// Whether the disk has some of the slot that still counts.
     fn is_on_disk(&self, key: u64) -> bool {
-        (self.blobs.extents(key) > 0 || self.layers.has(key))
-            && matches!(self.unflushed.get(&key), None | Some(SlotChange::Appended(_)))
+        (self.blobs.extents(key) > 0 || self.layers.has(key)) && !self.is_replaced(key)
+    }
+
+    /// Whether the slot has been replaced or deleted since the last flush.
+    pub fn is_replaced(&self, key: u64) -> bool {
+        !matches!(self.unflushed.get(&key), None | Some(SlotChange::Appended(_)))
     }
 
     fn in_memory(&self, key: u64) -> Option<&Entries> {

@@ -72,6 +72,11 @@ impl Layers {
         self.pieces.contains_key(&key)
     }
 
+    /// The keys of the blobs that the last flush wrote as its layer.
+    pub fn newest_sheets(&self) -> impl Iterator<Item = u64> + '_ {
+        (0..self.sheets.get(&self.newest).copied().unwrap_or(0)).map(|sheet| sheet_key(self.newest, sheet))
+    }
+
     /// Adds all of a slot's pieces to `out`, with zeros for what cannot be read.
     pub fn read(&self, disk: &mut dyn Disk, key: u64, out: &mut Vec<u8>) -> Result<(), DiskError> {
         for piece in self.pieces.get(&key).into_iter().flatten() {
@@ -98,7 +103,7 @@ impl Layers {
     ) -> Result<Writes, DiskError> {
         self.newest = self.newest.wrapping_add(1);
         let newest = self.newest;
-        let is_due = |key: u64| settle == Settle::All || key % LAYERS == u64::from(newest) % LAYERS;
+        let is_due = |key: u64| settle == Settle::All || is_settled_by(key, newest);
         for key in self.keys().filter(|&key| is_due(key)) {
             unflushed.entry(key).or_insert(SlotChange::Appended(Vec::new()));
         }
@@ -146,6 +151,15 @@ impl Layers {
         self.sheets.insert(self.newest, layer.len().div_ceil(SHEET_BYTES) as u64);
         gone.chain(new).collect()
     }
+}
+
+fn is_settled_by(key: u64, layer: u32) -> bool {
+    key % LAYERS == u64::from(layer) % LAYERS
+}
+
+/// Whether the slot's turn has come after the flush that wrote `layer`, and by the one that wrote `newest`.
+pub fn is_settled_between(key: u64, layer: u32, newest: u32) -> bool {
+    (layer..newest).any(|before| is_settled_by(key, before + 1))
 }
 
 fn sheet_key(layer: u32, sheet: u64) -> u64 {

@@ -17,6 +17,7 @@ mod disk;
 mod entries;
 pub(crate) mod fuzzing;
 mod layers;
+mod leftovers;
 mod log;
 mod memory;
 mod older;
@@ -34,6 +35,7 @@ pub(crate) use contents::{Cursor, Part, encode};
 pub use contents::{DOUBT, Damaged, FORMAT};
 pub use disk::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, Room};
 pub(crate) use entries::Entries;
+pub(crate) use leftovers::Leftover;
 pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Region};
 pub use older::{OLDEST_FORMAT, OldStore};
@@ -81,6 +83,7 @@ pub struct Store {
     scrub: Scrub,
     loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
+    leftovers: Vec<Leftover>,
     found_format: u32,
 }
 
@@ -91,7 +94,8 @@ impl Store {
     }
 
     fn open_from(oldest_format: u32, disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        let Recovered { contents, wal, needs_flush, loss, orphans, format } = Recovered::of(disk, oldest_format)?;
+        let Recovered { contents, wal, needs_flush, loss, orphans, leftovers, format } =
+            Recovered::of(disk, oldest_format)?;
         Ok(Store {
             contents,
             wal,
@@ -105,6 +109,7 @@ impl Store {
             scrub: Scrub::default(),
             loss,
             orphans,
+            leftovers,
             found_format: format,
         })
     }
@@ -122,6 +127,11 @@ impl Store {
     /// In order, with an error in place of each stretch of lost commits. The first commit drops them from the disk.
     pub(crate) fn take_orphans(&mut self) -> Vec<Result<Orphan, Damaged>> {
         std::mem::take(&mut self.orphans)
+    }
+
+    /// Changes that a damaged journal, or list of stranded changes, may have lost. A later flush drops them from the disk.
+    pub(crate) fn take_leftovers(&mut self) -> Vec<Leftover> {
+        std::mem::take(&mut self.leftovers)
     }
 
     /// Replaces a slot with one entry.

@@ -3,6 +3,7 @@
 use super::contents::{Contents, DOUBT, Damaged, FORMAT, HEAD, Superblock};
 use super::disk::{Disk, DiskError, LogContents};
 use super::layers::Layers;
+use super::leftovers::{self, Leftover, Successors};
 use super::log::{Replayed, Wal, Write};
 use super::slot::{Kind, Slot};
 use super::spare::is_kept_twice;
@@ -38,6 +39,7 @@ pub struct Recovered {
     pub needs_flush: bool,
     pub loss: Option<StoreLoss>,
     pub orphans: Vec<Result<Orphan, Damaged>>,
+    pub leftovers: Vec<Leftover>,
     pub format: u32,
 }
 
@@ -46,14 +48,16 @@ impl Recovered {
         let format = disk.presumed_format().unwrap_or(FORMAT);
         let mut contents = Contents::open(disk)?;
         let needs_flush = contents.restore_from_spares();
-        let mut recovery =
-            Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new(), format };
+        let (loss, orphans, leftovers) = Default::default();
+        let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss, orphans, leftovers, format };
         recovery.read_head(oldest_format)?;
         if recovery.contents.blobs.extents(DOUBT.key()) > 0 {
             recovery.loss.get_or_insert(StoreLoss::Blobs);
             recovery.contents.remember(Write::Delete, DOUBT.key(), &[]);
         }
         let is_overtaken = recovery.replay_logs()?;
+        recovery.leftovers.retain(|it| !recovery.contents.is_replaced(it.slot.key()));
+        recovery.contents.successors = Successors::of(&recovery.leftovers, &mut recovery.contents)?;
         if recovery.loss.is_some() {
             recovery.contents.disk.give_up_logs();
         }
@@ -84,10 +88,11 @@ impl Recovered {
         Ok(())
     }
 
-    /// The disk is empty, or has lost both copies of its head. Then the layers cannot be read, and nothing says which
+    /// The disk is empty, or has lost both copies of its head. Then the layers are leftovers, and nothing says which
     /// log the blobs have overtaken, so all writes in both are orphans. Nor does anything say how many names there were.
     fn do_without_head(&mut self) -> Result<(), DiskError> {
         (self.needs_flush, self.loss) = (true, self.contents.blobs.keys().next().map(|_| StoreLoss::Names));
+        self.leftovers = leftovers::in_layers(&mut self.contents)?;
         for layer in self.contents.numbers(Kind::Layer) {
             self.contents.remember(Write::Delete, Kind::Layer.slot(layer).key(), &[]);
             self.contents.layers = Layers::after(layer);
@@ -113,7 +118,10 @@ impl Recovered {
             if generation > expected || is_after_a_gap && !self.orphans.last().is_some_and(Result::is_err) {
                 self.lose_commit();
             }
-            // An old log is not searched for frames. It is full of text that could be made to look like one.
+            if log != first && generation.wrapping_add(2) == expected {
+                self.leftovers.extend(leftovers::in_log(&found, generation));
+            }
+            // An old log is not searched for new frames. It is full of text that could be made to look like one.
             let len = if generation < expected { 0 } else { self.replay(&found, generation, &mut written) };
             // Frames in the first log show by themselves whether they follow on from the blobs. Those in the other do not.
             if log == first && len == 0 && self.contents.disk.has_gone_back()? {

@@ -427,11 +427,10 @@ fn a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_una
     assert!(deletes > 0);
 }
 
-/// With the store's head go its layers, and that leaves no hole in a journal. The ship runs on, and takes another edit from
+/// With the store's head goes the index of its layers, and that leaves no hole in a journal. The ship runs on, and takes another edit from
 /// the same stream. Which flush leaves the first edit in a layer depends on how much has been written since.
 #[test]
 fn an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author() {
-    let mut first_edits_lost = 0;
     for pastes in 0..8 {
         let thresholds = Thresholds { flush_bytes: 2000, ..Thresholds::USUAL };
         let mut fleet = Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1.") });
@@ -452,12 +451,9 @@ fn an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author
         fleet.stop(MATE);
         fleet.crash(SHIP, Crash::Kill);
         come_home(&mut fleet, SHIP);
-        let ashore = fleet.text(SHORE[0]);
-        assert!(ashore.ends_with("Day 1. Ice."), "after {pastes} pastes the shore has {ashore:?}");
-        first_edits_lost += usize::from(!ashore.contains("Fog."));
+        assert_eq!(fleet.text(SHORE[0]), "Fog. Day 1. Ice.", "after {pastes} pastes");
         end(fleet, "Fog. Day 1. Ice.");
     }
-    assert!(first_edits_lost > 0);
 }
 
 /// The ship's entry for the second edit refers back to the first, so the lost commit takes both. Their author still has them.

@@ -23,6 +23,7 @@ mod fuzzer;
 mod giving_up;
 mod homecoming;
 mod last_copies;
+mod leftovers;
 mod limits;
 mod lost_council;
 mod lost_cut;

@@ -35,6 +35,8 @@ pub enum Region<'a> {
     Log,
     /// Wherever these bytes are.
     Text(&'a [u8]),
+    /// The same, but not in a log.
+    FlushedText(&'a [u8]),
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +71,10 @@ impl DiskState {
                 return self.find(Region::Slot(slot), rng).into_iter().chain(spot).collect();
             }
             Region::Log => files.retain(|it| matches!(it.0, File::Log(_))),
+            Region::FlushedText(text) => {
+                let everywhere = self.find(Region::Text(text), rng).into_iter();
+                return everywhere.filter(|it| matches!(it.0, File::Blob(_))).collect();
+            }
             Region::Text(text) => {
                 let spots = |(file, bytes): (File, &[u8])| {
                     let starts = bytes.windows(text.len()).enumerate().filter(|(_, window)| *window == text);

@@ -31,13 +31,18 @@ before the emptying. The simulator's checker showed that once it counted charact
 **Where it goes.** After the nearest character that stood before it and is still there. If the write-off brought deleted text back at that very place, the returning text replaces it,
 so "40" that had become "55" does not read "5540". Other written-off deletes are not done again: the text that replaced theirs may be on no disk.
 
-**Tried.** 10,600 fresh seeds of `fuzz --deletions` passed, a third of them write-offs, before the checker counted characters. Within its first 40, the fuzzer catches a build in which every holder types the text.
+**Later holders.** Each holder may have edits of its own. So whoever types notes the old and new ids in the hidden document that `bring-home` uses, and the ids that it had deleted. One that has lost
+tokens waits up to ten minutes for those notes. Then it deletes from the new text what it had deleted, and types its own share between the new neighbours. Its stranded text has come home by then, at the
+wrong place, so it claims tokens for that too, and moves it. To translate the anchors before that text is issued would spare the move, but two holders that return together have no notes yet.
+
+**Tried.** 10,600 fresh seeds of `fuzz --deletions` passed, a third of them write-offs, before the checker counted characters.
 
 **Costs.**
 
 - The text has new ids and its holder for an author. Reports on the old edits say `absent`, and their retries are refused as in doubt.
 - If somebody has entered it again by hand meanwhile, it stands twice. The holder's loss report has the text.
 - If the winner loses its disk or is retired between its claim and its edit, nobody else types the text. Other holders still report it.
-- Two holders with different parts place them independently, so those parts can change sides.
+- If a winner is cut off before its text has spread, another holder places its own part by itself, and the two parts can change sides.
+- A holder that had deleted all of the written-off text within the lost cut claims nothing. Another that returns in the same seconds types it.
 - One claim for each document, for good. The entry that records a write-off has a new variant.
 - Renames and deletions that were written off are reported, and not made again.

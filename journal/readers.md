@@ -27,4 +27,3 @@ A reader still claims and issues again what it carries for others, since that ke
 
 - With a changed program it can write in another's name, as any member can. Only signed edits would stop that.
 - Cleanup waits for a silent reader. It need not, since a reader names no markers. But then its copy would have to be replaced whole after any absence, and a row would mean two things.
-- If a reader issues a delete again whose target its own damaged disk has lost, it cannot finish that delete when the target arrives. This was reasoned, and not seen.

@@ -1,16 +1,18 @@
-# Without a peer that holds every folder, the council cannot be restored
+# Without a peer that held every folder, the council could not be restored
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent reading of the limits
-- Test: `known_issue_a_camp_cannot_restore_the_council_once_the_last_full_peer_is_gone`
+- Cases: none
+- Test: `a_camp_restores_the_council_and_a_new_base_gets_every_folder_that_a_camp_had`, and the two after it in `rigs/lab/tests/simulated/dropping.rs`
 
-**How it shows.** The only full peer is lost with its key. A camp's `restore-council` is refused. The camps keep their text, but nobody can join, and cleanup has stopped.
+**How it showed.** The only full peer is lost with its key. A camp's `restore-council` was refused. The camps kept their text, but nobody could join, and cleanup had stopped.
 
-One of 600 fresh `fuzz --folders` seeds met the same refusal: the only voter had chosen few folders, got an old or empty disk, and was then told to restore. That was not traced further.
+**Cause.** The peer that restores stands for the whole cut. A camp's ids include those of folders that it has never seen, so its write-off would have taken those without a trace.
 
-**Cause.** The peer that restores stands for the whole cut, so a camp would write off every folder that it lacks, also those that other camps hold.
+**Fix.** A camp may restore. While it is the only voter and lacks folders it holds no newer checkpoint, and so can join the folders of the other camps. If a full peer returns, nothing is lost.
+A second `restore-council` writes off the rest. That write-off names the whole cut, so any peer that turns up with another folder [puts it back](../putting-text-back.md).
 
-**What holds.** If the full peer's key is left, it starts on an empty disk and gets the camps' folders back. `fuzz --deletions` draws that.
+**Tried.** At first the camp went on holding its own new checkpoints. Then no other camp could list its folders as of those, and their text came back only by being typed again.
 
-**Not tried.** Now that holders [put written-off text back](../putting-text-back.md), a camp that has chosen every folder could be allowed to restore.
+**Cost.** That still happens to a camp that held an older checkpoint than the one that restores. Cleanup waits until the write-off.

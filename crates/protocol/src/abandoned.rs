@@ -4,52 +4,20 @@
 //! So text whose ids this side has never had is that side's insert, and text here whose ids that side had, and does not show,
 //! is its delete. Both are made anew, as this peer's edits.
 //!
-//! A [hidden](crate::hidden) document says which new ids stand for which old ones. So an edit comes home once, however many
-//! laptops of that side had it, and does not come back after someone has deleted it.
+//! The fleet [notes](crate::retyped) which new ids stand for which old ones. So an edit comes home once, however many
+//! laptops of that side had it, and does not come back after someone has deleted it, on either side.
 
 use crate::api::{AbandonedCopy, Brought, Rejection};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
-use crate::hidden::{self, Line};
+use crate::ledger::{Ledger, Standing};
 use crate::recovery::Recovery;
-use driftline_text::{Document, Id, Span, Splice, StreamId, Version};
-use std::collections::BTreeMap;
+use crate::retyped::Retyped;
+use driftline_text::{Document, Span, Splice, Version};
 
 /// Longer text is made in several changes, each of which any peer takes.
 const MOST_CHARS: u64 = 1 << 16;
-const MOST_LINES: usize = 1000;
-
-/// What has come home before: by the first of its old ids, the new ones.
-struct Arrivals(BTreeMap<Id, Span>);
-
-impl Arrivals {
-    fn line(old: Span, new: Id) -> String {
-        format!("{} {} {} {} {}", old.start.stream.0, old.start.counter, new.stream.0, new.counter, old.len)
-    }
-
-    fn parse(line: &Line) -> Option<(Id, Span)> {
-        let numbers = line.text.split(' ').map(|it| it.parse().ok()).collect::<Option<Vec<u64>>>()?;
-        let [stream, counter, new_stream, new_counter, len] = numbers.try_into().ok()?;
-        let span = |stream, counter| Span { start: Id { stream: StreamId(stream), counter }, len };
-        let (old, new) = (span(stream, counter), span(new_stream, new_counter));
-        [old, new].iter().all(AbandonedCopy::is_run).then_some((old.start, new))
-    }
-
-    /// The same characters, in the same order, by the ids that they have on this side.
-    fn translate(&self, ids: Span) -> Vec<Span> {
-        let (mut parts, mut end) = (Vec::new(), ids.end().counter);
-        let overlaps = |(old, new): &(&Id, &Span)| old.plus(new.len) > ids.start;
-        for (old, new) in self.0.range(..ids.end()).rev().take_while(overlaps) {
-            let (from, to) = (old.counter.max(ids.start.counter), end.min(old.counter + new.len));
-            parts.push(Span::new(ids.start.stream, to..end));
-            parts.push(Span { start: new.start.plus(from - old.counter), len: to - from });
-            end = from;
-        }
-        parts.push(Span::new(ids.start.stream, ids.start.counter..end));
-        parts.into_iter().rev().filter(|part| part.len > 0).collect()
-    }
-}
 
 /// One change that is to be made.
 struct Step {
@@ -57,6 +25,14 @@ struct Step {
     /// Those that the inserted text had on the other side.
     old_ids: Vec<Span>,
     what: Brought,
+}
+
+struct Plan {
+    /// From left to right.
+    steps: Vec<Step>,
+    retyped: Retyped,
+    /// The ids that only the other side has had.
+    theirs: Version,
 }
 
 /// `ids` in order, each part with whether it is among the `known`.
@@ -107,26 +83,29 @@ fn deletes(ours: &Document, had: &Version, runs: &[Span]) -> Vec<Step> {
     stretches.into_iter().map(step).collect()
 }
 
-/// The edits of `copy` that `doc` lacks, from left to right.
+/// The edits of `copy` that `doc` lacks.
 fn plan(
     env: &mut Env,
     documents: &mut Documents,
-    [doc, arrivals]: [DocId; 2],
+    [doc, notes]: [DocId; 2],
     copy: &AbandonedCopy,
-) -> Result<Vec<Step>, Rejection> {
-    let arrivals = Arrivals(hidden::lines(env, documents, arrivals)?.iter().filter_map(Arrivals::parse).collect());
-    let runs = Vec::from_iter(copy.runs.iter().flat_map(|&run| arrivals.translate(run)));
-    let had = Version::from(Vec::from_iter(copy.had.spans().flat_map(|ids| arrivals.translate(ids))));
+    ledger: &Ledger,
+) -> Result<Plan, Rejection> {
+    let retyped = Retyped::read(env, documents, notes, &documents.identity(doc).clone())?;
+    let runs = retyped.translate(copy.runs.iter().copied());
+    let had = Version::from(retyped.translate(copy.had.spans()));
     // Ids that were written off stay in the cut, though nobody has deleted their text.
     let write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index);
     let mut known = write_offs.iter().fold(documents.shown_ids(doc), |known, it| known.without(&it.ids));
-    known.merge(&Vec::from_iter(runs.iter().copied().filter(|&ids| documents.progress.is_void(ids))).into());
+    let theirs = copy.had.without(&known);
+    known.merge(&retyped.settled());
+    known.merge(&copy.text_by(ledger, |standing| standing == Standing::Revoked));
     let ours = &documents.view(env, doc)?.document;
     known.merge(&ours.runs(0..ours.len()).into());
     let (mut steps, deletes) = (inserts(ours, &known, &runs, &copy.text), deletes(ours, &had, &runs));
     steps.extend(deletes);
     steps.sort_by_key(|step| step.position);
-    Ok(steps)
+    Ok(Plan { steps, retyped, theirs })
 }
 
 /// Whether [`bring_home`] would change anything.
@@ -135,32 +114,31 @@ pub fn has_news(
     documents: &mut Documents,
     docs: [DocId; 2],
     copy: &AbandonedCopy,
+    ledger: &Ledger,
 ) -> Result<bool, Rejection> {
-    plan(env, documents, docs, copy).map(|steps| !steps.is_empty())
+    plan(env, documents, docs, copy, ledger).map(|plan| !plan.steps.is_empty())
 }
 
-/// Makes in `doc` the edits of `copy` that it lacks, and notes that in `arrivals`. Both must be fresh.
+/// Makes in `doc` the edits of `copy` that it lacks, and says so in the `notes`. Both must be fresh.
 pub fn bring_home(
     env: &mut Env,
     documents: &mut Documents,
     recovery: &mut Recovery,
-    [doc, arrivals]: [DocId; 2],
+    [doc, notes]: [DocId; 2],
     copy: &AbandonedCopy,
+    ledger: &Ledger,
 ) -> Result<Vec<Brought>, Rejection> {
-    let (steps, mut lines) = (plan(env, documents, [doc, arrivals], copy)?, Vec::new());
+    let Plan { steps, mut retyped, theirs } = plan(env, documents, [doc, notes], copy, ledger)?;
     // From the right, so that no change shifts the next.
     let result = steps.iter().rev().try_for_each(|Step { position, old_ids, what }| {
         let (deleted, inserted) = (what.deleted.chars().count(), what.inserted.as_str().into());
         let splices = vec![Splice { position: *position, deleted, inserted }];
-        let mut next = recovery.issue(env, documents, doc, splices.into(), None)?.1.start;
-        for &old in old_ids {
-            lines.push(Arrivals::line(old, next));
-            next = next.plus(old.len);
-        }
+        retyped.note_arrival(old_ids, recovery.issue(env, documents, doc, splices.into(), None)?.1.start);
         Ok(())
     });
-    for lines in lines.chunks(MOST_LINES) {
-        hidden::rewrite(env, documents, recovery, arrivals, |_| false, lines)?;
+    if result.is_ok() {
+        retyped.note_done(&theirs);
     }
+    retyped.save(env, documents, recovery)?;
     result.map(|()| steps.into_iter().map(|step| step.what).collect())
 }

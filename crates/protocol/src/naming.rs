@@ -18,7 +18,7 @@ const SEALS: &str = "\u{1f}seals/";
 pub(crate) const NAMES: &str = "\u{1f}names";
 /// That of the hidden document which has the orders to erase histories.
 pub(crate) const ERASURES: &str = "\u{1f}erasures";
-/// That of the one which says what has come home from the abandoned sides of forks.
+/// That of the one which says what has been [typed again](crate::retyped), from a fork's abandoned side or otherwise.
 pub(crate) const FORKS: &str = "\u{1f}forks";
 /// What people see the names called, if they are damaged or an edit to them is refused. No new document can have this name.
 pub const NAMES_LABEL: &str = "/names";
@@ -151,4 +151,9 @@ pub fn seals_of(identity: &str) -> String {
 /// The reverse of [`seals_of`]. None for any other identity.
 pub fn sealed_by(companion: &str) -> Option<&str> {
     companion.strip_prefix(SEALS)
+}
+
+/// Stands for an identity, or for any other bytes, where there is room only for a number.
+pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer"))
 }

@@ -33,11 +33,13 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
     let mut examination = examine(&data, &BadPages::find(&data))?;
     let advice = format!("`driftline --dir {shown} doctor --salvage FOLDER` writes out all its text");
     ensure!(examination.has_a_ledger(), "nothing in {shown} says which history it has; {advice}");
+    let owner = folder.secret().ok().map(|secret| secret.key());
     let (mut edits, mut faults) = (0, 0);
     for copy in examination.abandoned_copies() {
         let fault = match copy {
             Err(name) => format!("{name} has not come home: it is damaged there."),
             Ok(mut copy) => {
+                copy.owner = owner;
                 if no_deletes {
                     copy.forget_deletes();
                 }

@@ -43,8 +43,7 @@ async fn forked() -> [Station; 3] {
 }
 
 #[tokio::test]
-#[should_panic(expected = "deleted text is back")]
-async fn known_issue_an_older_folder_after_a_newer_one_brings_deleted_text_back() {
+async fn an_older_folder_after_a_newer_one_brings_no_deleted_text_back() {
     let [mut ada, mut bo, mut cy] = forked().await;
     replace(&bo, "End.", "End. Open the bypass.").await;
     cy.shows("Wind 40. Ice thin. Fuel low. End. Open the bypass.").await;
@@ -91,6 +90,36 @@ async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
     ada.shows("Wind 40 knots. End.").await;
     let [stranger] = fleet(["stranger"], "other").await;
     stranger.refuses(&from_bo, "another fleet");
+}
+
+#[tokio::test]
+async fn a_newcomer_is_not_taken_for_a_revoked_peer_of_its_number_and_its_trashed_correction_comes_whole() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    let mut nia = join("nia", &bo.says("invite"), "").await;
+    nia.shows("Wind 40. Ice thin. Fuel low. End.").await;
+    replace(&nia, "40", "55").await;
+    nia.says("rm log");
+    [&mut nia, &mut bo, &mut cy].into_iter().for_each(Station::stop);
+    ada.start().await;
+    join("zed", &ada.says("invite --read-only"), "").await.shows("Wind 40. Fuel low. End.").await;
+    ada.says("revoke zed");
+    ada.says(&bring_home(&nia));
+    ada.shows("Wind 55. Fuel low. End.").await;
+}
+
+#[tokio::test]
+async fn the_edits_of_a_retired_laptop_come_home_though_it_never_forked() {
+    let [ada, mut ed] = fleet(["ada", "ed"], "Wind 40.").await;
+    ada.says("voters ada");
+    crate::council::hears_of(&ed, &["ada"]).await;
+    ed.stop();
+    ed.start_at_sea(["ada"]).await;
+    replace(&ed, "40", "55").await;
+    ed.stop();
+    ada.refuses(&bring_home(&ed), "retire it first");
+    ada.says("retire ed");
+    (0..2).for_each(|_| _ = ada.says(&bring_home(&ed)));
+    ada.shows("Wind 55.").await;
 }
 
 #[tokio::test]

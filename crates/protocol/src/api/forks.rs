@@ -1,8 +1,10 @@
 //! What passes between a client and a peer when a fork is healed.
 
-use crate::ledger::{Bookmark, Ledger};
+use crate::identity::{Key, PeerId};
+use crate::ledger::{Bookmark, Ledger, Standing};
 use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// One document, as a disk of a fork's abandoned side has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -10,6 +12,10 @@ pub struct AbandonedCopy {
     pub(crate) fleet: u64,
     /// Where that disk's ledger ends.
     pub(crate) read: Bookmark,
+    /// Whose disk it is, if that is known.
+    pub owner: Option<Key>,
+    /// Who the authors of the text are on that side. The other may have given their numbers to other peers.
+    pub(crate) authors: BTreeMap<PeerId, Key>,
     /// Pinned.
     pub(crate) identity: String,
     /// What it is called on that side.
@@ -40,10 +46,34 @@ impl AbandonedCopy {
         } else if self.fleet != ledger.fleet() {
             Some("that folder is of another fleet")
         } else if ledger.trail().has_passed(self.read) {
-            Some("that folder has not forked from this peer, so its edits come by syncing, and would then stand twice")
+            self.obstacle_without_a_fork(ledger)
         } else {
             None
         }
+    }
+
+    /// A laptop that was shut before its side forked has this side's ledger. Once it is retired, nothing else brings its edits.
+    fn obstacle_without_a_fork(&self, ledger: &Ledger) -> Option<&'static str> {
+        let may_yet_come = self.text_by(ledger, |standing| !standing.is_final());
+        match self.owner.and_then(|key| ledger.roster().by_key(&key)).map(|owner| owner.standing) {
+            Some(Standing::Revoked) => Some("that folder's key is revoked, so its edits never come home"),
+            Some(Standing::Retired) if ledger.newest().cut.includes(&may_yet_come) => None,
+            Some(Standing::Retired) => Some(
+                "that folder has text that its author may yet bring by syncing, so that it would stand twice; \
+                 first let its shipmates sync, or retire them",
+            ),
+            _ => Some(
+                "that folder has not forked from this peer, so its edits come by syncing, and would then stand twice; \
+                 if it is never to run again, retire it first",
+            ),
+        }
+    }
+
+    /// The ids of the text whose authors have such a standing in `ledger`.
+    pub(crate) fn text_by(&self, ledger: &Ledger, is_meant: impl Fn(Standing) -> bool) -> Version {
+        let author = |ids: &Span| ledger.roster().by_key(self.authors.get(&PeerId::author_of(ids.start.stream))?);
+        Vec::from_iter(self.runs.iter().copied().filter(|ids| author(ids).is_some_and(|it| is_meant(it.standing))))
+            .into()
     }
 
     /// Whether a text can have these ids.

@@ -120,10 +120,11 @@ impl LostCut {
             turn.other_voters().into_iter().for_each(|voter| turn.send(voter, Message::Starved));
         }
         let is_starved = |peer| peer == turn.me || self.starved.get(&peer).is_some_and(|&said| turn.now < said + FRESH);
-        // One that lacks folders can hold the checkpoint and still be of no help. It must not be the one to stand for it.
+        // One that lacks folders can hold the checkpoint and still be of no help.
         let is_partial = |peer| turn.ledger.roster().get(peer).is_some_and(|it| !it.holds_all());
-        let together =
-            self.is_starved() && turn.cx.holds_all && turn.cx.contact.iter().all(|it| is_starved(it) || is_partial(it));
+        let together = self.is_starved()
+            && turn.cx.can_stand_for_the_cut
+            && turn.cx.contact.iter().all(|it| is_starved(it) || is_partial(it));
         self.together_since = together.then(|| self.together_since.unwrap_or(turn.now));
         self.advance_draining(turn);
     }
@@ -160,7 +161,9 @@ impl LostCut {
         }
         let since_held = turn.ledger.history().iter().rev().take_while(|epoch| epoch.index > self.held);
         let given_up = Vec::from_iter(since_held.filter(|it| it.event == EpochKind::Restored).flat_map(|it| &it.peers));
+        // Whole folders are given up only when an operator says so.
+        let holds_all = turn.ledger.roster().get(turn.me).is_some_and(|me| me.holds_all());
         let mut awaited = turn.ledger.roster().iter().filter(|peer| !peer.standing.is_final() && peer.id != turn.me);
-        awaited.all(|peer| turn.cx.contact.contains(peer.id) || given_up.contains(&&peer.id))
+        awaited.all(|peer| turn.cx.contact.contains(peer.id) || holds_all && given_up.contains(&&peer.id))
     }
 }

@@ -42,8 +42,8 @@ pub struct Context<'a> {
     pub may_be_old: bool,
     /// It lacks part of the newest cut, and yet no link has anything to bring this peer, or to take from it.
     pub lacks_in_vain: bool,
-    /// It has every folder. A voter that does not has only just been seated, or has an old disk.
-    pub holds_all: bool,
+    /// It has every folder. Or it is the only voter, and has all that the members in contact can give it.
+    pub can_stand_for_the_cut: bool,
     /// Some document is damaged here, so that others may not be able to get all of the cut.
     pub is_damaged: bool,
     /// If damaged documents wait to be pieced together, only this much of `have` is sure to be in them.

@@ -34,6 +34,11 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether that peer can only read.
+    pub fn is_reader(&self, peer: PeerId) -> bool {
+        self.readers.contains(peer)
+    }
+
     /// The records make sense only together, so if one is damaged or has vanished, all are forgotten.
     pub(super) fn load(store: &mut Store) -> Progress {
         let numbers = store.numbers(Kind::Progress);

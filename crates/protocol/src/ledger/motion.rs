@@ -174,7 +174,7 @@ pub enum Denial {
     /// It would give a reader a seat, or leave nobody else to have one.
     #[error("a member that can only read cannot vote, and the fleet needs one that can")]
     ReaderCannotVote,
-    /// Its sender holds only some folders.
+    /// No longer given. It keeps its place, since denials are stored by number.
     #[error("this peer holds only some folders, so ask on one that holds them all")]
     LacksFolders,
     /// It would remove every member that holds all folders.

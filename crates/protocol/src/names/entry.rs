@@ -3,7 +3,7 @@
 use crate::change::is_valid_name;
 use crate::identity::PeerId;
 use crate::ledger::Age;
-use crate::naming::{has_the_names, is_hidden, is_valid_identity};
+use crate::naming::{has_the_names, hash_of, is_hidden, is_valid_identity};
 use crate::store;
 use crate::time::Wall;
 use driftline_text::{Span, Version};
@@ -33,9 +33,8 @@ pub struct Seen {
 impl Seen {
     /// `runs` are the ids of `text`, from left to right.
     pub fn of(text: &str, runs: Vec<Span>) -> Seen {
-        let hash = |bytes| u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer"));
         let ids = store::encode(&Vec::from_iter(Version::from_iter(runs).spans()));
-        Seen { text: hash(text.as_bytes()), ids: Some(hash(&ids)) }
+        Seen { text: hash_of(text.as_bytes()), ids: Some(hash_of(&ids)) }
     }
 
     pub fn is_nothing(self) -> bool {

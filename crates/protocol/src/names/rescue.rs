@@ -167,7 +167,7 @@ fn kept_by_stranded_lines(documents: &Documents, names: &Names) -> Vec<DocId> {
 }
 
 /// The ids that the document's stranded changes delete.
-fn stranded_deletes(env: &mut Env, documents: &Documents, doc: DocId) -> Vec<Span> {
+pub fn stranded_deletes(env: &mut Env, documents: &Documents, doc: DocId) -> Vec<Span> {
     let changes = if documents.stranded.contains(doc) { stranded::changes(&mut env.store, doc) } else { Vec::new() };
     let mut ids = Vec::new();
     for edit in changes.iter().flat_map(|it| &it.edits) {
@@ -181,5 +181,5 @@ fn stranded_deletes(env: &mut Env, documents: &Documents, doc: DocId) -> Vec<Spa
 /// Those of these ids that are not stranded.
 fn shared_part(documents: &Documents, doc: DocId, runs: Vec<Span>) -> Vec<Span> {
     let Some(stranded) = documents.stranded.get(doc) else { return runs };
-    Version::from_iter(runs).spans_not_in(&stranded.ids).collect()
+    Version::from_iter(runs).without(&stranded.ids).spans().collect()
 }

@@ -8,6 +8,7 @@ use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_vi
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
 use crate::ledger::{Ledger, SavedLedger};
+use crate::names::rescue::stranded_deletes;
 use crate::naming::{is_hidden, pinned};
 use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
@@ -146,17 +147,32 @@ impl Examination {
             return Some(Err(name.to_string()));
         };
         // Text can be missing for other reasons than a delete: damage, a folder on its way, an old copy, an emptying, or a write-off.
-        let is_complete = documents.presence(doc) == Presence::Here
-            && !documents.catalog[doc].is_damaged()
-            && !documents.shows_old_copy(doc);
-        let shown = match !is_complete || is_trashed || names.is_emptied(documents.identity(doc)) {
-            true => Default::default(),
-            false => documents.shown_ids(doc),
-        };
+        let is_complete = documents.presence(doc) == Presence::Here && !documents.catalog[doc].is_damaged();
+        let mut shown = documents.shown_ids(doc);
+        if !is_complete || names.has_an_emptying(documents.identity(doc)) {
+            shown = Default::default();
+        } else if documents.shows_old_copy(doc) {
+            let newer = documents.fleet_copy(env, doc);
+            shown = newer.map(|it| shown.without(&it.runs(0..it.len()).into())).unwrap_or_default();
+            shown.merge(&stranded_deletes(env, documents, doc).into());
+        }
+        let numbers = runs.iter().map(|ids| PeerId::author_of(ids.start.stream));
+        let authors = numbers.filter_map(|id| Some((id, ledger.roster().get(id)?.profile.key))).collect();
         let had = ledger.write_offs_after(Index(0)).fold(shown, |had, it| had.without(&it.ids));
         let (fleet, read, identity) =
             (ledger.fleet(), ledger.trail().bookmark(), pinned(documents.identity(doc)).into());
-        Some(Ok(AbandonedCopy { fleet, read, identity, name: name.to_string(), is_trashed, text, runs, had }))
+        Some(Ok(AbandonedCopy {
+            fleet,
+            read,
+            owner: None,
+            authors,
+            identity,
+            name: name.to_string(),
+            is_trashed,
+            text,
+            runs,
+            had,
+        }))
     }
 
     /// One document at a time, so that they need not fit in memory together.

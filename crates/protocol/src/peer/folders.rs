@@ -152,6 +152,22 @@ fn is_voter(peer: &Peer, id: Option<PeerId>) -> bool {
     peer.council.ledger().zip(id).is_some_and(|(ledger, id)| ledger.voters().contains(&id))
 }
 
+/// Whether this peer is the whole council though it lacks folders, as after a camp has restored that.
+pub(super) fn stands_without_folders(peer: &Peer) -> bool {
+    let documents = &peer.replica.documents;
+    !documents.holding.selection().is_all()
+        && peer.council.ledger().zip(documents.me()).is_some_and(|(ledger, me)| ledger.voters() == [me])
+}
+
+/// Before it holds its own write-off, which has given up whatever it lacks. Those folders are now empty.
+pub(super) fn hold_the_rest_empty(peer: &mut Peer) {
+    if !peer.replica.documents.holding.selection().is_all() {
+        folders::join(&mut peer.env, &mut peer.replica.documents, &Selection::ALL, &[]);
+        folders::note_owed_nothing(&mut peer.env.store, &mut peer.replica.documents);
+        note_change(peer);
+    }
+}
+
 /// A voter takes children at other sites even while it lacks folders. The council may need to hear from them before it can
 /// admit a peer that has the rest.
 fn review_relaying(peer: &mut Peer) {

@@ -23,9 +23,10 @@ pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply,
         return Err(Rejection::Joining);
     }
     let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
+    let ledger = peer.council.ledger().ok_or(Rejection::Joining)?;
     let is_new = !documents.catalog[doc].exists();
     if names.is_emptied(&identity) || is_new && copy.is_trashed && copy.text.is_empty() {
-        return match abandoned::has_news(env, documents, docs, copy)? {
+        return match abandoned::has_news(env, documents, docs, copy, ledger)? {
             true => Err(Rejection::Emptied),
             false => Ok(Reply::BroughtHome(Known { is_trashed: true, ..names.known(&identity) }, Vec::new())),
         };
@@ -33,7 +34,7 @@ pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply,
     if is_new {
         edit::create(env, documents, recovery, &identity)?;
     }
-    let edits = abandoned::bring_home(env, documents, recovery, docs, copy)?;
+    let edits = abandoned::bring_home(env, documents, recovery, docs, copy, ledger)?;
     names.refresh(env, documents);
     if is_new && (copy.is_trashed || *names.known(&identity).name != *copy.name) {
         let (doc, to) = (copy.identity.as_str().into(), copy.name.clone());

@@ -168,6 +168,8 @@ impl Replica {
         }
         self.rescuer.put_aside(env, documents, &mut self.names);
         let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
+        // Putting back asks the reports what the changes that were just issued were meant to delete.
+        reports.listen(env, documents);
         self.homecoming.put_back(env, documents, recovery, &self.names, ledger);
         reports.listen(env, documents);
         for emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {
@@ -181,6 +183,12 @@ impl Replica {
             self.cleanup.acknowledger.renew_row();
         }
         advance.claim
+    }
+
+    /// A claim to ids that nobody issues, if one is due.
+    pub(super) fn claim_tokens(&mut self, now: Time, ledger: &Ledger) -> Option<Claim> {
+        let claim = self.homecoming.claim(now, &self.documents, ledger);
+        claim.or_else(|| self.recovery.hand_over_deletes(now, &self.documents))
     }
 
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.

@@ -21,10 +21,6 @@ impl Peer {
         self.env.now = now;
         self.own_tickets.note_asked(id, &motion);
         match self.replica.documents.me() {
-            // It would stand for the cut, and write off every folder that it lacks.
-            Some(_) if matches!(motion, Motion::Restore { .. }) && !self.replica.documents.holding.has_all() => {
-                self.env.effects.emit(Output::Decided { id, result: Err(Denial::LacksFolders) });
-            }
             Some(me) => self.submissions.submit(self.env.now, &mut self.council, Purpose::Client(id), me, motion),
             None => self.env.effects.emit(Output::Decided { id, result: Err(Denial::NotMember) }),
         }

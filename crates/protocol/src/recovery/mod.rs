@@ -36,3 +36,4 @@ pub use order::in_causal_order;
 pub use reconstruct::{put_back, strand_loose};
 pub use redo::Redo;
 pub use renumber::read_renumberings;
+pub use unfinished::delete_each;

@@ -4,6 +4,9 @@
 //! was not purged: it was lost here, and may yet come from a peer that is away. The rest of the change cannot wait for
 //! that, so this peer remembers the target, and deletes it if it ever arrives. It forgets a target only once a cut has deleted
 //! that, since another peer's delete of it may yet die. The same goes for the targets that a write-off may have brought back.
+//!
+//! A reader can make no edit. So it claims a token for each target, with the hash of their document as the nonce, and every peer that
+//! reads this takes the targets on.
 
 use super::claims::Claims;
 use super::redo::Redo;
@@ -13,12 +16,24 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, thin_copy_at};
 use crate::env::Env;
 use crate::first::First;
+use crate::ledger::Claim;
+use crate::naming::hash_of;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Span, Splice, Version};
+use crate::time::Time;
+use driftline_text::{Renumbering, Span, Splice, Version};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 const SLOT: Slot = Kind::Losses.slot(2);
+/// The bits in which a token's stream differs from its target's.
+const TOKEN_BITS: u64 = 0x27d4_eb2f_1656;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(600);
+
+/// The tokens of these targets, or the other way round.
+fn flipped(ids: &Version) -> Version {
+    Renumbering::new(ids.clone(), TOKEN_BITS).version(ids)
+}
 
 /// How a document stood when its targets were last looked for.
 #[derive(PartialEq)]
@@ -35,12 +50,41 @@ pub(super) struct UnfinishedDeletes {
     searches: BTreeMap<DocId, Search>,
     /// What a write-off may have brought back, until its document can show which of that is due. Each start finds it anew.
     in_doubt: BTreeMap<String, Vec<Redo>>,
+    /// On a reader: targets that stand in the text, by the hash of their document, and when it may next ask for each.
+    to_hand_over: BTreeMap<u64, (Version, Time)>,
 }
 
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
         let targets = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
-        UnfinishedDeletes { targets, searches: BTreeMap::new(), in_doubt: BTreeMap::new() }
+        UnfinishedDeletes {
+            targets,
+            searches: BTreeMap::new(),
+            in_doubt: BTreeMap::new(),
+            to_hand_over: BTreeMap::new(),
+        }
+    }
+
+    /// A reader's claim, if one is due.
+    pub(super) fn hand_over(&mut self, now: Time, documents: &Documents) -> Option<Claim> {
+        let (&doc, (targets, at)) =
+            self.to_hand_over.iter_mut().find(|(_, (ids, at))| !ids.is_empty() && now >= *at)?;
+        *at = now + ASK_AGAIN_AFTER;
+        let ids = flipped(&std::mem::take(targets));
+        Some(Claim { ids, ..Claim::of_nothing(documents.me()?, doc, documents.progress.read()) })
+    }
+
+    /// For each claim in the ledger.
+    pub(super) fn take_over(&mut self, store: &mut Store, documents: &Documents, claim: &Claim) {
+        let is_reader = |peer| documents.progress.is_reader(peer);
+        if !is_reader(claim.by) || documents.me().is_none_or(is_reader) {
+            return;
+        }
+        for doc in documents.catalog.docs_where(|it| it.exists() && hash_of(it.identity.as_bytes()) == claim.nonce) {
+            let targets = documents.renumberings.all_first(flipped(&claim.ids));
+            self.targets.entry(documents.identity(doc).to_string()).or_default().merge(&targets);
+            store.save(SLOT, &self.targets);
+        }
     }
 
     /// Takes on the targets of plain deletes, and of replacements whose new text has outlasted the write-off.
@@ -98,6 +142,10 @@ impl UnfinishedDeletes {
             }
             let Ok(view) = documents.view(env, doc) else { continue };
             let live = Vec::from_iter(search.arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
+            let standing = Vec::from_iter(live.iter().flat_map(|it| view.document.runs(it.clone()))).into();
+            if documents.me().is_some_and(|me| documents.progress.is_reader(me)) {
+                self.to_hand_over.entry(hash_of(name.as_bytes())).or_default().0 = standing;
+            }
             env.counts.add("delete finished", u64::from(!live.is_empty()));
             if delete_each(live, |splice| issue(env, documents, claims, doc, vec![splice].into(), None)).is_err() {
                 continue;
@@ -124,7 +172,7 @@ impl UnfinishedDeletes {
 }
 
 /// Deletes these stretches of a text. They gather from many deletes, so even one of them may be too large for a change.
-fn delete_each<T>(
+pub fn delete_each<T>(
     mut stretches: Vec<Range<usize>>,
     mut issue: impl FnMut(Splice) -> Result<T, Rejection>,
 ) -> Result<(), Rejection> {

@@ -3,58 +3,78 @@
 //! Its ids stay void, so the peer types it again, between the characters that stood around it. Several peers may have it. Each
 //! claims a *token* for every character, which is an id that nobody ever issues, and the first claim in the ledger wins.
 //!
+//! One that comes later finds the text under [new ids](crate::retyped). It deletes there what it had deleted, and moves what it had
+//! added to its place.
+//!
 //! Only text that is sure to have been written off goes back. Text that somebody may have deleted is only reported.
 
-use crate::api::Rejection;
+use super::survivor::{Survivor, Work, ids_of, in_stretches, with_work};
+use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, look_at};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Claim, Extent, Ledger, Standing};
 use crate::names::{Names, rescue};
-use crate::naming::{Identity, is_hidden};
+use crate::naming::{FORKS, Identity, is_hidden};
 use crate::recovery::Recovery;
+use crate::reports::Rivalled;
+use crate::retyped::Retyped;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_rules::Rule;
-use driftline_text::{Document, Id, Renumbering, Span, Splice, Version, last_ids};
+use driftline_text::{Document, Id, Renumbering, Span, Version, last_ids};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
-use std::ops::Range;
 use std::time::Duration;
 
-const SLOT: Slot = Kind::Losses.slot(10);
+const SURVIVORS: Slot = Kind::Losses.slot(10);
+/// The [`Work`] of each of those.
+const WORK: Slot = Kind::Losses.slot(11);
 /// The bits in which a token's stream differs from its character's.
 const TOKEN_BITS: u64 = 0x5bd1_e995_9e37;
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// How long a peer holds back its own share for the text that another has won.
+const PATIENCE: Duration = Duration::from_secs(600);
 
-/// What one copy of a document had, and the fleet's lacks.
-#[derive(Serialize, Deserialize)]
-struct Survivor {
-    doc: String,
-    /// Of this peer's claims for it.
-    nonce: u64,
-    /// The ids of that copy's whole text, from left to right.
-    runs: Vec<Span>,
-    missing: Vec<(Span, String)>,
-    /// The text that had been deleted there, and is back.
-    undeleted: Vec<Span>,
-    /// The nonce was drawn since this start.
-    #[serde(skip)]
+/// A survivor, and how far it has got since this start.
+struct Waiting {
+    survivor: Survivor,
+    /// Its nonce was drawn since this start.
     is_new: bool,
+    /// The characters that nobody had claimed at the last look.
+    open: Version,
+    /// When the next look is due, unless the ledger, the document or the notes get further than this.
+    next_look: Option<(Time, (Index, [Revision; 2]))>,
+    /// Since when it has waited for others' shares.
+    since: Option<Time>,
 }
 
 /// The text that is yet to go back.
 pub struct Homecoming {
-    waiting: Vec<Survivor>,
+    waiting: Vec<Waiting>,
     claims_at: Time,
 }
 
 impl Homecoming {
     /// Damage here costs no text, since each is a reported loss too.
     pub fn open(store: &mut Store) -> Homecoming {
-        let waiting = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
-        Homecoming { waiting, claims_at: Time::default() }
+        fn load<T: serde::de::DeserializeOwned>(store: &mut Store, slot: Slot) -> Vec<T> {
+            store.try_load(slot).inspect_err(|_| store.delete(slot)).ok().flatten().unwrap_or_default()
+        }
+        let mut work = load::<Work>(store, WORK).into_iter();
+        let survivors =
+            load(store, SURVIVORS).into_iter().map(|it| Survivor { work: work.next().unwrap_or_default(), ..it });
+        Homecoming { waiting: survivors.map(|it| Waiting::new(it, false)).collect(), claims_at: Time::default() }
+    }
+
+    fn save(&self, store: &mut Store) {
+        store.save(SURVIVORS, &Vec::from_iter(self.waiting.iter().map(|it| &it.survivor)));
+        store.save(WORK, &Vec::from_iter(self.waiting.iter().map(|it| &it.survivor.work)));
+    }
+
+    fn add(&mut self, store: &mut Store, survivor: Survivor) {
+        self.waiting.push(Waiting::new(survivor, true));
+        self.save(store);
     }
 
     /// Before `newer`, a copy as of checkpoint `at`, takes the document's place. It has the marker of every delete after
@@ -75,56 +95,55 @@ impl Homecoming {
         }
         let ids_from =
             |least| Version::from_iter(passed.iter().filter(|it| it.extent >= least).flat_map(|it| it.ids.spans()));
-        let (doubtful, void) = (ids_from(Extent::Unknown), ids_from(Extent::All));
+        let (doubtful, mut void) = (ids_from(Extent::Unknown), ids_from(Extent::All));
         let knows_deletes = purged <= shown.index && passed.iter().all(|it| it.extent != Extent::Unknown);
-        let taken = Version::from_iter(last_ids(newer).map(|last| Span::new(last.stream, 0..last.counter + 1)));
-        let is_void = |id: Id| {
-            let never_came = taken.has_stream(id.stream) && !taken.contains(id);
-            void.contains(id) || doubtful.contains(id) && (knows_deletes || never_came || !Rule::PutBackOnProof.holds())
-        };
+        let taken = taken_by(newer);
+        match knows_deletes || !Rule::PutBackOnProof.holds() {
+            true => void.merge(&doubtful),
+            false => void.extend(doubtful.without(&taken).spans().filter(|it| taken.has_stream(it.start.stream))),
+        }
+        let is_void = |id: Id| void.contains(id);
         let Some(fleets) = documents.fleet_copy(env, doc) else { return };
         let missing = fleets.missing_from(newer, is_void);
-        if missing.is_empty() || !Rule::PutBack.holds() {
+        let deleted = ever_shown(documents, doc).intersection(&void).intersection(&taken_by(&fleets));
+        let deleted = Vec::from_iter(deleted.without(&taken).without(&live(&fleets)).spans());
+        if missing.is_empty() && deleted.is_empty() || !Rule::PutBack.holds() {
             return;
         }
         // An old copy also shows where this peer's stranded text stands among it.
-        let has_all = |old: &Document| fleets.missing_from(old, is_void).is_empty();
-        let old = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc)).flatten().filter(has_all);
-        let copy = old.as_ref().unwrap_or(&fleets);
-        let live = |copy: &Document| Version::from(copy.runs(0..copy.len()));
-        self.waiting.push(Survivor {
+        let old = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc)).flatten().unwrap_or_default();
+        let added = documents.stranded.get(doc).map(|it| it.ids.intersection(&live(&old))).unwrap_or_default();
+        let added = added.without(&live(&fleets)).without(&void);
+        let runs = with_work(&fleets, &old, &added, &rescue::stranded_deletes(env, documents, doc).into());
+        let survivor = Survivor {
             doc: documents.identity(doc).to_string(),
             nonce: env.rng.random(),
-            runs: copy.runs(0..copy.len()),
+            runs,
             missing,
-            undeleted: live(newer).intersection(&shown.cut).spans_not_in(&live(&fleets)).collect(),
-            is_new: true,
-        });
-        env.store.save(SLOT, &self.waiting);
+            undeleted: live(newer).intersection(&shown.cut).without(&live(&fleets)).spans().collect(),
+            work: Work { deleted, added: added.spans().collect() },
+        };
+        self.add(&mut env.store, survivor);
     }
 
     /// For a document that was emptied from the trash while this peer worked on it.
     pub fn take_on(&mut self, env: &mut Env, documents: &Documents, emptied: &rescue::Record) {
-        let (shared, mut text) = (Version::from(emptied.shared.clone()), emptied.text.chars());
-        let characters = ids_of(&emptied.runs).zip(&mut text).filter(|&(id, _)| shared.contains(id));
-        let characters = Vec::from_iter(characters);
-        let stretches = characters.chunk_by(|one, next| one.0.plus(1) == next.0);
-        let missing =
-            stretches.map(|it| (Span { start: it[0].0, len: it.len() as u64 }, it.iter().map(|it| it.1).collect()));
+        let (shared, all) = (Version::from(emptied.shared.clone()), Version::from(emptied.runs.clone()));
+        let characters = ids_of(&emptied.runs).zip(emptied.text.chars()).filter(|&(id, _)| shared.contains(id));
         // What was deleted here is claimed with no text, so that nobody else types it.
-        let missing = missing.chain(emptied.deleted.iter().map(|&ids| (ids, String::new())));
-        self.waiting.push(Survivor {
+        let deleted = emptied.deleted.iter().map(|&ids| (ids, String::new()));
+        let survivor = Survivor {
             doc: documents.identity(emptied.doc).to_string(),
             nonce: env.rng.random(),
             runs: emptied.runs.clone(),
-            missing: missing.collect(),
+            missing: in_stretches(&Vec::from_iter(characters)).chain(deleted).collect(),
             undeleted: Vec::new(),
-            is_new: true,
-        });
-        env.store.save(SLOT, &self.waiting);
+            work: Work { deleted: Vec::new(), added: all.without(&shared).spans().collect() },
+        };
+        self.add(&mut env.store, survivor);
     }
 
-    /// Types what this peer has won, and forgets it in the same commit.
+    /// Types what this peer has won, and notes that in the same commit.
     pub fn put_back(
         &mut self,
         env: &mut Env,
@@ -136,38 +155,41 @@ impl Homecoming {
         let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && ledger.roster().is_member(me)) else {
             return;
         };
-        let mut has_changed = false;
+        let (mut has_changed, notes) = (false, names.closings().current(FORKS));
         self.waiting.retain_mut(|it| {
             // The life that followed this backup may have typed the text already.
             if !it.is_new && env.disk_age.may_be_old() {
-                (it.nonce, it.is_new, has_changed) = (env.rng.random(), true, true);
+                (it.survivor.nonce, it.is_new, has_changed) = (env.rng.random(), true, true);
             }
-            let can_write = documents.holding.selection().covers(&it.doc)
-                && !names.closings().is_closed(&it.doc)
+            let (doc, claimed) = (&*it.survivor.doc, it.survivor.missing.len());
+            let can_write = documents.holding.selection().covers(doc)
+                && !names.closings().is_closed(doc)
                 && !ledger.roster().is_reader(me);
-            if can_write {
-                let decided = it.is_ready(documents).then(|| it.shares(ledger, me)).filter(|it| it.open.is_empty());
-                let Some(Shares { won, .. }) = decided else { return true };
-                it.type_again(env, documents, recovery, &won);
+            if can_write && ![doc, notes].into_iter().all(|it| is_ready(documents, it)) {
+                return true;
             }
-            has_changed = true;
-            false
+            let is_done = !can_write || {
+                let docs = [doc, notes].map(|it| documents.intern(env, &Identity::recorded(it)));
+                it.advance(env, documents, recovery, ledger, me, docs) == Ok(true)
+            };
+            has_changed |= is_done || it.survivor.missing.len() != claimed;
+            !is_done
         });
         if has_changed {
-            env.store.save(SLOT, &self.waiting);
+            self.save(&mut env.store);
         }
     }
 
     /// A claim for the next document's text, if one is due. No other may be undecided.
     pub fn claim(&mut self, now: Time, documents: &Documents, ledger: &Ledger) -> Option<Claim> {
         let me = documents.me().filter(|&me| now >= self.claims_at && ledger.roster().is_member(me))?;
-        let mut ready = self.waiting.iter().filter(|it| it.is_ready(documents));
-        let claim = ready.find_map(|it| {
-            let ids = Some(flipped(&it.shares(ledger, me).open)).filter(|ids| !ids.is_empty())?;
-            Some(Claim { ids, ..Claim::of_nothing(me, it.nonce, documents.progress.read()) })
-        })?;
+        let is_current = |it: &Waiting| it.next_look.is_some_and(|(_, (read, _))| read == ledger.index());
+        let next = self.waiting.iter().find(|it| !it.open.is_empty() && is_current(it))?;
         self.claims_at = now + CLAIM_AGAIN_AFTER;
-        Some(claim)
+        Some(Claim {
+            ids: flipped(&next.open),
+            ..Claim::of_nothing(me, next.survivor.nonce, documents.progress.read())
+        })
     }
 
     /// The council has granted the last claim, so the next need not wait.
@@ -176,8 +198,27 @@ impl Homecoming {
     }
 }
 
-fn ids_of(runs: &[Span]) -> impl Iterator<Item = Id> {
-    runs.iter().flat_map(|run| (0..run.len).map(|at| run.start.plus(at)))
+fn live(copy: &Document) -> Version {
+    copy.runs(0..copy.len()).into()
+}
+
+/// Each of its streams, as far as that has got in this copy.
+fn taken_by(copy: &Document) -> Version {
+    last_ids(copy).map(|last| Span::new(last.stream, 0..last.counter + 1)).collect()
+}
+
+/// Any character among these that the fleet's copy here lacks was deleted. A cut also covers what was written off before.
+fn ever_shown(documents: &Documents, doc: DocId) -> Version {
+    let earlier = documents.progress.write_offs(Index(0), documents.shown(doc).index);
+    let absent = earlier.iter().map(|it| &it.ids).chain(documents.previews.get(doc).map(|it| &it.hidden));
+    absent.fold(documents.shown_ids(doc), |shown, ids| shown.without(ids))
+}
+
+/// Stranded edits go first, since they may lie within the text.
+fn is_ready(documents: &Documents, identity: &str) -> bool {
+    let is_settled = |doc| documents.is_current(doc) && !documents.stranded.contains(doc);
+    documents.progress.held().index >= documents.stability.stable()
+        && documents.catalog.find(identity).is_none_or(is_settled)
 }
 
 /// The tokens of these characters, or the other way round.
@@ -185,92 +226,92 @@ fn flipped(ids: &Version) -> Version {
     Renumbering::new(ids.clone(), TOKEN_BITS).version(ids)
 }
 
-/// Of a [`Survivor`]'s missing characters. The rest are another peer's to type, or a revoked author's.
+/// Of a [`Survivor`]'s missing characters. The rest are a revoked author's.
+#[derive(Default)]
 struct Shares {
     won: Version,
     open: Version,
+    /// Each with the claim's place in the ledger, and its peer.
+    lost: Vec<(Index, PeerId, Version)>,
 }
 
-impl Survivor {
-    /// Its stranded edits go first, since they may lie within the text.
-    fn is_ready(&self, documents: &Documents) -> bool {
-        let is_settled = |doc| documents.is_current(doc) && !documents.stranded.contains(doc);
-        documents.progress.held().index >= documents.stability.stable()
-            && documents.catalog.find(&self.doc).is_none_or(is_settled)
-    }
-
-    fn shares(&self, ledger: &Ledger, me: PeerId) -> Shares {
+impl Shares {
+    fn of(survivor: &Survivor, ledger: &Ledger, me: PeerId) -> Shares {
         let is_allowed = |ids: &Span| {
             ledger.standing_of(ids.start.stream) != Some(Standing::Revoked)
                 && !ledger.roster().is_reader(PeerId::author_of(ids.start.stream))
         };
-        let open = self.missing.iter().map(|&(ids, _)| ids).filter(is_allowed).collect();
-        let mut shares = Shares { won: Version::default(), open };
-        for (_, claim) in ledger.claims_after(Index(0)) {
+        let mut shares =
+            Shares { open: survivor.missing_ids().spans().filter(is_allowed).collect(), ..Shares::default() };
+        for (index, claim) in ledger.claims_after(Index(0)) {
             let claimed = flipped(&claim.ids).intersection(&shares.open);
-            if (claim.by, claim.nonce) == (me, self.nonce) {
+            if (claim.by, claim.nonce) == (me, survivor.nonce) {
                 shares.won.merge(&claimed);
-            } else if !Rule::PutBackOnce.holds() {
+            } else if claimed.is_empty() || !Rule::PutBackOnce.holds() {
                 continue;
+            } else {
+                shares.lost.push((index, claim.by, claimed.clone()));
             }
             shares.open = shares.open.without(&claimed);
         }
         shares
     }
+}
 
-    fn type_again(&self, env: &mut Env, documents: &mut Documents, recovery: &mut Recovery, won: &Version) {
-        if won.is_empty() {
-            return;
+impl Waiting {
+    fn new(survivor: Survivor, is_new: bool) -> Waiting {
+        Waiting { survivor, is_new, open: Version::default(), next_look: None, since: None }
+    }
+
+    /// Takes the next step, if one is due. Returns whether none is left.
+    fn advance(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        recovery: &mut Recovery,
+        ledger: &Ledger,
+        me: PeerId,
+        [doc, notes]: [DocId; 2],
+    ) -> Result<bool, Rejection> {
+        let grounds = (ledger.index(), [doc, notes].map(|it| documents.catalog[it].revision));
+        if self.next_look.is_some_and(|(at, earlier)| env.now < at && earlier == grounds) {
+            return Ok(false);
         }
-        env.counts.bump("text put back");
-        let doc = documents.intern(env, &Identity::recorded(&*self.doc));
-        let splices = match documents.catalog[doc].exists() {
-            true => look_at(env, documents, doc, |now| self.splices(now, won)).unwrap_or_default(),
-            false => self.splices(&Document::new(), won),
+        self.next_look = Some((env.now + CLAIM_AGAIN_AFTER, grounds));
+        let survivor = &mut self.survivor;
+        let Shares { won, open, mut lost } = Shares::of(survivor, ledger, me);
+        self.open = open;
+        if !self.open.is_empty() {
+            return Ok(false);
+        }
+        let mut retyped = Retyped::read(env, documents, notes, &survivor.doc)?;
+        let (settled, deleted) = (retyped.settled(), Version::from(survivor.work.deleted.clone()));
+        // The notes can come before the text that they tell of.
+        let has_come = |ids: &Version| {
+            documents.shown_ids(doc).includes(&Version::from(retyped.translate(ids.spans())).without(ids))
         };
-        let mut left = splices;
-        while let Some(splice) = left.pop() {
-            if recovery.issue(env, documents, doc, vec![splice.clone()].into(), None) == Err(Rejection::TooLarge) {
-                left.extend(halves(splice).into_iter().flatten());
+        lost.retain(|(.., ids)| !settled.includes(ids) || !has_come(ids));
+        let is_complete = lost.is_empty() && has_come(&deleted);
+        if !is_complete && env.now < *self.since.get_or_insert(env.now) + PATIENCE {
+            return Ok(false);
+        }
+        if documents.catalog[doc].exists() && !survivor.work.added.is_empty() {
+            let misplaced = look_at(env, documents, doc, |now| survivor.misplaced(now, &retyped))?;
+            if !misplaced.is_empty() {
+                survivor.missing.extend(misplaced);
+                self.open = Shares::of(survivor, ledger, me).open;
+                return Ok(false);
             }
         }
+        // Its user may have gone on deleting on the old copy.
+        let since = Rivalled::targets_in(&mut env.store, &survivor.doc).intersection(&survivor.missing_ids());
+        survivor.work.deleted.extend(since.without(&deleted).spans());
+        let applied = survivor.apply(env, documents, recovery, doc, &won, &mut retyped);
+        retyped.save(env, documents, recovery).and(applied)?;
+        // A winner that has acknowledged a later checkpoint, and typed nothing for so long, has lost its copy.
+        let may_yet_type = |&(claimed, by, _): &(Index, PeerId, Version)| {
+            ledger.roster().get(by).is_some_and(|it| !it.standing.is_final()) && ledger.row(by) <= claimed
+        };
+        Ok(!lost.iter().any(may_yet_type))
     }
-
-    /// What puts the `won` characters into the text as it is `now`, from left to right.
-    fn splices(&self, now: &Document, won: &Version) -> Vec<Splice> {
-        let characters =
-            self.missing.iter().flat_map(|(ids, text)| (0..).map(|at| ids.start.plus(at)).zip(text.chars()));
-        let missing = rustc_hash::FxHashMap::from_iter(characters);
-        let undeleted = Version::from(self.undeleted.clone());
-        let (mut splices, mut text, mut start, mut follows_anothers) = (Vec::new(), String::new(), 0, false);
-        for id in ids_of(&self.runs) {
-            if let Some(&character) = missing.get(&id) {
-                follows_anothers |= text.is_empty() && !won.contains(id);
-                text.extend(won.contains(id).then_some(character));
-            } else if let Some(next) = now.stretches_of(id.into()).first().filter(|it| it.start >= start) {
-                splices.extend(fill(now, start..next.start, &text, follows_anothers, &undeleted));
-                (text, start, follows_anothers) = (String::new(), next.end, false);
-            }
-        }
-        splices.extend(fill(now, start..now.len(), &text, follows_anothers, &undeleted));
-        splices
-    }
-}
-
-/// Puts `text` into the `gap` between its old neighbours. It takes the place of whatever it had replaced there.
-fn fill(now: &Document, gap: Range<usize>, text: &str, is_last: bool, undeleted: &Version) -> Option<Splice> {
-    (!text.is_empty()).then(|| {
-        let position = if is_last { gap.end } else { gap.start };
-        let runs = now.runs(position..gap.end);
-        let after = ids_of(&runs);
-        Splice { position, deleted: after.take_while(|&id| undeleted.contains(id)).count(), inserted: text.into() }
-    })
-}
-
-/// Two that do the same if the second is made first. None if it cannot be split.
-fn halves(Splice { position, deleted, inserted }: Splice) -> Option<[Splice; 2]> {
-    let (head, tail) = inserted.split_at(inserted.floor_char_boundary(inserted.len() / 2));
-    let first = Splice { position, deleted: deleted / 2, inserted: head.into() };
-    let second = Splice { position: position + first.deleted, deleted: deleted - first.deleted, inserted: tail.into() };
-    (first.deleted > 0 || !head.is_empty()).then_some([first, second])
 }

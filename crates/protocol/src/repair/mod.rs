@@ -10,6 +10,7 @@ mod homecoming;
 mod piece_together;
 mod salvage;
 mod startup;
+mod survivor;
 pub mod write_off;
 
 pub use audit::audit;

@@ -20,7 +20,10 @@ pub fn extent(documents: &Documents) -> Extent {
     let held = documents.progress.held().index;
     if documents.previews.iter().next().is_some() {
         Extent::Unknown
-    } else if documents.catalog.has_damage() || documents.catalog.docs().any(|doc| documents.level(doc).index > held) {
+    } else if !documents.holding.has_all()
+        || documents.catalog.has_damage()
+        || documents.catalog.docs().any(|doc| documents.level(doc).index > held)
+    {
         Extent::Part
     } else {
         Extent::All

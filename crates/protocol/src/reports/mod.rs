@@ -36,5 +36,6 @@ pub use log::{Entry as ReportEntry, ReportCount, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
 pub use receipts::Receipt;
 pub use retries::FirstTry;
+pub use rivalled::Rivalled;
 pub use state::Reports;
 pub use stubs::Stubs;

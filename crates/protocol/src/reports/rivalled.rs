@@ -58,6 +58,12 @@ impl Rivalled {
         store.load_all::<Deletes>(SLOT).iter().flat_map(|deletes| deletes.plain.0.spans().map(First)).collect()
     }
 
+    /// All that those in the document with this identity were meant to delete.
+    pub fn targets_in(store: &mut Store, identity: &str) -> Version {
+        let redos = store.load_all::<Deletes>(SLOT).into_iter().flat_map(|deletes| deletes.redos);
+        Vec::from_iter(redos.filter(|it| it.doc == identity).flat_map(|it| Vec::from_iter(it.targets.spans()))).into()
+    }
+
     /// Whether the edit that was saved with these ids is one of those.
     pub fn is_made_anew(&self, store: &mut Store, ids: First<Span>) -> bool {
         self.deletes(store).covers(ids)

@@ -13,7 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["repair"],
     &["abandoned", "clients", "erasures"],
     &["reports"],
-    &["catch_up", "names", "seals"],
+    &["catch_up", "names", "retyped", "seals"],
     &["hidden"],
     &["cleanup", "recovery"],
     &["stub"],

@@ -9,7 +9,7 @@ use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds,
 use driftline_protocol::api::State;
 use driftline_protocol::change::Index;
 use driftline_protocol::naming::{is_hidden, is_successor};
-use driftline_text::{Edit, Span, Version};
+use driftline_text::{Edit, Id, Span, Version};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
@@ -121,10 +121,12 @@ impl Case<'_> {
         edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect()
     }
 
-    /// Whether a change only deletes what some other change was meant to. That takes damage to its author's disk. Or else
-    /// it takes a write-off, and the other change is that author's own.
+    /// Whether a change only deletes what some other change was meant to. That takes damage to its author's disk, or to
+    /// the targets on that of a peer that has handed them over. Or else it takes a write-off, and the other change is that author's own.
     fn finishes_a_delete(&self, author: usize, ids: Span, edits: &[Edit]) -> bool {
-        let is_spoilt = !self.evidence.records[author].ever_spoilt.is_empty();
+        let handed_over = Version::from_iter(self.evidence.records.iter().flat_map(|it| it.ever_spoilt.spans()));
+        let is_spoilt = !self.evidence.records[author].ever_spoilt.is_empty()
+            || edits.iter().flat_map(Edit::names).all(|target| handed_over.covers(target));
         if !is_spoilt && self.evidence.fleet_record.agreed().write_offs.is_empty() {
             return false;
         }
@@ -147,7 +149,21 @@ impl Case<'_> {
                 }
             }
         }
-        Taken { characters, undeleted: self.targets_of(|it| void.touches(it.ids)) }
+        let is_a_persons = |it: &Original| it.entry.origin != Origin::Unanswered;
+        let (unwanted, mut deletable, mut typed) = (self.targets_of(is_a_persons), BTreeMap::new(), BTreeMap::new());
+        for original in self.history.originals.iter().filter(|_| !characters.is_empty()) {
+            for edit in &original.entry.edits {
+                let Edit::Insert { id, text, .. } = edit else { continue };
+                for (id, character) in (0..).map(|at| id.plus(at)).zip(text.chars()) {
+                    typed.insert(id, (character, is_a_persons(original)));
+                    if unwanted.contains(id) && (void.contains(id) || emptied.contains(id)) {
+                        *deletable.entry(character).or_default() += 1;
+                    }
+                }
+            }
+        }
+        let undeleted = self.targets_of(|it| void.touches(it.ids));
+        Taken { characters, undeleted, deletable, typed, moving: BTreeMap::new() }
     }
 
     /// A change that took effect with no "saved" must be one whose client never heard anything.
@@ -177,7 +193,8 @@ impl Case<'_> {
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),
             }
         }
-        None
+        let lost = taken?.moving.into_iter().find(|&(_, count)| count > 0);
+        lost.map(|(character, _)| format!("deleted unasked, and not typed again: {character:?} in {}", self.doc))
     }
 }
 
@@ -185,16 +202,36 @@ impl Case<'_> {
 struct Taken {
     characters: BTreeMap<char, usize>,
     undeleted: Version,
+    /// How many of each of those characters a person had deleted. So many may go again once they have been put back.
+    deletable: BTreeMap<char, usize>,
+    /// Every character, and whether a client asked for it.
+    typed: BTreeMap<Id, (char, bool)>,
+    /// A client's characters that have been deleted in order to be typed in their place.
+    moving: BTreeMap<char, usize>,
+}
+
+fn spend(counts: &mut BTreeMap<char, usize>, character: char) -> bool {
+    counts.get_mut(&character).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
 }
 
 impl Taken {
     /// Whether a change does only that. It uses those characters up, so that none goes back twice.
     fn is_put_back_by(&mut self, edits: &[Edit]) -> bool {
-        let mut spend = |it| self.characters.get_mut(&it).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
-        edits.iter().any(|edit| matches!(edit, Edit::Insert { .. }))
-            && edits.iter().all(|edit| match edit {
-                Edit::Insert { text, .. } => text.chars().all(&mut spend),
-                Edit::Delete { targets, .. } => targets.iter().all(|&it| self.undeleted.covers(it)),
-            })
+        edits.iter().all(|edit| match edit {
+            Edit::Insert { text, .. } => {
+                text.chars().all(|it| spend(&mut self.moving, it) || spend(&mut self.characters, it))
+            }
+            Edit::Delete { targets, .. } if targets.iter().all(|&it| self.undeleted.covers(it)) => true,
+            Edit::Delete { targets, .. } => {
+                targets.iter().all(|it| (0..it.len).all(|at| self.may_go(it.start.plus(at))))
+            }
+        })
+    }
+
+    fn may_go(&mut self, id: Id) -> bool {
+        self.typed.get(&id).is_some_and(|&(character, was_asked_for)| {
+            *self.moving.entry(character).or_default() += usize::from(was_asked_for);
+            was_asked_for || spend(&mut self.deletable, character)
+        })
     }
 }

@@ -164,6 +164,7 @@ pub fn write_offs(seed: u64) {
     let words = |fleet: &mut Fleet, peer| Vec::from_iter(fleet.text(peer).split_whitespace().map(String::from));
     let read = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().map(|it| it.index()));
     let rng = &mut SmallRng::seed_from_u64(seed);
+    let corrections = &mut SmallRng::seed_from_u64(!seed);
     let mut fleet = fleet_of(rng, &[Fleet::LOG]);
     fleet.stop(CAMP);
     // It is too long to reach the camp together with the ledger.
@@ -202,7 +203,18 @@ pub fn write_offs(seed: u64) {
             fleet.agree(CAMP, Order::Remove(vec![ship]));
             pass_time(rng, &mut fleet);
         }
+        fleet.isolate(&[ship]);
         fleet.start(ship);
+        for word in (1..9).map(|word| word.to_string()).filter(|_| corrections.random_bool(0.2)) {
+            let found = fleet.read(ship, Fleet::LOG).and_then(|now| now.text.find(&format!(" {word} ")));
+            if let Some(at) = found {
+                let new = format!("{word}-by-{ship}");
+                fleet.splice(ship, at + 1..at + 3, &format!("{new} "));
+                due.retain(|it| *it != word);
+                due.push(new);
+            }
+        }
+        fleet.heal();
         for peer in [ship, CAMP].into_iter().filter(|_| rng.random()) {
             let word = format!("{ship}-{peer}");
             if fleet.read(peer, Fleet::LOG).is_some_and(|now| fleet.append_to(peer, &now, &format!("{word} "))) {

@@ -1,9 +1,11 @@
 //! A folder leaves a disk only while another has it, and that one knows if it is the last.
 
-use crate::folders::{BASE, CREW, append, fleet, text};
+use crate::folders::{BASE, CREW, ICE, append, fleet, fleet_of, text};
 use crate::last_copies::carries_for;
+use crate::lost_cut::write_offs;
+use crate::names::write;
 use crate::rules::the_story_needs;
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz::deletions;
 use driftline_lab::host::{Backup, Order};
 use driftline_rules::Rule;
@@ -69,14 +71,69 @@ fn random_emptyings_take_only_what_was_seen() {
     the_story_needs(Rule::EmptyOnlyWhatWasSeen, || (0..60).for_each(deletions::emptyings));
 }
 
-/// It should go on with the folders that the camp holds.
+const HUT: usize = 2;
+const NEWCOMER: usize = 3;
+
+/// The camp holds `ice`, the hut `crew`, and only the base has `stores`. The base goes, and the camp restores the council.
+fn restored_by_a_camp(is_hut_there: bool) -> Fleet {
+    let mut fleet = fleet_of(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "") }, &[CAMP]);
+    write(&mut fleet, BASE, "stores/fuel", "9 drums");
+    fleet.choose_folders(HUT, Some(&["crew"]));
+    assert!(fleet.run_until(|fleet| !fleet.holds(HUT, ICE) && fleet.is_at_rest()));
+    [BASE, HUT].into_iter().filter(|&peer| peer == BASE || !is_hut_there).for_each(|peer| fleet.stop(peer));
+    append(&mut fleet, CAMP, ICE, ", blue");
+    restore(&mut fleet);
+    assert_eq!((fleet.voters(CAMP), write_offs(&mut fleet, CAMP)), (Some(vec![CAMP]), Some(0)));
+    fleet
+}
+
+fn restore(fleet: &mut Fleet) {
+    fleet.run_for(Duration::from_secs(600));
+    fleet.agree(CAMP, Order::RestoreCouncil);
+    fleet.run_for(Duration::from_secs(3600));
+}
+
+fn texts(fleet: &mut Fleet, peer: usize) -> [String; 3] {
+    fleet.run_for(Duration::from_secs(3600));
+    [ICE, CREW, "stores/fuel"].map(|doc| text(fleet, peer, doc).unwrap_or_default())
+}
+
 #[test]
-fn known_issue_a_camp_cannot_restore_the_council_once_the_last_full_peer_is_gone() {
-    let mut fleet = fleet(&[0, 1], &[CAMP]);
-    fleet.stop(BASE);
-    fleet.run_for(Duration::from_secs(3600));
-    fleet.order(CAMP, Order::RestoreCouncil);
-    fleet.run_for(Duration::from_secs(3600));
-    assert_eq!(fleet.inspect(CAMP, |it| it.ledger().unwrap().voters().contains(&it.me().unwrap())), Some(false));
-    assert_eq!(text(&mut fleet, CAMP, "ice/core").unwrap(), "12 m");
+fn a_camp_restores_the_council_and_a_new_base_gets_every_folder_that_a_camp_had() {
+    for (is_hut_there, joins_early) in [(true, false), (true, true), (false, false)] {
+        let mut fleet = restored_by_a_camp(is_hut_there);
+        if joins_early {
+            fleet.join(NEWCOMER, CAMP);
+        }
+        restore(&mut fleet);
+        if !joins_early {
+            fleet.join(NEWCOMER, CAMP);
+        }
+        fleet.start(HUT);
+        assert_eq!(texts(&mut fleet, NEWCOMER), ["12 m, blue", "Bo", ""], "{is_hut_there} {joins_early}");
+        assert_eq!(fleet.losses(HUT).is_empty(), is_hut_there, "only an absent camp has to put its text back");
+        fleet.start(BASE);
+        assert_eq!(texts(&mut fleet, NEWCOMER), ["12 m, blue", "Bo", "9 drums"]);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn nothing_is_written_off_if_the_base_returns_to_a_council_that_a_camp_has_restored() {
+    let mut fleet = restored_by_a_camp(true);
+    append(&mut fleet, HUT, CREW, ", Cy");
+    fleet.run_for(Duration::from_secs(600));
+    fleet.start(BASE);
+    assert_eq!(texts(&mut fleet, BASE), ["12 m, blue", "Bo, Cy", "9 drums"]);
+    assert_eq!(write_offs(&mut fleet, BASE), Some(0));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_base_that_returns_to_such_a_council_on_an_empty_disk_gets_the_camps_folders() {
+    let mut fleet = restored_by_a_camp(true);
+    fleet.restore_copy(BASE, &Backup::default());
+    fleet.start(BASE);
+    restore(&mut fleet);
+    assert_eq!(texts(&mut fleet, BASE), ["12 m, blue", "Bo", ""]);
 }

@@ -154,8 +154,23 @@ fn a_removed_ship_puts_back_the_text_that_was_emptied_just_as_it_knew_it() {
     fleet.assert_promises_kept();
 }
 
+#[test]
+fn so_does_one_that_wrote_it_and_typed_straight_on_at_sea() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "Day 1.");
+    fleet.seat(base, &[base]);
+    fleet.append(ship, " Fog.");
+    fleet.run_for(Duration::from_secs(40));
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, driftline_lab::host::Order::Remove(vec![ship]));
+    empty(&mut fleet, base, "log");
+    meet(&mut fleet);
+    assert_eq!(fleet.text(base), "Day 1. Fog. Ice.");
+    fleet.assert_promises_kept();
+}
+
 /// The ship corrects a manual and the mate adds to it, apart, while the shore empties it. Its text once `peers` return in turn.
-fn emptied_manual_after_the_return_of(peers: &[usize]) -> String {
+fn emptied_manual_after_the_return_of(peers: &[usize], seconds_apart: u64) -> String {
     let mut fleet = at_sea("Set 45 psi. Open valve 3. Drain.");
     fleet.isolate(&[SHIP]);
     fleet.splice(SHIP, 4..6, "60");
@@ -168,9 +183,10 @@ fn emptied_manual_after_the_return_of(peers: &[usize]) -> String {
     fleet.heal();
     for &peer in peers {
         fleet.start(peer);
-        fleet.run_for(Duration::from_secs(3600));
+        fleet.run_for(Duration::from_secs(seconds_apart));
     }
-    assert_eq!(handed_back(&mut fleet, SHIP), [Lost::Emptied("Set 60 psi. Drain.".into())]);
+    fleet.run_for(Duration::from_secs(3600));
+    assert!(matches!(&handed_back(&mut fleet, SHIP)[..], [Lost::Emptied(it)] if it.starts_with("Set 60 psi. Drain.")));
     let text = fleet.text(BASE);
     fleet.assert_promises_kept();
     text
@@ -178,18 +194,14 @@ fn emptied_manual_after_the_return_of(peers: &[usize]) -> String {
 
 #[test]
 fn a_ship_puts_back_its_corrected_text_after_the_trash_was_emptied() {
-    assert_eq!(emptied_manual_after_the_return_of(&[SHIP]), "Set 60 psi. Drain.");
+    assert_eq!(emptied_manual_after_the_return_of(&[SHIP], 0), "Set 60 psi. Drain.");
 }
 
 #[test]
-fn the_deletions_of_the_first_ship_to_return_to_an_emptied_document_stand() {
-    let text = emptied_manual_after_the_return_of(&[SHIP, MATE]);
-    assert!(["Set 60 psi. Drain. Note.", " Note.Set 60 psi. Drain."].contains(&&*text), "{text}");
-}
-
-#[test]
-#[should_panic(expected = "deleted text is back")]
-fn known_issue_the_deletions_of_the_second_ship_to_return_to_an_emptied_document_are_undone() {
-    let text = emptied_manual_after_the_return_of(&[MATE, SHIP]);
-    assert!(!text.contains("45") && !text.contains("valve"), "deleted text is back: {text}");
+fn the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first() {
+    for peers in [[SHIP, MATE], [MATE, SHIP]] {
+        for seconds in [0, 2, 5, 3600] {
+            assert_eq!(emptied_manual_after_the_return_of(&peers, seconds), "Set 60 psi. Drain. Note.");
+        }
+    }
 }

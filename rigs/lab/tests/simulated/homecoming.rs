@@ -42,6 +42,65 @@ fn a_replacement_and_a_whole_document_come_back() {
     fleet.assert_promises_kept();
 }
 
+#[test]
+fn text_goes_back_once_though_its_winner_is_cut_off_as_it_types() {
+    the_story_needs(Rule::PutBackOnce, || {
+        let (mut fleet, [base, hut, ship, camp, mate]) = Fleet::with_text([0, 1, 2, 3, 4], "Log:");
+        fleet.seat(base, &[base, hut]);
+        fleet.stop(camp);
+        fleet.append(ship, &format!("{} Open the bypass.", readings()));
+        fleet.settle();
+        fleet.isolate(&[mate]);
+        fleet.delete(mate, " Open the bypass.");
+        fleet.stop(mate);
+        lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+        force_a_write_off(&mut fleet, camp);
+        fleet.start(ship);
+        fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("text put back"));
+        fleet.isolate(&[ship]);
+        fleet.start(mate);
+        fleet.run_for(Duration::from_secs(3600));
+        fleet.heal();
+        fleet.run_for(Duration::from_secs(3600));
+        assert_eq!(fleet.text(camp).replace(&readings(), "…"), "Log:…");
+        fleet.assert_promises_kept();
+    });
+}
+
+/// The mate has the text as it first read. The ship has corrected it, in the lost cut or after it.
+#[test]
+fn one_holders_corrections_stand_whichever_puts_the_text_back() {
+    let [ship, mate] = [2, 4];
+    let orders = [[ship, mate], [mate, ship]].into_iter().flat_map(|order| [0, 3600].map(|seconds| (order, seconds)));
+    for ((order, seconds), is_cut) in orders.flat_map(|it| [(it, false), (it, true)]) {
+        let (mut fleet, [base, hut, _, camp, _]) = Fleet::with_text([0, 1, 2, 3, 4], "Set 40 psi. Log:");
+        fleet.seat(base, &[base, hut]);
+        fleet.stop(camp);
+        fleet.append(ship, &format!("{} One. Open the bypass. Three.", readings()));
+        fleet.splice(ship, 4..6, "55");
+        fleet.settle();
+        fleet.stop(mate);
+        if !is_cut {
+            fleet.isolate(&[ship]);
+        }
+        fleet.splice(ship, 4..6, "60");
+        fleet.delete(ship, " Open the bypass.");
+        fleet.insert_after(ship, " One", " slowly");
+        fleet.append(ship, " Four.");
+        fleet.settle();
+        lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+        force_a_write_off(&mut fleet, camp);
+        for peer in order {
+            fleet.start(peer);
+            fleet.run_for(Duration::from_secs(seconds));
+        }
+        fleet.run_for(Duration::from_secs(300));
+        let text = fleet.text(camp).replace(&readings(), "…");
+        assert_eq!(text, "Set 60 psi. Log:… One slowly. Three. Four.", "{order:?}, {seconds} s apart, cut: {is_cut}");
+        fleet.assert_promises_kept();
+    }
+}
+
 /// The write-off's ids cover all that the camp lacks, though the base has kept the log, and has deleted that line.
 #[test]
 fn a_damaged_voters_text_comes_back_and_what_it_had_deleted_does_not() {
@@ -82,5 +141,5 @@ fn a_damaged_voters_text_comes_back_and_what_it_had_deleted_does_not() {
 
 #[test]
 fn random_write_offs_leave_each_word_that_a_disk_had_just_once() {
-    the_story_needs(Rule::PutBackOnce, || (0..40).for_each(deletions::write_offs));
+    (0..40).for_each(deletions::write_offs);
 }

@@ -488,12 +488,12 @@ fn a_peer_that_runs_on_without_its_head_loses_nothing_and_hands_back_what_a_thie
 }
 
 #[test]
-fn a_peer_that_runs_on_without_its_head_loses_only_the_stranded_edit_that_is_hit_next() {
+fn a_peer_that_runs_on_without_its_head_keeps_the_stranded_edit_that_is_hit_next() {
     let get_a_ledger = |fleet: &mut Fleet| {
         fleet.heal();
         fleet.run_to_the_moment(|fleet| fleet.voters(SHIP).is_some());
     };
-    assert_eq!(lose_the_head_and_a_stranded_edit(get_a_ledger), (1, 4));
+    assert_eq!(lose_the_head_and_a_stranded_edit(get_a_ledger), (0, 5));
 }
 
 /// The audit that follows the ledger finds the damage, so the peer starts again before any flush.
@@ -1213,9 +1213,9 @@ fn a_retry_is_known_after_damage_has_taken_its_documents_name() {
     assert_eq!((fleet.append_as(ship, "fog", " Fog."), fleet.text(ship)), (ids, "Day 1. Fog.".into()));
 }
 
-/// The line should stay deleted. The ship that deleted it never returns, and the reader has lost the line but not the delete.
+/// The ship that deleted it never returns, and the reader has lost the line but not the delete.
 #[test]
-fn known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost() {
+fn a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost() {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 1, 1], "Day 1.\n") });
     let [base, ship, mate, reader] = [0, 1, 2, 3];
     fleet.seat(base, &[base]);
@@ -1233,5 +1233,7 @@ fn known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost() {
     fleet.lose_a_commit(reader, "Route is safe");
     come_home(&mut fleet, reader);
     come_home(&mut fleet, mate);
-    assert_eq!(fleet.text(base), "Day 1.\nRoute is safe.\n");
+    assert_eq!(fleet.text(base), "Day 1.\n");
+    come_home(&mut fleet, ship);
+    fleet.assert_promises_kept();
 }

@@ -324,7 +324,7 @@ impl Fleet {
                 may_be_old: false,
                 held_cut: &Default::default(),
                 needs_proof: false,
-                holds_all: true,
+                can_stand_for_the_cut: true,
                 lacks_in_vain: false,
                 is_damaged: false,
                 remnants_cut: None,

@@ -1,0 +1,220 @@
+//! One returning copy of a document whose text the fleet has lost: what of it to type, to delete and to move, and where.
+
+use crate::api::Rejection;
+use crate::change::DocId;
+use crate::documents::{Documents, look_at};
+use crate::env::Env;
+use crate::recovery::{Recovery, delete_each};
+use crate::retyped::Retyped;
+use driftline_text::{Document, Id, Span, Splice, Version};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// What one copy of a document had, and the fleet's lacks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Survivor {
+    pub doc: String,
+    /// Of this peer's claims for it.
+    pub nonce: u64,
+    /// The ids of that copy's whole text, from left to right.
+    pub runs: Vec<Span>,
+    /// What is claimed. Only those among the `runs` are typed.
+    pub missing: Vec<(Span, String)>,
+    /// The text that had been deleted there, and is back.
+    pub undeleted: Vec<Span>,
+    /// It is stored apart, since folder format 10 has none.
+    #[serde(skip)]
+    pub work: Work,
+}
+
+/// How that copy differs from what other holders may have.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Work {
+    /// Any of the document's lost characters among these was deleted there.
+    pub deleted: Vec<Span>,
+    /// Its stranded text. That comes home by itself, though not to its place.
+    pub added: Vec<Span>,
+}
+
+/// Text to type at one place, in place of so many `deleted` characters.
+struct Passage {
+    position: usize,
+    deleted: usize,
+    characters: Vec<(Id, char)>,
+}
+
+pub(super) fn ids_of(runs: &[Span]) -> impl Iterator<Item = Id> {
+    runs.iter().flat_map(|run| (0..run.len).map(|at| run.start.plus(at)))
+}
+
+/// Joins those whose ids follow on.
+pub(super) fn in_stretches(characters: &[(Id, char)]) -> impl Iterator<Item = (Span, String)> {
+    let stretches = characters.chunk_by(|one, next| one.0.plus(1) == next.0);
+    stretches.map(|it| (Span { start: it[0].0, len: it.len() as u64 }, it.iter().map(|it| it.1).collect()))
+}
+
+/// The ids of the fleet's text, without the `deleted` ones, and with the `added` ones where the `old` copy has them.
+pub(super) fn with_work(fleets: &Document, old: &Document, added: &Version, deleted: &Version) -> Vec<Span> {
+    let (mut followers, mut last) = (rustc_hash::FxHashMap::<Option<Id>, Vec<Id>>::default(), None);
+    for id in ids_of(&old.runs(0..old.len())) {
+        if added.contains(id) {
+            followers.entry(last).or_default().push(id);
+        } else if position(fleets, id).is_some() {
+            last = Some(id);
+        }
+    }
+    let mut runs = Vec::<Span>::new();
+    for anchor in [None].into_iter().chain(ids_of(&fleets.runs(0..fleets.len())).map(Some)) {
+        let kept = anchor.filter(|&id| !deleted.contains(id));
+        for id in kept.into_iter().chain(followers.remove(&anchor).unwrap_or_default()) {
+            match runs.last_mut().filter(|run| run.end() == id) {
+                Some(run) => run.len += 1,
+                None => runs.push(id.into()),
+            }
+        }
+    }
+    runs
+}
+
+fn position(now: &Document, id: Id) -> Option<usize> {
+    now.stretches_of(id.into()).first().map(|it| it.start)
+}
+
+impl Survivor {
+    pub fn missing_ids(&self) -> Version {
+        Vec::from_iter(self.missing.iter().map(|&(ids, _)| ids)).into()
+    }
+
+    /// The added text that does not stand between its neighbours, now that another peer has typed those.
+    pub fn misplaced(&self, now: &Document, retyped: &Retyped) -> Vec<(Span, String)> {
+        let (added, claimed) = (Version::from(self.work.added.clone()), self.missing_ids());
+        let (newest, mut misplaced) = (retyped.translate(self.runs.iter().copied()), Vec::new());
+        let (mut between, mut start, mut follows_retyped) = (Vec::new(), 0, false);
+        let found = ids_of(&self.runs).zip(ids_of(&newest));
+        let found = found.filter_map(|(old, new)| Some((Some(old), old != new, position(now, new)?)));
+        for (id, is_retyped, at) in found.chain([(None, false, now.len())]) {
+            if let Some(id) = id.filter(|&id| !is_retyped && added.contains(id)) {
+                between.extend((!claimed.contains(id)).then_some((id, at)));
+            } else if at >= start {
+                between.retain(|(_, it)| (follows_retyped || is_retyped) && !(start..at).contains(it));
+                misplaced.append(&mut between);
+                (start, follows_retyped) = (at + 1, is_retyped);
+            }
+        }
+        let characters = misplaced.into_iter().filter_map(|(id, at)| Some((id, now.slice(at..at + 1).ok()?.pop()?)));
+        in_stretches(&Vec::from_iter(characters)).collect()
+    }
+
+    /// Types what it has `won`, and deletes from others' typing what its copy had deleted. A second call repeats neither.
+    pub fn apply(
+        &self,
+        env: &mut Env,
+        documents: &mut Documents,
+        recovery: &mut Recovery,
+        doc: DocId,
+        won: &Version,
+        retyped: &mut Retyped,
+    ) -> Result<(), Rejection> {
+        let (added, deleted) = (Version::from(self.work.added.clone()), self.deleted());
+        let mut due = won.without(&retyped.settled()).without(&deleted);
+        let mut passages = Vec::new();
+        if documents.catalog[doc].exists() {
+            let doomed = look_at(env, documents, doc, |now| {
+                let moving = due.intersection(&added).intersection(&now.runs(0..now.len()).into());
+                due = due.without(&added.without(&moving));
+                let anew = Version::from(retyped.translate(deleted.spans())).without(&deleted);
+                let replaced = self.replaced(now, &added.without(&moving)).without(&anew);
+                Vec::from_iter(
+                    [anew, moving, replaced].iter().flat_map(Version::spans).flat_map(|ids| now.stretches_of(ids)),
+                )
+            })?;
+            delete_each(doomed, |splice| recovery.issue(env, documents, doc, vec![splice].into(), None))?;
+            if !due.is_empty() {
+                passages = look_at(env, documents, doc, |now| self.passages(now, &due, retyped))?;
+            }
+        } else {
+            passages = self.passages(&Document::new(), &due, retyped);
+        }
+        if !passages.is_empty() {
+            env.counts.bump("text put back");
+        }
+        while let Some(passage) = passages.pop() {
+            let Passage { position, deleted, ref characters } = passage;
+            let splice =
+                Splice { position, deleted, inserted: String::from_iter(characters.iter().map(|it| it.1)).into() };
+            match recovery.issue(env, documents, doc, vec![splice].into(), None) {
+                Err(Rejection::TooLarge) => passages.extend(passage.halves().into_iter().flatten()),
+                result => {
+                    // A change's deletes come before its insert.
+                    let (_, ids) = result?;
+                    let old = Vec::from_iter(in_stretches(characters).map(|(ids, _)| ids));
+                    retyped.note_arrival(&old, ids.start.plus(ids.len - characters.len() as u64));
+                }
+            }
+        }
+        retyped.note_done(&deleted);
+        retyped.note_done(&won.intersection(&added));
+        Ok(())
+    }
+
+    /// The undeleted text right after these `added` characters, which stand in its place: "40" that became "55", and then "60".
+    fn replaced(&self, now: &Document, added: &Version) -> Version {
+        let (undeleted, runs, mut is_replaced) = (Version::from(self.undeleted.clone()), now.runs(0..now.len()), false);
+        let mut step = |id| {
+            is_replaced = added.contains(id) || is_replaced && undeleted.contains(id);
+            (is_replaced && undeleted.contains(id)).then_some(Span::from(id))
+        };
+        ids_of(&runs).filter_map(&mut step).collect()
+    }
+
+    fn deleted(&self) -> Version {
+        let mut deleted = self.missing_ids().without(&self.runs.clone().into());
+        deleted.merge(&self.work.deleted.clone().into());
+        deleted
+    }
+
+    /// What puts the `due` characters into the text as it is `now`, from left to right.
+    fn passages(&self, now: &Document, due: &Version, retyped: &Retyped) -> Vec<Passage> {
+        let characters =
+            self.missing.iter().flat_map(|(ids, text)| (0..).map(|at| ids.start.plus(at)).zip(text.chars()));
+        let missing = rustc_hash::FxHashMap::from_iter(characters);
+        let (undeleted, settled) = (Version::from(self.undeleted.clone()), retyped.settled());
+        let (mut passages, mut text, mut start, mut follows_anothers) = (Vec::new(), Vec::new(), 0, false);
+        for (id, newest) in ids_of(&self.runs).zip(ids_of(&retyped.translate(self.runs.iter().copied()))) {
+            if let Some(&character) = missing.get(&id).filter(|_| !settled.contains(id)) {
+                follows_anothers |= text.is_empty() && !due.contains(id);
+                text.extend(due.contains(id).then_some((id, character)));
+            } else if let Some(next) = position(now, newest).filter(|&it| it >= start) {
+                passages.extend(fill(now, start..next, std::mem::take(&mut text), follows_anothers, &undeleted));
+                (start, follows_anothers) = (next + 1, false);
+            }
+        }
+        passages.extend(fill(now, start..now.len(), text, follows_anothers, &undeleted));
+        passages
+    }
+}
+
+/// Puts `characters` into the `gap` between their old neighbours. They take the place of whatever they had replaced there.
+fn fill(
+    now: &Document,
+    gap: Range<usize>,
+    characters: Vec<(Id, char)>,
+    is_last: bool,
+    undeleted: &Version,
+) -> Option<Passage> {
+    (!characters.is_empty()).then(|| {
+        let position = if is_last { gap.end } else { gap.start };
+        let runs = now.runs(position..gap.end);
+        let after = ids_of(&runs);
+        Passage { position, deleted: after.take_while(|&id| undeleted.contains(id)).count(), characters }
+    })
+}
+
+impl Passage {
+    /// Two that do the same if the second is made first. None if it cannot be split.
+    fn halves(mut self) -> Option<[Passage; 2]> {
+        let (characters, kept) = (self.characters.split_off(self.characters.len() / 2), self.deleted / 2);
+        let second = Passage { position: self.position + kept, deleted: self.deleted - kept, characters };
+        (kept > 0 || !self.characters.is_empty()).then_some([Passage { deleted: kept, ..self }, second])
+    }
+}

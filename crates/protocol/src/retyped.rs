@@ -1,0 +1,136 @@
+//! What the fleet knows of text that was typed again under new ids: from a fork's abandoned side, or after a write-off or an emptying.
+//!
+//! Several peers may bring the same text, each with edits of its own. So a [hidden](crate::hidden) document says which new ids
+//! stand for which old ones, and which old ones those who came first had deleted:
+//!
+//! ```text
+//! STREAM COUNTER STREAM COUNTER LENGTH     old ids, and the new ones
+//! set SET STREAM COUNTER LENGTH            a part of a set of old ids, which many documents may share
+//! done DOCUMENT SET                        none of that set is to be typed in the document with this hash
+//! ```
+
+use crate::api::{AbandonedCopy, Rejection};
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::hidden;
+use crate::naming::hash_of;
+use crate::recovery::Recovery;
+use crate::store;
+use driftline_text::{Id, Span, StreamId, Version};
+use std::collections::BTreeMap;
+
+const MOST_LINES: usize = 1000;
+/// Text may be typed again more than once. Faulty lines could go round in a circle.
+const MOST_ROUNDS: usize = 16;
+
+/// The notes, as they bear on one document.
+pub struct Retyped {
+    notes: DocId,
+    doc_hash: u64,
+    /// By the first of the old ids, the new ones.
+    arrivals: BTreeMap<Id, Span>,
+    sets: BTreeMap<u64, Vec<Span>>,
+    done: Vec<u64>,
+    unsaved: Vec<String>,
+}
+
+fn span(stream: u64, counter: u64, len: u64) -> Option<Span> {
+    Some(Span { start: Id { stream: StreamId(stream), counter }, len }).filter(AbandonedCopy::is_run)
+}
+
+impl Retyped {
+    /// `notes` is the hidden document.
+    pub fn read(env: &mut Env, documents: &mut Documents, notes: DocId, identity: &str) -> Result<Retyped, Rejection> {
+        let (doc_hash, (arrivals, sets, done, unsaved)) = (hash_of(identity.as_bytes()), Default::default());
+        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, unsaved };
+        hidden::lines(env, documents, notes)?.iter().for_each(|line| _ = retyped.take_in(&line.text));
+        Ok(retyped)
+    }
+
+    fn take_in(&mut self, line: &str) -> Option<()> {
+        let (word, numbers) = line.split_at(line.find(|it: char| it.is_ascii_digit())?);
+        match (word, &numbers.split(' ').map(|it| it.parse().ok()).collect::<Option<Vec<u64>>>()?[..]) {
+            ("", &[stream, counter, new_stream, new_counter, len]) => {
+                self.arrivals.insert(span(stream, counter, len)?.start, span(new_stream, new_counter, len)?);
+            }
+            ("set ", &[set, stream, counter, len]) => {
+                self.sets.entry(set).or_default().push(span(stream, counter, len)?)
+            }
+            ("done ", &[doc, set]) if doc == self.doc_hash => self.done.push(set),
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn add(&mut self, line: String) {
+        self.take_in(&line);
+        self.unsaved.push(line);
+    }
+
+    /// The same characters, in the same order, by their newest ids.
+    pub fn translate(&self, runs: impl IntoIterator<Item = Span>) -> Vec<Span> {
+        let mut runs = Vec::from_iter(runs);
+        for _ in 0..MOST_ROUNDS {
+            let newer = Vec::from_iter(runs.iter().flat_map(|&ids| self.translate_once(ids)));
+            if std::mem::replace(&mut runs, newer) == runs {
+                break;
+            }
+        }
+        runs
+    }
+
+    fn translate_once(&self, ids: Span) -> Vec<Span> {
+        let (mut parts, mut end) = (Vec::new(), ids.end().counter);
+        let overlaps = |(old, new): &(&Id, &Span)| old.plus(new.len) > ids.start;
+        for (old, new) in self.arrivals.range(..ids.end()).rev().take_while(overlaps) {
+            let (from, to) = (old.counter.max(ids.start.counter), end.min(old.counter + new.len));
+            parts.push(Span::new(ids.start.stream, to..end));
+            parts.push(Span { start: new.start.plus(from - old.counter), len: to - from });
+            end = from;
+        }
+        parts.push(Span::new(ids.start.stream, ids.start.counter..end));
+        parts.into_iter().rev().filter(|part| part.len > 0).collect()
+    }
+
+    /// The old ids that nobody is to type: each has come already, or was deleted by a peer that came first.
+    pub fn settled(&self) -> Version {
+        let arrived = self.arrivals.iter().map(|(&start, new)| Span { start, len: new.len });
+        Vec::from_iter(arrived.chain(self.done.iter().filter_map(|set| self.sets.get(set)).flatten().copied())).into()
+    }
+
+    /// The characters that had the `old` ids have been typed as one passage, from `next` on.
+    pub fn note_arrival(&mut self, old: &[Span], mut next: Id) {
+        for &Span { start, len } in old {
+            self.add(format!("{} {} {} {} {len}", start.stream.0, start.counter, next.stream.0, next.counter));
+            next = next.plus(len);
+        }
+    }
+
+    /// Whichever of the document's characters among these has not arrived was deleted.
+    pub fn note_done(&mut self, ids: &Version) {
+        if self.settled().includes(ids) {
+            return;
+        }
+        let set = hash_of(&store::encode(&Vec::from_iter(ids.spans())));
+        if !self.sets.contains_key(&set) {
+            ids.spans()
+                .for_each(|it| self.add(format!("set {set} {} {} {}", it.start.stream.0, it.start.counter, it.len)));
+        }
+        self.add(format!("done {} {set}", self.doc_hash));
+    }
+
+    /// It belongs in the same commit as the changes that it tells of.
+    pub fn save(&mut self, env: &mut Env, documents: &mut Documents, recovery: &mut Recovery) -> Result<(), Rejection> {
+        let (lines, mut most) = (std::mem::take(&mut self.unsaved), MOST_LINES);
+        let mut rest = &lines[..];
+        while !rest.is_empty() {
+            let (next, later) = rest.split_at(most.min(rest.len()));
+            match hidden::rewrite(env, documents, recovery, self.notes, |_| false, next) {
+                Err(Rejection::TooLarge) if next.len() > 1 => most = next.len() / 2,
+                result => rest = result.map(|_| later)?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -4,14 +4,13 @@
 //! Either may be the last copy of a saved edit. So a start hands both over, and a running store empties that log only once
 //! the blobs that stand for it have read back.
 
-use super::blobs::{LARGEST_EXTENT_BYTES, extent, read_blob};
+use super::blobs::{LARGEST_EXTENT_BYTES, extent};
 use super::block::{self, Parsed};
 use super::contents::Contents;
-use super::disk::{Blob, Disk, DiskError, LogContents};
+use super::disk::{DiskError, LogContents};
 use super::layers::is_settled_between;
 use super::log::{Replayed, Write};
 use super::slot::{Kind, Slot};
-use driftline_rules::Rule;
 use std::collections::BTreeMap;
 
 /// In the order of their keys.
@@ -87,42 +86,13 @@ pub(super) fn in_layers(contents: &mut Contents) -> Result<Vec<Leftover>, DiskEr
     Ok(all)
 }
 
-/// The checksums of the blobs that have the older log's changes. None for one that cannot be read.
-#[derive(Default)]
-pub(super) struct Successors(Vec<(u64, Option<u32>)>);
-
-impl Successors {
-    /// For a flush that writes these.
-    pub(super) fn among(blobs: &[(u64, Option<Blob>)]) -> Successors {
-        let counts = |slot: Slot| slot.kind == Kind::Layer || KINDS.contains(&slot.kind);
-        let blobs = blobs.iter().filter(|(key, blob)| blob.is_some() && Slot::from_key(*key).is_some_and(counts));
-        Successors(blobs.map(|(key, blob)| (*key, checksum(blob))).collect())
+/// The keys of the blobs to which the last flush moved these.
+pub(super) fn blobs_of(leftovers: &[Leftover], contents: &Contents) -> Vec<u64> {
+    let mut keys = Vec::from_iter(contents.layers.newest_sheets().filter(|_| !leftovers.is_empty()));
+    for Leftover { slot, bytes } in leftovers {
+        // Headers can make a slot's blocks twice as long as its entries.
+        let last_few = (0..contents.blobs.extents(slot.key())).rev().take(2 + 2 * bytes.len() / LARGEST_EXTENT_BYTES);
+        keys.extend(last_few.map(|number| extent(slot.key(), number)));
     }
-
-    /// For a start, as they are now. It mends whatever damage they have already.
-    pub(super) fn of(leftovers: &[Leftover], contents: &mut Contents) -> Result<Successors, DiskError> {
-        let mut keys = Vec::from_iter(contents.layers.newest_sheets().filter(|_| !leftovers.is_empty()));
-        for Leftover { slot, bytes } in leftovers {
-            // Headers can make a slot's blocks twice as long as its entries.
-            let last_few =
-                (0..contents.blobs.extents(slot.key())).rev().take(2 + 2 * bytes.len() / LARGEST_EXTENT_BYTES);
-            keys.extend(last_few.map(|number| extent(slot.key(), number)));
-        }
-        let read = |key| Ok((key, checksum(&read_blob(&mut *contents.disk, key)?)));
-        keys.into_iter().map(read).collect::<Result<_, _>>().map(Successors)
-    }
-
-    /// Before the older log is emptied. After an error, the next start takes what is missing from that log.
-    pub(super) fn read_back(&self, disk: &mut dyn Disk) -> Result<(), DiskError> {
-        for &(key, expected) in self.0.iter().filter(|_| Rule::ReadBackBeforeEmptying.holds()) {
-            if checksum(&read_blob(disk, key)?) != expected {
-                return Err(super::damaged(Slot::from_key(key).expect("it is of a known kind")));
-            }
-        }
-        Ok(())
-    }
-}
-
-fn checksum(blob: &Option<Blob>) -> Option<u32> {
-    blob.as_deref().map(crc32fast::hash)
+    keys
 }

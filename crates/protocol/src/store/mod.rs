@@ -26,6 +26,7 @@ mod recovery;
 mod scrub;
 mod slot;
 mod spare;
+mod successors;
 mod syncs;
 #[cfg(test)]
 mod tests;

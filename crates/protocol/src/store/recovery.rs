@@ -3,10 +3,11 @@
 use super::contents::{Contents, DOUBT, Damaged, FORMAT, HEAD, Superblock};
 use super::disk::{Disk, DiskError, LogContents};
 use super::layers::Layers;
-use super::leftovers::{self, Leftover, Successors};
+use super::leftovers::{self, Leftover};
 use super::log::{Replayed, Wal, Write};
 use super::slot::{Kind, Slot};
 use super::spare::is_kept_twice;
+use super::successors::Successors;
 use rustc_hash::FxHashSet;
 
 /// Damage that cannot be pinned on a slot.
@@ -57,7 +58,8 @@ impl Recovered {
         }
         let is_overtaken = recovery.replay_logs()?;
         recovery.leftovers.retain(|it| !recovery.contents.is_replaced(it.slot.key()));
-        recovery.contents.successors = Successors::of(&recovery.leftovers, &mut recovery.contents)?;
+        let keys = leftovers::blobs_of(&recovery.leftovers, &recovery.contents);
+        recovery.contents.successors = Successors::as_they_are(keys, &mut *recovery.contents.disk)?;
         if recovery.loss.is_some() {
             recovery.contents.disk.give_up_logs();
         }

@@ -84,6 +84,8 @@ pub enum Cause {
     NewLink,
     /// They are themselves waiting for a backlog, and will pass it on.
     BacklogElsewhere,
+    /// They show stranded edits, which no feed can bring yet. Until then those documents are not confirmed here.
+    StrandedElsewhere,
     /// Documents are damaged here, and no neighbour has sent a good copy.
     Damaged,
     /// What they send of a document cannot be applied, even when it comes whole.
@@ -205,7 +207,9 @@ impl Cause {
             | Cause::InviterAway
             | Cause::LacksCut
             | Cause::Expelled => Remedy::ConnectToFleet,
-            Cause::Sponsored | Cause::Behind | Cause::Unfit | Cause::UnderWay { .. } => Remedy::AskThem,
+            Cause::Sponsored | Cause::StrandedElsewhere | Cause::Behind | Cause::Unfit | Cause::UnderWay { .. } => {
+                Remedy::AskThem
+            }
             Cause::Damaged => Remedy::ConnectOrGiveUp,
             Cause::CopiedDisk | Cause::CopiedCouncil => Remedy::RestoreCouncil,
             Cause::NobodyToAsk => Remedy::RestoreBackup,

@@ -32,7 +32,8 @@ impl Document {
     /// Re-issues `stranded`, in order, and applies the new edits. Each keeps its ids and gets a fresh key.
     ///
     /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
-    /// left in `old` that is live here, so a passage reads as it did. One that others have seen also passes what they
+    /// left in `old` that is live here, so a passage reads as it did. It stays behind newer text that a marker on its left
+    /// is behind. One that others have seen also passes what they
     /// have put there since. A character that another carrier has moved is followed only by what was typed after it,
     /// or after text that has gone since. A delete keeps every target that is here or is settled.
     ///
@@ -62,7 +63,7 @@ impl Document {
                 Edit::Insert { id, anchor, text, .. } => {
                     let rank = survivors.rank(*id).ok_or(Error::UnknownTarget(*id))?;
                     let follows = anchor.and_then(|anchor| survivors.displaced_at(anchor));
-                    let anchor = follows.or(survivors.left_of(rank));
+                    let anchor = follows.or(survivors.left_of(rank, &new));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
                     match follows {

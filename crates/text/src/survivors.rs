@@ -4,7 +4,7 @@
 
 use crate::pieces::Pieces;
 use crate::span_map::SpanMap;
-use crate::{Id, Span, Version};
+use crate::{Document, Id, Span, Version};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
@@ -20,15 +20,18 @@ pub struct Survivors {
     seen: Ranked,
     /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
     additions: BTreeMap<u64, Id>,
+    /// Those of them that stand just before a marker which both copies have, by that marker's rank.
+    before_markers: BTreeMap<u64, Id>,
 }
 
 impl Survivors {
     pub fn find(ranks: SpanMap, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
-        let (in_order, displaced, vacated, additions) = Default::default();
+        let (in_order, displaced, vacated, additions, before_markers) = Default::default();
         let seen = Ranked(seen.spans().flat_map(|span| ranks.parts(span)).map(|(part, rank)| (rank, part)).collect());
-        let mut survivors = Survivors { ranks, in_order, displaced, vacated, seen, additions };
+        let mut survivors = Survivors { ranks, in_order, displaced, vacated, seen, additions, before_markers };
         let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
         survivors.sort(spans(), carried);
+        survivors.add_markers(&new, carried);
         // Only an insert that others have seen passes them, and an ordinary return has none.
         if !survivors.seen.0.is_empty() {
             survivors.add_additions(spans());
@@ -64,6 +67,25 @@ impl Survivors {
             before = last.map_or(before, |(part, rank)| rank + part.len);
             if self.rank(span.start.plus(span.len - 1)).is_none() {
                 self.additions.insert(before, span.start.plus(span.len - 1));
+            }
+        }
+    }
+
+    /// Leaves out an addition that stands behind `carried` text from the marker's right, since no insert may pass that.
+    fn add_markers(&mut self, new: &Pieces, carried: &Version) {
+        let (mut addition, mut passed) = (None, 0);
+        for piece in new.iter().filter(|piece| !piece.is_gap()) {
+            for (part, rank) in self.ranks.parts(piece.span) {
+                if carried.touches(part) {
+                    passed = passed.max(rank + part.len);
+                    continue;
+                }
+                let before = addition.take().filter(|&(_, passed)| !piece.is_live() && passed <= rank);
+                self.before_markers.extend(before.map(|(last, _)| (rank, last)));
+                passed = if piece.is_live() { 0 } else { passed };
+            }
+            if piece.is_live() && self.rank(piece.last()).is_none() {
+                addition = Some((piece.last(), passed));
             }
         }
     }
@@ -121,14 +143,19 @@ impl Survivors {
     }
 
     /// Where an insert of that rank belongs. It passes the text that others have added in its gap if they
-    /// have seen it, or have seen stranded text on its left there.
-    pub fn left_of(&self, rank: u64) -> Option<Id> {
+    /// have seen it, or have seen stranded text on its left there. It also passes what stands before a marker on its left,
+    /// as an ordinary edit would.
+    pub fn left_of(&self, rank: u64, new: &Document) -> Option<Id> {
         let left = [&self.in_order, &self.vacated].into_iter().filter_map(|set| set.below(rank));
         let left = left.max_by_key(|&left| self.rank(left));
         let after_left = left.and_then(|left| self.rank(left)).map_or(0, |rank| rank + 1);
         let past_additions = self.seen.below(rank + 1).and_then(|seen| self.rank(seen)) >= Some(after_left);
         let addition = self.additions.range(after_left..=rank).next_back().filter(|_| past_additions);
-        addition.map(|(_, &last)| last).or(left)
+        let before_a_marker = || {
+            let is_further = |&(_, &last): &_| new.position_of(last) >= left.and_then(|left| new.position_of(left));
+            self.before_markers.range(after_left..rank).next_back().filter(is_further)
+        };
+        addition.or_else(before_a_marker).map(|(_, &last)| last).or(left)
     }
 }
 

@@ -167,7 +167,7 @@ pub(super) async fn compare(
         let runs = if wants_runs { runs } else { Vec::new() };
         let [ids, lacks, runs] = [edition.ids, lacks, runs].map(|spans| spans.into_iter().map(Ids).collect());
         let edition = Edition { ids, read: edition.read.0, held: edition.held.0, term: edition.term };
-        let (confirmed, fresh) = (node.peer.is_confirmed(), node.peer.is_fresh(&name));
+        let (confirmed, fresh) = (node.peer.is_confirmed_in(&name), node.peer.is_fresh(&name));
         let (name, identity) = name_and_identity(node.peer.known(&name).expect("it has just been read"));
         Ok(Compared {
             name,

@@ -128,6 +128,9 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::Forgery => format!("{them} has sent a forged ledger, which takes a changed program"),
         Cause::CatchingUp { documents } => format!("{} still to come from {them}", count(documents, "document")),
         Cause::BacklogElsewhere => format!("a backlog of edits from elsewhere is on its way, through {them}"),
+        Cause::StrandedElsewhere => {
+            format!("edits on {them} have yet to be handed in, and until then their documents may be old here")
+        }
         Cause::Damaged => "documents are damaged on this disk, and no good copy has come yet".into(),
         Cause::Unfit => format!(
             "a document from {them} cannot be applied even when it comes whole, so it is asked for less and less often"

@@ -315,11 +315,11 @@ impl Subscribers {
     }
 
     fn find_states(&mut self, peer: &Inspector) {
-        let confirmed = peer.is_confirmed();
         for Subscriber { found, watches, .. } in self.all.values_mut() {
             for (doc, watch) in watches {
                 let reach = watch.last_saved.iter().map(|&ids| peer.reach(ids)).min();
                 let name = peer.known(&watch.identity).filter(|it| !it.is_trashed).map(|it| it.name);
+                let confirmed = peer.is_confirmed_in(&watch.identity);
                 let state =
                     FromPeer::State { doc: doc.clone(), name, fresh: peer.is_fresh(&watch.identity), confirmed, reach };
                 if watch.told.as_ref() != Some(&state) {

@@ -13,14 +13,18 @@ use crate::identity::PeerId;
 use crate::network::Network;
 use crate::replication::{Replication, fellow_member};
 use crate::time::Time;
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A round tells each neighbour of so many documents, which takes about 25 bytes each.
 const ROUND: Duration = Duration::from_secs(120);
 const DOCS_PER_ROUND: usize = 16;
-/// A neighbour that is new since the start is told only of the last so many.
+/// A neighbour that is new since the start is told of the last so many at once, and of the rest in sweeps.
 const DOCS_AT_FIRST: usize = 4;
+/// A sweep is one round in so many, which is one an hour. Laptops start often, and may have thousands of documents.
+const ROUNDS_PER_SWEEP: usize = 30;
+const FIRST_SWEEP: usize = 5;
 /// How long the other neighbours have to answer.
 const HEARING: Duration = Duration::from_secs(60);
 
@@ -48,8 +52,10 @@ pub(super) struct Comparison {
     /// For each document, the checkpoint since which it has been at rest, and its number in the order of coming to rest.
     rested: BTreeMap<DocId, (Index, usize)>,
     count: usize,
-    /// How far in that count each neighbour has been told.
-    told: BTreeMap<PeerId, usize>,
+    told: BTreeMap<PeerId, Told>,
+    rounds: usize,
+    /// The last document that was swept.
+    swept: Option<DocId>,
     /// Those of this round, so that a base is not loaded for each neighbour.
     hashes: BTreeMap<DocId, ((Index, Revision), [u8; 8])>,
     disputes: BTreeMap<DocId, Dispute>,
@@ -59,6 +65,15 @@ pub(super) struct Comparison {
     undecided: BTreeMap<DocId, [u8; 8]>,
     /// To be sent.
     pub outbox: BTreeMap<PeerId, Vec<Digest>>,
+}
+
+/// What one neighbour has been told, by the documents' numbers in the order of coming to rest.
+struct Told {
+    /// These had come to rest before it was met.
+    skipped: usize,
+    /// How many of those the sweeps have yet to pass.
+    unswept: usize,
+    newest: usize,
 }
 
 struct Dispute {
@@ -85,14 +100,37 @@ impl Comparison {
         self.note_rested(&replica.documents);
         let mut rested = Vec::from_iter(self.rested.iter().map(|(&doc, &(_, number))| (number, doc)));
         rested.sort_unstable();
+        let sweep = self.next_sweep(env);
         for &peer in &neighbours.level {
-            let told = *self.told.entry(peer).or_insert(self.count.saturating_sub(DOCS_AT_FIRST));
-            for &(number, doc) in rested[rested.partition_point(|it| it.0 <= told)..].iter().take(DOCS_PER_ROUND) {
-                self.told.insert(peer, number);
+            let skipped = self.count.saturating_sub(DOCS_AT_FIRST);
+            let unswept = rested.partition_point(|it| it.0 <= skipped);
+            let told = self.told.entry(peer).or_insert(Told { skipped, unswept, newest: skipped });
+            let mut due = Vec::from_iter(sweep.iter().filter(|it| it.0 <= told.skipped).take(told.unswept));
+            told.unswept -= due.len();
+            for news in rested[rested.partition_point(|it| it.0 <= told.newest)..].iter().take(DOCS_PER_ROUND) {
+                told.newest = news.0;
+                due.push(news);
+            }
+            for &(_, doc) in due {
                 let digest = self.digest(env, &mut replica.documents, doc);
                 digest.into_iter().for_each(|digest| self.tell(peer, digest));
             }
         }
+    }
+
+    /// The sweeps go round the documents that are at rest. They begin at another one after each start, so that a laptop which
+    /// never runs for long gets to all of them too.
+    fn next_sweep(&mut self, env: &Env) -> Vec<(usize, DocId)> {
+        self.rounds += 1;
+        if self.rounds % ROUNDS_PER_SWEEP != FIRST_SWEEP || self.rested.is_empty() {
+            return Vec::new();
+        }
+        let anywhere = || env.rng.clone().random_range(0..self.rested.len());
+        let passed = self.swept.map_or_else(anywhere, |last| self.rested.range(..=last).count());
+        let circle = self.rested.iter().cycle().skip(passed).map(|(&doc, &(_, number))| (number, doc));
+        let sweep = Vec::from_iter(circle.take(DOCS_PER_ROUND.min(self.rested.len())));
+        self.swept = sweep.last().map(|it| it.1);
+        sweep
     }
 
     pub fn hear(

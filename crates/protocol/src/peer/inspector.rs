@@ -107,7 +107,12 @@ impl Inspector<'_> {
 
     /// Whether it has caught up, since it started, with members that can vouch for the fleet's text.
     pub fn is_confirmed(&self) -> bool {
-        self.0.readiness.is_confirmed(&self.0.situation())
+        self.0.readiness.is_confirmed(None, &self.0.situation())
+    }
+
+    /// The same for one document, which need not wait for a returning peer's edits to others.
+    pub fn is_confirmed_in(&self, doc: &str) -> bool {
+        self.0.readiness.is_confirmed(self.1.find(self.0, doc), &self.0.situation())
     }
 
     /// Never more than this peer knows for sure.
@@ -291,7 +296,8 @@ impl Inspector<'_> {
         let (peer, documents) = (&*self.0, &self.0.replica.documents);
         let shows_all = |doc| !documents.shows_old_copy(doc) && !documents.previews.hiding().any(|it| it == doc);
         let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.demand.is_wanted(doc), &peer.network);
-        let is_withheld = |doc| peer.links.withhold(Some(doc), &peer.network) || peer.links.holds_back(doc);
+        let is_withheld =
+            |doc| peer.links.withhold(documents.identity(doc), &peer.network) || peer.links.holds_back(doc);
         let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc) && !is_withheld(doc);
         self.1.find(self.0, doc).is_some_and(caught_up) && !is_site_cut_off(self)
     }

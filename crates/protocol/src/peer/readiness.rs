@@ -3,15 +3,17 @@
 //! Catching up with a neighbour proves nothing if that one is stale too. So confirmation begins where enough peers have
 //! [gathered](Gathered::is_enough), and spreads from there along the links. A neighbour's word may date from before an outage,
 //! so a peer must also have what half of the voters have said, since its start, that they hold.
+//!
+//! Stranded text is in no feed. The documents in which another peer shows some at that moment are confirmed only once it has come.
 
 use super::replica::Replica;
 use crate::change::{DocId, Index};
 use crate::council::{Council, CouncilStatus, Testimony};
 use crate::disk_age::DiskAge;
-use crate::identity::PeerSet;
+use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Epoch, EpochKind};
 use crate::network::Network;
-use crate::replication::{Freshness, Gathered, Replication, Witness};
+use crate::replication::{Freshness, Gathered, Replication, Withheld, Witness};
 use crate::time::Time;
 use driftline_text::Version;
 use std::time::Duration;
@@ -36,6 +38,8 @@ enum Company {
 pub(super) struct Readiness {
     /// At some time since the start.
     was_confirmed: bool,
+    /// The documents that it was confirmed without, and that have been withheld ever since.
+    lacks: Withheld,
     /// It has not slept since, so it can confirm others.
     vouches: bool,
     /// Followed only while it does not vouch.
@@ -68,13 +72,32 @@ impl Readiness {
         self.vouches = false;
     }
 
-    pub fn is_confirmed(&self, it: &Situation) -> bool {
+    /// For one document, or with None for all.
+    pub fn is_confirmed(&self, doc: Option<DocId>, it: &Situation) -> bool {
+        self.has_the_fleets_text(it) && !it.is_among(doc, &self.lacks)
+    }
+
+    /// It is confirmed, but for other peers' stranded text.
+    pub fn has_the_fleets_text(&self, it: &Situation) -> bool {
         self.was_confirmed && !it.may_be_old()
+    }
+
+    /// A peer whose stranded text keeps this one from being confirmed.
+    pub fn kept_waiting_by(&self, it: &Situation) -> Option<PeerId> {
+        if it.may_be_old() { it.links.withheld_anywhere(it.network).holder() } else { self.lacks.holder() }
     }
 
     /// What the peer can vouch for by itself.
     pub fn witness(&self, it: &Situation) -> Witness {
         if self.vouches { Witness::Confirmed } else { Witness::Gathered(it.by_itself()) }
+    }
+
+    /// Notes which of the documents that it lacks have come.
+    pub fn follow_withheld(&mut self, links: &Replication, network: &Network) {
+        // A peer that has lost its parent hears of nothing that is withheld.
+        if self.lacks.touches(None) && links.freshness(network).is_some_and(|word| word.behind() == 0) {
+            self.lacks = links.withheld_anywhere(network).still_of(&self.lacks);
+        }
     }
 
     /// Then there is nothing to review.
@@ -106,7 +129,11 @@ impl Readiness {
         let hides_edits = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc))
             || documents.previews.hiding().next().is_some();
         let has_all = it.has_caught_up() && it.is_vouched_for() && it.has_proof() || is_alone;
-        self.vouches = has_all && !it.knows_it_is_behind() && !hides_edits && !self.is_kept_from(now, None, it);
+        let may_lack_its_own = it.may_be_old() && self.is_kept_from(now, None, it);
+        self.vouches = has_all && !it.knows_it_is_behind() && !hides_edits && !may_lack_its_own;
+        if self.vouches && !self.was_confirmed {
+            self.lacks = it.links.withheld_anywhere(it.network);
+        }
         if self.vouches {
             (self.was_confirmed, self.company, self.met) = (true, Company::Nobody, PeerSet::default());
         }
@@ -150,10 +177,10 @@ impl Readiness {
             || !is_current && (is_patient || now < self.among_copies_until || it.is_with_a_council_of_copies())
     }
 
-    /// A neighbour shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
+    /// Another peer shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
     fn is_kept_from(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
         let awaits_shipmate = || now < self.awaits_shipmate_until || it.links.is_behind_a_shipmate(it.network);
-        it.links.withhold(doc, it.network) || it.may_be_old() && awaits_shipmate()
+        it.is_among(doc, &it.links.withheld_anywhere(it.network)) || it.may_be_old() && awaits_shipmate()
     }
 
     fn meets_another(&self, it: &Situation) -> bool {
@@ -209,6 +236,15 @@ impl Situation<'_> {
         let Some(doc) = doc else { return freshness.behind() == 0 };
         let is_other = |name: &String| **name != **self.replica.documents.identity(doc);
         freshness.is_fresh(doc) || freshness.stuck_on().is_some_and(|names| names.iter().all(is_other))
+    }
+
+    /// With None, whether any is. A stranded rename may give any name to another document.
+    fn is_among(&self, doc: Option<DocId>, withheld: &Withheld) -> bool {
+        let Replica { documents, names, .. } = self.replica;
+        withheld.touches(None)
+            && doc.is_none_or(|doc| {
+                withheld.touches(Some(documents.identity(doc))) || withheld.touches(Some(&names.identity()))
+            })
     }
 
     fn knows_it_is_behind(&self) -> bool {

@@ -82,7 +82,7 @@ pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {
             if keeps_all
                 && held >= theirs
                 && damaged.len() <= MOST_DAMAGED
-                && peer.readiness.is_confirmed(&peer.situation())
+                && peer.readiness.has_the_fleets_text(&peer.situation())
             {
                 send(peer, from, Message::Word { nonce, held, damaged });
             }

@@ -159,6 +159,9 @@ impl Reasons<'_, '_> {
         absent.whom.retain(|key| peer.forks.keys().all(|forked| forked != *key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
+        let holder =
+            peer.readiness.kept_waiting_by(&peer.situation()).filter(|&it| peer.network.contact().contains(it));
+        reasons.extend(holder.map(|holder| Cause::StrandedElsewhere.about_peers(ledger.roster(), [holder])));
         // A member that lacks folders may hold the newest checkpoint, and have none of its edits to give.
         let is_behind = peer.replica.documents.progress.held().index < ledger.newest().index;
         let mut others = ledger.roster().members().filter(|it| Some(it.id) != self.me());

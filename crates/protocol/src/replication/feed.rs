@@ -12,7 +12,7 @@ use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
 use super::overlap::Overlap;
 use super::their_parts::BasesInFlight;
-use super::withheld::Withheld;
+use super::withheld::Withholding;
 use super::witness::Witness;
 use crate::catch_up::{Form, NetChange, Remnant, Remnants, cost};
 use crate::change::{DocId, Index};
@@ -86,7 +86,7 @@ pub struct ProgressSent {
     pub owed: Option<(u32, Flow, Vec<DocId>)>,
     /// What this peer could vouch for when it last looked.
     pub witness: Option<Witness>,
-    pub withheld: Withheld,
+    pub withheld: Withholding,
     pub sends_markers: bool,
     /// The checkpoint of which it has all but the markers of its previews.
     pub shown: Index,
@@ -141,7 +141,7 @@ pub struct FeedContext<'a, 'b> {
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,
     pub witness: &'a Witness,
-    pub withheld: &'a Withheld,
+    pub withheld: &'a Withholding,
 }
 
 impl FeedContext<'_, '_> {

@@ -1,8 +1,9 @@
 //! How far this peer is behind a neighbour.
 
-use super::withheld::Withheld;
+use super::withheld::Withholding;
 use super::witness::Witness;
 use crate::change::DocId;
+use crate::selection::Selection;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -29,13 +30,24 @@ pub struct Freshness {
     pub(super) sends_markers: bool,
     pub(super) witness: Option<Witness>,
     /// It outlasts [`Freshness::forget`], since a claim makes feeds start over just before its changes come.
-    pub(super) withheld: Withheld,
+    pub(super) withheld: Withholding,
 }
 
 impl Freshness {
     pub fn update(&mut self, owed: u32, fresh: BTreeSet<DocId>) {
         let most_owed = if owed == 0 { 0 } else { self.most_owed.max(owed) };
-        *self = Freshness { owed: Some(owed), most_owed, fresh, ..Freshness::default() };
+        let withheld = std::mem::take(&mut self.withheld);
+        *self = Freshness { owed: Some(owed), most_owed, fresh, withheld, ..Freshness::default() };
+    }
+
+    /// Keeps what bears on the `held` folders. It follows the rest of the neighbour's word.
+    pub(super) fn note_withheld(&mut self, Withholding { near, anywhere }: Withholding, held: &Selection) {
+        let [near, mut anywhere] = [near, anywhere].map(|it| it.only(|identity| held.covers(identity)));
+        if self.is_being_paid() {
+            // The word that changes have been issued again overtakes them.
+            anywhere = anywhere.with(&self.withheld.anywhere);
+        }
+        self.withheld = Withholding { near, anywhere };
     }
 
     pub fn note_flow(&mut self, flow: Flow) {

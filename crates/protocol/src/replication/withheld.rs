@@ -1,50 +1,77 @@
 //! What a peer shows its users, and cannot send: stranded changes are in no feed until they have been issued again.
 
-use crate::change::DocId;
 use crate::documents::Documents;
+use crate::identity::PeerId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// The word is repeated whenever it changes, and a returning ship can have thousands of such documents.
 const MOST_NAMED: usize = 16;
 
-/// The documents in which a peer, or one above it in the tree, shows stranded changes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Withheld {
-    Named(BTreeSet<DocId>),
-    /// Too many to name, or some that this peer has not heard of.
-    Any,
-}
+/// The documents in which some peers show stranded changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withheld(Option<Shown>);
 
-impl Default for Withheld {
-    fn default() -> Withheld {
-        Withheld::Named(BTreeSet::new())
-    }
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Shown {
+    /// None if they are too many to name.
+    identities: Option<BTreeSet<String>>,
+    /// One of those peers, for `status` to name. A guest has no number.
+    by: Option<PeerId>,
 }
 
 impl Withheld {
-    /// This peer's own, and those from `above`.
-    pub(super) fn of(documents: &Documents, above: Option<&Withheld>) -> Withheld {
-        let Withheld::Named(mut docs) = above.cloned().unwrap_or_default() else { return Withheld::Any };
-        docs.extend(documents.stranded.docs().filter(|&doc| documents.shows_old_copy(doc)).take(MOST_NAMED + 1));
-        if docs.len() > MOST_NAMED { Withheld::Any } else { Withheld::Named(docs) }
+    /// This peer's own.
+    pub(super) fn of(documents: &Documents) -> Withheld {
+        let docs = documents.stranded.docs().filter(|&doc| documents.shows_old_copy(doc)).take(MOST_NAMED + 1);
+        Withheld::new(Some(docs.map(|doc| documents.identity(doc).to_string()).collect()), documents.me())
     }
 
-    pub(super) fn from_names(names: Option<Vec<String>>, documents: &Documents) -> Withheld {
-        let docs = names.and_then(|names| {
-            let held = names.iter().filter(|name| documents.holding.selection().covers(name));
-            held.map(|name| documents.catalog.find(name)).collect()
-        });
-        docs.map_or(Withheld::Any, Withheld::Named)
+    fn new(identities: Option<BTreeSet<String>>, by: Option<PeerId>) -> Withheld {
+        let identities = identities.filter(|it| it.len() <= MOST_NAMED);
+        Withheld(identities.as_ref().is_none_or(|it| !it.is_empty()).then_some(Shown { identities, by }))
     }
 
-    pub(super) fn names(&self, documents: &Documents) -> Option<Vec<String>> {
-        let Withheld::Named(docs) = self else { return None };
-        Some(docs.iter().map(|&doc| documents.identity(doc).to_string()).collect())
+    /// Those of both.
+    pub(super) fn with(self, other: &Withheld) -> Withheld {
+        let Some(ours) = self.0 else { return other.clone() };
+        let Some(theirs) = &other.0 else { return Withheld(Some(ours)) };
+        let identities = ours.identities.zip(theirs.identities.as_ref()).map(|(ours, theirs)| &ours | theirs);
+        Withheld::new(identities, ours.by.max(theirs.by))
     }
 
-    /// Whether it may be something of this document, or with None of any.
-    pub fn touches(&self, doc: Option<DocId>) -> bool {
-        let Withheld::Named(docs) = self else { return true };
-        doc.map_or(!docs.is_empty(), |doc| docs.contains(&doc))
+    /// Only those that pass the test, if they are named.
+    pub(super) fn only(self, passes: impl Fn(&str) -> bool) -> Withheld {
+        let Some(Shown { identities, by }) = self.0 else { return self };
+        Withheld::new(identities.map(|all| all.into_iter().filter(|it| passes(it)).collect()), by)
     }
+
+    /// Those that were among the `earlier` ones too.
+    pub fn still_of(self, earlier: &Withheld) -> Withheld {
+        match (self.0, &earlier.0) {
+            (None, _) | (_, None) => Withheld(None),
+            (Some(Shown { identities: None, by }), Some(earlier)) => Withheld::new(earlier.identities.clone(), by),
+            (now, _) => Withheld(now).only(|identity| earlier.touches(Some(identity))),
+        }
+    }
+
+    /// Whether it may be something of the document with this identity, or with None of any.
+    pub fn touches(&self, identity: Option<&str>) -> bool {
+        let names_it = |it: &Shown| it.identities.as_ref().zip(identity).is_none_or(|(all, one)| all.contains(one));
+        self.0.as_ref().is_some_and(names_it)
+    }
+
+    /// A peer that shows some.
+    pub fn holder(&self) -> Option<PeerId> {
+        self.0.as_ref()?.by
+    }
+}
+
+/// What one neighbour says of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withholding {
+    /// By the sender, or a peer above it in the tree. Those documents are not fresh.
+    pub near: Withheld,
+    /// By any peer on the sender's side of the link. Those are not confirmed after a start.
+    pub anywhere: Withheld,
 }

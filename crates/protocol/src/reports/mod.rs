@@ -15,6 +15,7 @@ mod cases;
 mod company;
 mod given_up;
 mod judge;
+mod kept;
 mod listen;
 mod log;
 mod looks;

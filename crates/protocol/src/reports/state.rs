@@ -5,6 +5,7 @@ use super::aliases::Aliases;
 use super::cases::Cases;
 use super::company::Company;
 use super::judge::{is_in_a_write_off, is_undone};
+use super::kept::Kept;
 use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
 use super::receipts::Receipts;
@@ -38,6 +39,7 @@ pub struct Reports {
     /// The deletes that were issued again.
     pub rivalled: Rivalled,
     pub(super) log: ReportLog,
+    pub(super) kept: Kept,
     pub(super) absence: Absence,
     pub(super) cases: Cases,
     pub(super) done: DoneSinceStart,
@@ -66,6 +68,7 @@ impl Reports {
             losses: Losses::load(&mut env.store),
             rivalled: Rivalled::load(&mut env.store),
             log: ReportLog::default(),
+            kept: Kept::load(&mut env.store),
             absence: Absence::default(),
             aliases: Aliases::load(&mut env.store),
             cases: Cases::load(&mut env.store),
@@ -84,6 +87,7 @@ impl Reports {
             }
             let doc =
                 documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, First(report.ids)));
+            let doc = doc.filter(|_| !self.kept.has(documents, First(report.ids)));
             if self.losses.is_void(First(report.ids)) {
                 (report.outcome, report.moved_by) = (Outcome::Absent, None);
             } else if doc.is_some_and(|doc| !documents.presence(doc).has_come()) {

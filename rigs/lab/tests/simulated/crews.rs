@@ -6,6 +6,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::Outcome;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Region};
+use driftline_protocol::wait::Cause;
 use driftline_rules::Rule;
 use driftline_text::Splice;
 use rand::rngs::SmallRng;
@@ -596,8 +597,7 @@ fn so_is_it_if_it_typed_inside_anothers_passage_that_has_moved() {
 }
 
 #[test]
-#[should_panic(expected = "it was never removed")]
-fn known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted() {
+fn a_members_edit_beside_stranded_text_keeps_its_place_though_its_anchor_is_deleted() {
     let (mut fleet, [base, _]) = a_members_anchor_goes_while_its_edit_waits();
     assert!(fleet.text(base).contains(" Hail. Sun."), "it was never removed");
 }
@@ -1360,8 +1360,7 @@ fn no_delete_ashore_outdates_a_claim() {
 }
 
 #[test]
-#[should_panic(expected = "it is confirmed without the ice")]
-fn known_issue_a_peer_is_confirmed_without_stranded_text_in_another_branch_of_the_tree() {
+fn a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree() {
     let [base, ship, camp] = [0, 1, 2];
     let plan = Plan { site_kbit: vec![10_000, 16, 352], audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "Day 1. Fog.") };
     let mut fleet = Fleet::new(plan);
@@ -1370,11 +1369,17 @@ fn known_issue_a_peer_is_confirmed_without_stranded_text_in_another_branch_of_th
     fleet.append(ship, " Ice.");
     remove_and_outrun(&mut fleet, &[ship]);
     fleet.append(base, &crate::returns::noise(1, 400_000));
+    fleet.create(base, "notes");
     fleet.settle();
     fleet.heal();
     fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
     fleet.stop(camp);
     fleet.start(camp);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |it| it.is_confirmed_in("notes")) == Some(true));
+    assert!(!fleet.read(camp, Fleet::LOG).unwrap().confirmed, "only the log waits for the ship");
+    let key = fleet.inspect(ship, |it| it.ledger().unwrap().roster().get(it.me().unwrap()).unwrap().profile.key);
+    let waits = fleet.inspect(camp, |it| it.waits()).unwrap();
+    assert!(waits.iter().any(|it| it.reason == Cause::StrandedElsewhere.about(key)), "{waits:?}");
     fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |it| it.is_confirmed()) == Some(true));
     assert!(fleet.text(camp).contains(" Ice."), "it is confirmed without the ice");
 }

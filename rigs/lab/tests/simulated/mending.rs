@@ -841,6 +841,36 @@ fn an_exact_from_before_a_write_off_becomes_absent() {
 }
 
 #[test]
+fn an_edit_that_a_write_off_has_kept_is_neither_absent_nor_in_doubt_once_its_text_is_deleted() {
+    let (mut fleet, [base, hut, ship, camp, bo]) = Fleet::with_text([0, 1, 2, 3, 4], "wind");
+    fleet.seat(base, &[base, hut]);
+    fleet.isolate(&[bo]);
+    let request = Request::Append { doc: Fleet::LOG.into(), id: "ice".into(), text: " Ice.".into() };
+    let saved = fleet.ask(bo, &request);
+    fleet.agree(base, Order::Remove(vec![bo]));
+    fleet.stop(ship);
+    fleet.heal();
+    fleet.settle();
+    fleet.stop(camp);
+    fleet.append(base, &crate::lost_cut::readings());
+    fleet.settle();
+    fleet.stop(bo);
+    crate::lost_cut::lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+    assert_eq!(crate::lost_cut::write_offs(&mut fleet, base), Some(1));
+    [ship, bo].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    fleet.delete(base, " Ice.");
+    fleet.settle();
+    restart(&mut fleet, bo);
+    assert_eq!(fleet.reports(bo)[0].outcome, Outcome::Exact);
+    assert_eq!(fleet.ask(bo, &request), saved);
+}
+
+#[test]
 fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
     let mut moves = 0;
     for seed in 0..16 {

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `a_member_that_types_beside_stranded_text_is_not_reported` and `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `a_member_that_types_beside_stranded_text_is_not_reported` and `known_issue_a_members_edit_beside_stranded_text_is_reported_if_its_anchor_is_deleted` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** A camp had shown an edit that was typed after a thief's. It heard of the revocation from a hut, with the council out of reach, and typed at the
 other end of the document. An hour later the hut still lacked that. Once the council was in reach the edit arrived, with a report, though the camp was never removed. That breaks S2, S6 and T4.
@@ -21,7 +21,7 @@ characters that the fleet lacks, or a carrier that lacks it would pass it. It is
 
 **Tried.** It is still reported, against T4, if it is `moved`: its anchor was deleted while it waited, or went along with text whose anchor was. To keep quiet about that too, unless the member saw it change sides,
 broke T3 in 1 run of 12 (374784828): the edit had really passed text that the shore put before its deleted anchor. A true report is better than that.
-The marker is often still there, so a carrier could put the edit nearer to it. That changes where every moved edit goes, and was not built.
+The marker is often still there, and the edit [now keeps its place by that](stranded-edit-passed-text-before-its-marker.md). It is reported all the same.
 
 The longer the council is away, the more this is. With four sites typing at random for ten minutes, and the voter typing by itself, each member had 20 to 80 edits `moved`. In one of those two runs the judge also found no single order
 for all characters, deleted ones included, because a quiet edit had followed a moved one. No two characters were seen to change sides.

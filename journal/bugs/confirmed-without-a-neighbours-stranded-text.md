@@ -15,7 +15,7 @@ Nor did it know that its disk had been emptied: that shows by its row, and a rem
 A disk that may be old also waits until each linked shipmate has been admitted, and has sent what it has. The disk of a peer that has been removed, and holds no checkpoint, now counts as one.
 
 **Cost.** A byte or two in each word on what is owed, and the names. A peer that starts beside a returning ship is not confirmed until that ship's edits are home, and if its disk is old its reads wait for up to four minutes. An old disk on a ship that returns is confirmed half a minute after the last admission.
-Beyond 16 such documents none is named, and none is `fresh`. Text on a laptop that has no link to this peer or one above it, or on a removed one at another site, is still not waited for.
+Beyond 16 such documents none is named, and none is `fresh`. Text elsewhere in the tree was [waited for later](confirmed-without-text-in-another-branch.md). A removed laptop at another site is not: to wait for nothing of it is what a removal is for.
 
 **Runs after the fix**, one each, whose timing is not seeded. 254048817 passed. The tester's `x_olddarker` 9001 and 9002 no longer broke F3, and still [broke T4](bystander-waits-for-a-claim.md).
 

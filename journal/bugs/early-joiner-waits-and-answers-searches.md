@@ -8,4 +8,4 @@
 **How it showed.** As `F1/comes-back` and `F3/catches-up-first`. The newcomer had the ledger after two real seconds, but became a member only after 106, which is 35 minutes on its clock. Meanwhile it answered searches.
 
 **Cause.** Not traced. Partitions and other mishaps struck while it waited, on a machine with a load of up to 125.
-The searches are probably right: M12 lets a newcomer read before it is admitted, while F3 and its check still say that a joining peer answers nothing.
+M12 lets a newcomer read before it is admitted, so [the check of its searches was wrong](../changed-checks/searches-of-a-guest.md).

@@ -12,6 +12,5 @@ A guest's `join` now refuses another fleet's ticket. A ticket from sea counts it
 
 **Open.** Each has a `known_issue_` test in that file. None loses text, and a new invitation from a member ends each.
 
-- A removed crew's guest is cut off, and a removed operator cannot invite. A removed peer is no part of the tree, so it has no children, and no route to an inviter.
 - An unused ticket from sea is refused if its inviter is retired first. The ledger takes no new signature from a retired key.
 - An unused ticket from sea gives no reading after a short contact, since the council then counts its uses.

@@ -42,19 +42,15 @@ def restart_beside_a_slow_return(has_edit=True):
         ship.start()
         until("it is admitted", lambda: ship.standing("ship") == "member" and ship.status()["in_contact"] == 3)
         stop(base, camp); start(base, camp)
-        began = time.time()
-        ok = soon(lambda: base.status()["confirmed"] and camp.status()["confirmed"], 40)
+        ok = soon(lambda: all(p.call(path("notes"))["confirmed"] for p in (base, camp)), 40)
+        expect(ok, "a document that the ship has not edited is not confirmed in 400 s of its clock")
         for p in base, camp:
-            if not p.status()["confirmed"]:
-                note(p.name, p.cli("status", check=False), {k: v for k, v in p.call(path("notes")).items()})
+            status, log = p.cli("status", check=False), p.call(path("log"))
+            if has_edit and "At sea." not in log["text"]:
+                expect(not log["confirmed"], f"{p.name} confirms the log without the ship's edit")
+                expect("edits on ship" in " ".join(status.split()), f"{p.name} does not name the ship: {status}")
         (base.root / "in").mkdir(); (base.root / "in" / "notes").write_text("a\nb\n")
-        try:
-            note("import:", base.cli("import", base.root / "in", "--replace"))
-        except Refused as why:
-            note("import refused:", why)
-        soon(lambda: base.status()["confirmed"] and camp.status()["confirmed"], 200)
-        note(f"confirmed after {time.time() - began:.0f} s", brief(base)["base"]["confirmed"], brief(camp)["camp"]["confirmed"])
-        expect(ok, "not confirmed in 400 s of its clock")
+        base.cli("import", base.root / "in", "--replace")
 
 
 def old_disk_beside_a_slow_return(flaps=True):

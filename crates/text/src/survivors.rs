@@ -20,7 +20,7 @@ pub struct Survivors {
     seen: Ranked,
     /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
     additions: BTreeMap<u64, Id>,
-    /// Those of them that stand just before a marker which both copies have, by that marker's rank.
+    /// Those of them that stand just before a character which both copies have, by its rank. They count if that is deleted.
     before_markers: BTreeMap<u64, Id>,
 }
 
@@ -80,7 +80,7 @@ impl Survivors {
                     passed = passed.max(rank + part.len);
                     continue;
                 }
-                let before = addition.take().filter(|&(_, passed)| !piece.is_live() && passed <= rank);
+                let before = addition.take().filter(|&(_, passed)| passed <= rank);
                 self.before_markers.extend(before.map(|(last, _)| (rank, last)));
                 passed = if piece.is_live() { 0 } else { passed };
             }

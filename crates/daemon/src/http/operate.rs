@@ -11,9 +11,10 @@ use axum::extract::{Query, State};
 use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::random;
+use driftline_protocol::api::State as PeerState;
 use driftline_protocol::identity::{Invitation, PeerId, looks_like_a_key};
 use driftline_protocol::ledger::Rights;
-use driftline_protocol::ledger::{EpochKind, Ledger, Motion};
+use driftline_protocol::ledger::{Denial, EpochKind, Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -212,7 +213,8 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
         let ledger = node.ledger()?;
         let peers = whom.find(ledger.roster(), None)?;
         let foreseen = foresee(node, ledger, &whom::widened(ledger, node.peer.me(), &peers, with_invited));
-        Ok((Order { whom, peers, names: foreseen.names.clone(), with_invited, reason }, foreseen))
+        let (names, epoch) = (foreseen.names.clone(), Some(ledger.epoch()));
+        Ok((Order { whom, peers, names, with_invited, reason, epoch }, foreseen))
     });
     let (order, foreseen) = look.await?;
     if preview {
@@ -220,8 +222,8 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
     }
     let unsaved = |error| Code::DiskFailed.because(format!("nothing is changed, and you must ask again; {error:#}"));
     let outlook = "though it may still agree: this peer goes on asking, and `driftline status` shows the order";
-    if !app.orders.accept(&order).await.map_err(unsaved)? {
-        return ask(&app, wait, put_to_council(&app, &order), outlook).await.map(Json);
+    if let Some(earlier) = app.orders.accept(&order).await.map_err(unsaved)? {
+        return ask(&app, wait, put_to_council(&app, &earlier, true), outlook).await.map(Json);
     }
     let (tell, told) = oneshot::channel();
     tokio::spawn(pursue(app.clone(), order, Some(tell)));
@@ -232,10 +234,17 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
 /// Asks until the order is decided. Its request, if that lasts, is told how the first try ended.
 pub(super) async fn pursue(app: App, order: Order, mut request: Option<oneshot::Sender<Result<Expelled, Problem>>>) {
     loop {
-        let outcome = put_to_council(&app, &order).await;
-        let refusal = outcome.as_ref().err().filter(|problem| problem.status < 500);
-        let is_decided = outcome.is_ok() || refusal.is_some();
+        let outcome = put_to_council(&app, &order, request.is_none()).await;
         let waiting = request.take().filter(|request| !request.is_closed());
+        let mut refusal = outcome.as_ref().err().filter(|problem| problem.status < 500);
+        if waiting.is_none()
+            && refusal == Some(&Code::Denied.because(Denial::NotMember))
+            && !is_out_for_good(&app).await
+        {
+            // A removed peer returns by itself.
+            refusal = None;
+        }
+        let is_decided = outcome.is_ok() || refusal.is_some();
         if is_decided {
             let now = app.engine.glance(|node| Ok(node.clock.wall().unix_seconds)).await.unwrap_or(u64::MAX);
             let untold = refusal.filter(|_| waiting.is_none()).map(|problem| (problem.detail.clone(), now));
@@ -251,11 +260,30 @@ pub(super) async fn pursue(app: App, order: Order, mut request: Option<oneshot::
     }
 }
 
-async fn put_to_council(app: &App, order: &Order) -> Result<Expelled, Problem> {
+async fn is_out_for_good(app: &App) -> bool {
+    let look = app.engine.glance(|node| Ok(node.peer.state()));
+    matches!(look.await, Ok(PeerState::Retired | PeerState::Revoked))
+}
+
+/// What an earlier try has done, if that was a removal.
+async fn earlier_removal(app: &App, order: Order) -> Result<Option<Expelled>, Problem> {
+    let look = app.engine.inspect(move |node| {
+        let ledger = node.ledger()?;
+        let done = || Expelled { obstacle: None, ..foresee(node, ledger, &order.peers) };
+        Ok(order.has_removed(ledger, node.peer.me()).then(done))
+    });
+    look.await
+}
+
+async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Expelled, Problem> {
     let Order { whom, peers, with_invited, reason, .. } = order.clone();
     let event = whom.event;
-    if !whom.are_all_keys() {
+    // Once this is decided, the ledger here is up to date, and the council hears no earlier try.
+    if was_tried || !whom.are_all_keys() {
         app.engine.submit(no_change()).await?;
+    }
+    if was_tried && let Some(done) = earlier_removal(app, order.clone()).await? {
+        return Ok(done);
     }
     let look = app.engine.inspect(move |node| {
         let ledger = node.ledger()?;
@@ -280,7 +308,7 @@ async fn put_to_council(app: &App, order: &Order) -> Result<Expelled, Problem> {
     let (epoch, invited) = after.await?;
     if with_invited && !invited.is_empty() {
         // These joined while the council was deciding.
-        return Box::pin(put_to_council(app, order)).await;
+        return Box::pin(put_to_council(app, order, false)).await;
     }
     Ok(Expelled { epoch, obstacle: None, invited, ..expelled })
 }

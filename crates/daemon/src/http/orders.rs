@@ -7,14 +7,14 @@ use crate::cli::words::list;
 use anyhow::Result;
 use driftline_node::Folder;
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::ledger::EpochKind;
+use driftline_protocol::ledger::{EpochKind, Ledger};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 /// How long `status` tells of an order that was refused after its request had ended.
 const REFUSAL_SHOWN_SECONDS: u64 = 7 * 86_400;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Order {
     pub whom: Whom,
     /// Whom those words meant when the order was given.
@@ -22,6 +22,9 @@ pub(super) struct Order {
     pub names: Vec<String>,
     pub with_invited: bool,
     pub reason: String,
+    /// The newest that this peer had read when it accepted the order. Format 10 did not record that.
+    #[serde(default)]
+    pub epoch: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,24 +56,24 @@ impl Orders {
         (Orders { folder, book: Mutex::new(book) }, undecided)
     }
 
-    /// Says whether it is new, and not the repeat of one that is still undecided.
-    pub async fn accept(&self, order: &Order) -> Result<bool> {
+    /// Returns the undecided order that it repeats, if any.
+    pub async fn accept(&self, order: &Order) -> Result<Option<Order>> {
         let mut book = self.book.lock().await;
-        if book.undecided.contains(order) {
-            return Ok(false);
+        if let Some(earlier) = book.undecided.iter().find(|it| it.is_like(order)) {
+            return Ok(Some(earlier.clone()));
         }
         let mut next = Book { is_unreadable: false, ..book.clone() };
         next.refused.retain(|it| (it.order.whom.event, &it.order.peers) != (order.whom.event, &order.peers));
         next.undecided.push(order.clone());
         self.save(&next)?;
         *book = next;
-        Ok(true)
+        Ok(None)
     }
 
     /// The `untold` reason and time are those of a refusal that no request is waiting to hear.
     pub async fn close(&self, order: Order, untold: Option<(String, u64)>) {
         let mut book = self.book.lock().await;
-        book.undecided.retain(|it| *it != order);
+        book.undecided.retain(|it| !it.is_like(&order));
         book.refused.extend(untold.map(|(why, at)| Refusal { order, why, at }));
         if let Err(error) = self.save(&book) {
             tracing::warn!("a decided order may be given again at the next start: {error:#}");
@@ -101,6 +104,18 @@ impl Orders {
 }
 
 impl Order {
+    /// Whether operator `me` has had this removal agreed since it accepted the order. The peers may have returned meanwhile.
+    pub fn has_removed(&self, ledger: &Ledger, me: Option<PeerId>) -> bool {
+        let since = ledger.history().iter().filter(|it| self.epoch.is_some_and(|epoch| it.number > epoch));
+        let mut removals = since.filter(|it| it.event == EpochKind::Removed && it.by == me && it.reason == self.reason);
+        self.whom.event == EpochKind::Removed && removals.any(|it| it.peers.iter().any(|it| self.peers.contains(it)))
+    }
+
+    fn is_like(&self, other: &Order) -> bool {
+        (&self.whom, &self.peers, self.with_invited, &self.reason)
+            == (&other.whom, &other.peers, other.with_invited, &other.reason)
+    }
+
     fn title(&self) -> String {
         let verb = match self.whom.event {
             EpochKind::Revoked => "Revoke",

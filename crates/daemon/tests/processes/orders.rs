@@ -2,7 +2,7 @@
 
 use crate::council::hears_of;
 use crate::fleet::join;
-use crate::station::{fleet, until};
+use crate::station::{Station, fleet, until};
 
 #[tokio::test]
 async fn an_accepted_revocation_outlasts_its_request_and_a_restart() {
@@ -37,4 +37,42 @@ async fn a_revocation_names_a_thief_s_guests_and_can_take_them_too() {
     assert!(ada.says("revoke thief").contains("still in the fleet: guest and third"));
     assert!(ada.says("revoke thief --with-invited").contains("guest and third"));
     ada.reaches("it is alone", |status| status.member_count == 1).await;
+}
+
+async fn are_decided(operator: &Station) {
+    until("it is decided", async || (!operator.says("status").contains("yet to decide")).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_removal_whose_answer_a_restart_has_taken_is_not_done_again() {
+    let [mut ada, mut bo, cy] = fleet(["ada", "bo", "cy"], "one").await;
+    ada.says("voters bo");
+    hears_of(&ada, &["bo"]).await;
+    let before = ada.status().await.epoch;
+    bo.stop();
+    ada.refuses("remove cy --wait 1s", "goes on asking");
+    let undecided = ada.folder.orders().unwrap().unwrap();
+    bo.start().await;
+    cy.reaches("it is removed, and back", |status| status.epoch == before + 2).await;
+    ada.stop();
+    ada.folder.save_orders(&undecided).unwrap();
+    ada.start().await;
+    are_decided(&ada).await;
+    assert_eq!(ada.status().await.epoch, before + 2);
+}
+
+#[tokio::test]
+async fn a_revocation_outlasts_the_removal_of_its_operator() {
+    let [mut ada, _bo] = fleet(["ada", "bo"], "one").await;
+    ada.says("voters ada");
+    let mut ship = join("ship", &ada.says("invite --operator"), "").await;
+    ship.says("status --wait");
+    ada.stop();
+    ship.refuses("revoke bo --wait 1s", "goes on asking");
+    ship.stop();
+    ada.start().await;
+    ada.says("remove ship");
+    ship.start().await;
+    are_decided(&ship).await;
+    assert!(ada.says("members").lines().any(|line| line.starts_with("bo") && line.contains("revoked")));
 }

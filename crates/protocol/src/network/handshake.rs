@@ -136,7 +136,9 @@ impl Handshake {
             None if takes_turns && self.guests.hold_back(now, neighbours, from, end.site) => true,
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
-        let may_host = neighbours.topology.me().is_some() || neighbours.topology.may_be_told(&from);
+        let may_host = neighbours.topology.me().is_some()
+            || neighbours.topology.may_be_told(&from)
+            || neighbours.topology.may_be_a_guest(&from);
         if !may_host || makes_cycle || is_one_too_many || (neighbours.is_silent && self.is_elsewhere(end)) {
             return None;
         }

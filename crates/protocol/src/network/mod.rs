@@ -122,6 +122,11 @@ impl Network {
         self.upkeep.recognise(now, &mut self.neighbours, key);
     }
 
+    /// Whether this peer keeps tickets that no council has heard of.
+    pub(crate) fn set_has_guests(&mut self, has_guests: bool) {
+        self.neighbours.topology.has_guests = has_guests;
+    }
+
     /// The guest on this link is vouched for, so it counts as a contact until the roster changes.
     pub(crate) fn trust_guest(&mut self, id: LinkId) {
         let Neighbours { links, topology, .. } = &mut self.neighbours;

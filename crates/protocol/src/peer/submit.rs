@@ -80,6 +80,14 @@ impl Peer {
                 (_, None) => {}
                 (_, Some(_)) => return,
             }
+        } else if let Some(me) = self.me().filter(|me| !me.standing.is_final()).map(|me| me.id)
+            && let Some(ledger) = self.council.ledger()
+            && let Motion::Join { proof, .. } = applicant.motion
+            && let Some(question) = applicant.question.as_mut().filter(|it| it.inviter == me)
+            // A removed peer can pass nothing on, but still lets its own guests read.
+            && !question.raise(self.env.now, ledger, proof)
+        {
+            deny(self, link, Denial::BadTicket);
         }
         self.submissions.applicants.insert(link, applicant);
     }

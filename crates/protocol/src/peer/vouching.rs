@@ -54,6 +54,10 @@ pub(super) fn advance(peer: &mut Peer) {
 }
 
 fn send(peer: &mut Peer, to: PeerId, message: Message) {
+    if peer.me().is_some_and(|me| me.id == to && !me.is_member()) {
+        // The network routes nothing for a removed peer, not even to itself.
+        return hear(peer, to, &store::encode(&message));
+    }
     mail::send(&mut peer.network, to, Addressee::Vouching, store::encode(&message));
 }
 

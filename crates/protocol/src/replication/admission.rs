@@ -48,7 +48,9 @@ fn review_trust(
     let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
     (link.neighbour, link.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
     let trust = match theirs {
-        Some(Standing::Member) if link.is_vouched && link.upward && ours.is_none() => Trust::VouchingHost,
+        Some(Standing::Member | Standing::Removed) if link.is_vouched && link.upward && ours.is_none() => {
+            Trust::VouchingHost
+        }
         Some(theirs) => Trust::between(ours, theirs),
         None if link.is_vouched && !link.upward => {
             cx.network.trust_guest(link.id());

@@ -150,8 +150,7 @@ impl Feed {
             || self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1, &told.2) != (count, &flow, &fresh))
         {
             let names = fresh.iter().map(|&doc| turn.cx.docs.identity(doc).to_string()).collect();
-            let withheld = turn.withheld.anywhere.touches(None).then(|| turn.withheld.clone());
-            let witness = turn.witness.clone();
+            let (withheld, witness) = (turn.withheld.clone(), turn.witness.clone());
             turn.send(&Message::Owed { count, flow: flow.clone(), fresh: names, withheld, witness, sends_markers });
             self.told.owed = Some((count, flow, fresh));
         }

@@ -4,7 +4,8 @@
 //! whether it was among those. So the peer looks as soon as it holds the write-off's checkpoint. It has not acknowledged
 //! that yet, so no later delete has been purged.
 
-use super::state::Reports;
+use super::log::ReportLog;
+use super::losses::Losses;
 use crate::change::Index;
 use crate::documents::Documents;
 use crate::env::Env;
@@ -34,26 +35,24 @@ impl Kept {
         let later = documents.progress.write_offs(self.through, documents.progress.newest().index);
         self.characters.touches(ids) && !later.iter().any(|it| it.ids.touches(documents.renumberings.current(ids)))
     }
-}
 
-impl Reports {
     /// It loads only the documents in which a report or a retry would otherwise be in doubt.
-    pub(super) fn note_kept(&mut self, env: &mut Env, documents: &mut Documents) {
-        let passed = documents.progress.write_offs(self.kept.through, documents.progress.held().index);
+    pub(super) fn look(&mut self, env: &mut Env, documents: &mut Documents, log: &mut ReportLog, losses: &Losses) {
+        let passed = documents.progress.write_offs(self.through, documents.progress.held().index);
         let Some(through) = passed.last().map(|it| it.index) else { return };
         let own = Version::from_iter(passed.iter().flat_map(|it| it.ids.spans()).filter(|&it| documents.is_ours(it)));
         let first = documents.renumberings.all_first(own.clone());
-        let reports = self.log.read(&mut env.store, documents).into_iter().filter(|it| first.touches(First(it.ids)));
+        let reports = log.read(&mut env.store, documents).into_iter().filter(|it| first.touches(First(it.ids)));
         let mut docs = BTreeSet::from_iter(reports.filter_map(|it| documents.catalog.find(&it.doc)));
-        docs.extend(documents.catalog.docs().filter(|&doc| own.spans().any(|it| self.losses.is_in_doubt(doc, it))));
+        docs.extend(documents.catalog.docs().filter(|&doc| own.spans().any(|it| losses.is_in_doubt(doc, it))));
 
-        let mut characters = self.kept.characters.without(&first);
+        let mut characters = self.characters.without(&first);
         for doc in docs {
             if let Some(copy) = documents.presence(doc).has_come().then(|| documents.fleet_copy(env, doc)).flatten() {
                 characters.merge(&documents.renumberings.all_first(copy.rivals(|_| true).present.intersection(&own)));
             }
         }
-        self.kept = Kept { through, characters };
-        env.store.save(SLOT, &self.kept);
+        *self = Kept { through, characters };
+        env.store.save(SLOT, self);
     }
 }

@@ -132,7 +132,7 @@ impl Reports {
 
     /// Takes the looks that are due, even if the peer has been removed again. One that can never return goes by what it has.
     pub fn take_looks(&mut self, env: &mut Env, documents: &mut Documents) {
-        self.note_kept(env, documents);
+        self.kept.look(env, documents, &mut self.log, &self.losses);
         self.open_carried(&mut env.store, documents);
         let due = if self.absence.for_good.is_some() { self.cases.docs().collect() } else { self.cases.due(documents) };
         if !due.is_empty() {

@@ -167,6 +167,17 @@ fn a_lone_paste_crosses_a_narrow_path() {
 }
 
 #[test]
+fn a_paste_crosses_a_path_that_is_narrower_than_any_should_be() {
+    for mtu in [296, 400, 512] {
+        let mut fleet = Fleet::formed(1, &[SHORE, Site { link: CERTUS, ..SHIP.of(1) }], Load::Idle);
+        fleet.fabric.set_mtu(1, mtu);
+        let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
+        fleet.node_mut(1).send(now, link, 4000);
+        fleet.run_until(secs(120), |fleet| fleet.node(0).received_bytes == 4000);
+    }
+}
+
+#[test]
 fn a_link_comes_up_on_a_narrow_path_and_a_paste_holds_nothing_up_for_long() {
     let ship = Site { peers: 1, link: CERTUS, configured_kbit: 0, has_addresses: false, ..SHORE };
     let mut fleet = Fleet::stopped(1, &[SHORE, ship], Load::Stream(100));

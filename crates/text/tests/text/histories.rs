@@ -71,27 +71,35 @@ fn stranded_edits_are_reissued_as_the_model_does() {
         fleet.run(400);
         let new = &mut fleet.replicas[0];
         let settled = fleet.checkpoints[new.purged].cut.clone();
-        let carrying = Carrying { settled: settled.clone(), ..Carrying::default() };
+        let carried = old.log[shared..].iter().map(Edit::span).collect();
+        let carrying = Carrying { settled, carried, ..Carrying::default() };
         // In two goes, so that the second finds some of its old neighbours re-issued already.
         for stranded in old.log[shared..].chunks(25) {
             for (original, result) in
                 stranded.iter().zip(new.document.reanchor(&old.document, stranded, &carrying).unwrap())
             {
-                check_reissue(&old.naive, &mut new.naive, &settled, original, result);
+                check_reissue(&old.naive, &mut new.naive, &carrying, original, result);
             }
             assert_eq!(new.document.text(), new.naive.text());
+            assert!(new.document.reordered(&old.document).is_empty());
             new.document.check_invariants();
         }
     });
 }
 
-fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edit, edit: Edit) {
+fn check_reissue(old: &Naive, new: &mut Naive, carrying: &Carrying, original: &Edit, edit: Edit) {
+    let Carrying { settled, carried, .. } = carrying;
     assert_eq!(edit.span(), original.span());
     let live: Version = new.live().map(|item| Span::from(item.id)).collect();
     let (named, originally): (Version, Version) = (edit.names().collect(), original.names().collect());
     if let Edit::Insert { id, anchor, .. } = edit {
         let left: Vec<Id> = old.0.iter().map(|item| item.id).take_while(|&other| other != id).collect();
-        assert_eq!(anchor, left.into_iter().rfind(|&id| live.contains(id)));
+        let nearest = left.iter().copied().rfind(|&id| live.contains(id));
+        // It also stays behind the newer text that stands before any marker on its left.
+        let start = new.0.iter().position(|item| Some(item.id) == nearest).map_or(0, |at| at + 1);
+        let rest = Vec::from_iter(new.0[start..].iter().map(|item| item.id).filter(|&id| !carried.contains(id)));
+        let passed = &rest[..rest.iter().rposition(|id| left.contains(id)).unwrap_or(0)];
+        assert_eq!(anchor, passed.iter().copied().rfind(|&id| live.contains(id)).or(nearest));
     } else {
         let kept = Version::from_iter(new.0.iter().map(|item| Span::from(item.id)).chain(settled.spans()));
         assert_eq!(named, kept.intersection(&originally));

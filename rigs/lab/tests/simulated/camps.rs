@@ -153,6 +153,21 @@ fn a_camp_is_told_that_its_rename_has_lost_to_a_move_out_of_its_folders() {
 }
 
 #[test]
+fn a_document_that_is_moved_into_a_chosen_folder_is_arriving_until_it_has_come() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    append(&mut fleet, BASE, CREW, &crate::returns::noise(1, 100_000));
+    fleet.settle();
+    rename(&mut fleet, BASE, CREW, "ice/crew");
+    // This edit follows the rename, so a camp that shows it has heard of that.
+    append(&mut fleet, BASE, ICE, " Moved.");
+    fleet.run_to_the_moment(|fleet| text(fleet, camp, ICE).unwrap().contains(" Moved."));
+    let is_arriving = |fleet: &mut Fleet| fleet.inspect(camp, |it| Folders(it).awaits_chosen()).unwrap();
+    assert!(is_arriving(&mut fleet));
+    fleet.run_to_the_moment(|fleet| !is_arriving(fleet));
+    assert!(fleet.inspect(camp, |it| it.by_name().peek("ice/crew").is_ok_and(|it| it.len() > 100_000)).unwrap());
+}
+
+#[test]
 fn a_camp_drops_a_folder_though_the_only_voter_has_chosen_few() {
     let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
     fleet.choose_folders(BASE, Some(&["crew"]));

@@ -602,6 +602,13 @@ fn a_members_edit_beside_stranded_text_keeps_its_place_though_its_anchor_is_dele
     assert!(fleet.text(base).contains(" Hail. Sun."), "it was never removed");
 }
 
+#[test]
+#[should_panic(expected = "it was never removed")]
+fn known_issue_a_members_edit_beside_stranded_text_is_reported_if_its_anchor_is_deleted() {
+    let (mut fleet, [_, camp]) = a_members_anchor_goes_while_its_edit_waits();
+    assert_eq!(outcomes(&mut fleet, camp), [], "it was never removed");
+}
+
 /// The mate has typed beside text that came and went while the ship's lid was shut, so a preview for the ship has no marker for it.
 /// The shore knows that the mate has seen more, if that was in contact for long enough to acknowledge it.
 fn the_link_drops_during_a_preview(in_its_place: &str, has_acknowledged: bool, crew: [usize; 3]) {

@@ -201,8 +201,7 @@ fn known_issue_a_ticket_from_sea_gives_no_reading_after_a_short_contact() {
 }
 
 #[test]
-#[should_panic(expected = "the guest gets no more")]
-fn known_issue_the_guest_of_a_removed_crew_is_cut_off() {
+fn the_guest_of_a_removed_crew_goes_on_reading() {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 1], "wind") });
     fleet.seat(VOTER, &[VOTER]);
     fleet.isolate(&[INVITER, NEWCOMER]);
@@ -210,6 +209,7 @@ fn known_issue_the_guest_of_a_removed_crew_is_cut_off() {
     fleet.join(NEWCOMER, INVITER);
     assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"));
     fleet.agree(VOTER, Order::Remove(vec![INVITER]));
+    fleet.create(VOTER, "ice");
     fleet.settle();
     fleet.stop(VOTER);
     fleet.heal();
@@ -217,4 +217,15 @@ fn known_issue_the_guest_of_a_removed_crew_is_cut_off() {
     fleet.isolate(&[INVITER, NEWCOMER]);
     fleet.append(INVITER, " 40 kn");
     assert!(comes_to_show(&mut fleet, NEWCOMER, "wind 40 kn"), "the guest gets no more");
+    for peer in [INVITER, NEWCOMER] {
+        fleet.crash(peer, Crash::PowerLoss);
+        fleet.start(peer);
+    }
+    fleet.append(INVITER, ", rising");
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind 40 kn, rising"));
+
+    fleet.start(VOTER);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member)));
+    fleet.assert_promises_kept();
 }

@@ -33,7 +33,8 @@ pub fn search(peer: &Peer, query: &str, record: &Record) -> Option<()> {
     let found = peer.get_with_first_names(&format!("/v1/search?q={}", escape(query)), "name")?;
     unheld.extend(find_unheld(peer)?);
     let after = peer.status()?;
-    if before.state == "joining" && after.state == "joining" {
+    // A guest reads once it has caught up, and is `joining` until the council admits it.
+    if before.state == "joining" && after.state == "joining" && after.held == 0 {
         record.broke("F3/catches-up-first", format!("{} answered a search while joining", peer.name()));
     }
     let damaged = [before.damaged, after.damaged].concat();

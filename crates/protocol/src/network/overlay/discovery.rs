@@ -154,10 +154,11 @@ impl Discovery {
 
     fn ask_mates(&mut self, round: &mut Round<'_>, since: Time) {
         let place = round.place;
-        let mates = place.topology.mates().iter().filter(|mate| is_outside(place, mate));
+        let mates = place.topology.mates().iter().filter(|mate| is_outside(place, mate)).map(|mate| mate.key);
+        let mates = mates.chain(place.topology.removed_inviter().filter(|key| place.topology.is_at_this_site(key)));
         let backoff = backoff(since, 0, 200, if place.parent.is_some() { 10_000 } else { 2000 });
         if mates.clone().next().is_some() && round.is_due(&mut self.mates, backoff) {
-            round.solicit_in_turn(mates.map(|mate| mate.key), MATES_AT_ONCE, self.mates.turn);
+            round.solicit_in_turn(mates, MATES_AT_ONCE, self.mates.turn);
         }
     }
 

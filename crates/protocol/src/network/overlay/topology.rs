@@ -44,6 +44,8 @@ pub struct Topology {
     pub gives_way_until: Option<Time>,
     /// It lacks some folders, whatever the roster says so far.
     pub is_partial: bool,
+    /// It keeps tickets of its own, so it takes their holders for children even while it is removed.
+    pub has_guests: bool,
     /// Of the site that its settings name.
     pub site_hash: SiteHash,
     profile: Profile,
@@ -51,6 +53,9 @@ pub struct Topology {
     /// Keys that have shown that they joined since this roster. Until it changes, they count as contacts.
     recognised: Vec<Key>,
     invitation: Option<TicketProof>,
+    inviter: Option<PeerId>,
+    /// That one's key, for as long as the roster lacks this peer and has that one as removed.
+    removed_inviter: Option<Key>,
     epoch: u64,
     /// The epoch that retired or revoked this peer.
     expelled_in: Option<u64>,
@@ -100,6 +105,9 @@ impl Topology {
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             recognised: Vec::new(),
             invitation: config.invitation.map(|invitation| TicketProof::new(invitation, &config.profile.key)),
+            has_guests: false,
+            inviter: config.inviter,
+            removed_inviter: None,
             epoch: 0,
             expelled_in: None,
             me: None,
@@ -183,6 +191,8 @@ impl Topology {
         self.epoch = roster.iter().map(|peer| peer.epoch).max().unwrap_or(0);
         let removed = roster.iter().filter(|peer| peer.standing == Standing::Removed).map(|peer| peer.profile.key);
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
+        let inviter = self.inviter.and_then(|it| roster.get(it)).filter(|_| !self.lists(&self.profile.key));
+        self.removed_inviter = inviter.filter(|it| it.standing == Standing::Removed).map(|it| it.profile.key);
         self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
         self.here = roster.iter().filter(|it| it.profile.site == self.profile.site).map(|it| it.profile.key).collect();
@@ -420,6 +430,16 @@ impl Topology {
         !self.is_expelled() && (self.member(key).is_some() || self.removed.contains(key))
     }
 
+    /// Whether that key may hold one of this peer's own tickets.
+    pub fn may_be_a_guest(&self, key: &Key) -> bool {
+        self.has_guests && !self.is_expelled() && !self.lists(key)
+    }
+
+    /// A removed peer is in contact with nobody, so its guests can be vouched for only beneath itself.
+    pub fn removed_inviter(&self) -> Option<Key> {
+        self.removed_inviter
+    }
+
     /// Whether this peer is retired or revoked, so that nobody would take its roster.
     pub fn is_expelled(&self) -> bool {
         self.expelled_in.is_some()
@@ -456,12 +476,12 @@ impl Topology {
         is_taken
     }
 
-    /// A removed peer will do as a parent only for the sake of its newer roster. And one that has not heard of this peer's
+    /// A removed peer will do as a parent only for the sake of its newer roster, or for its own guest. And one that has not heard of this peer's
     /// expulsion would wait in vain for its ledger.
     pub fn may_attach(&self, parent: &Key, its_epoch: u64) -> bool {
         self.trusts(parent)
             && !self.is_expelled_after(its_epoch)
-            && (its_epoch > self.epoch || !self.removed.contains(parent))
+            && (its_epoch > self.epoch || !self.removed.contains(parent) || self.removed_inviter == Some(*parent))
     }
 
     pub fn is_mate(&self, member: &RankedMember) -> bool {

@@ -515,7 +515,7 @@ impl Session {
             let mut packet_bytes = if urgency != Urgency::Ordinary || self.liveness.is_overdue() {
                 NARROW_PACKET_BYTES
             } else if next < fresh {
-                self.mtu.resent_packet_bytes()
+                self.mtu.resent_packet_bytes(now)
             } else {
                 self.mtu.packet_bytes(now)
             };

@@ -164,6 +164,19 @@ fn after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_kee
 }
 
 #[test]
+fn a_difference_is_found_though_other_documents_have_come_to_rest_since() {
+    let mut site = reverted_without_proof(VM);
+    // As laptops that never run for long enough to compare.
+    for number in 0..12 {
+        site.peers.iter_mut().for_each(|peer| peer.comparison = Default::default());
+        site.append(0, &format!("notes-{}", number % 6), &format!("Day {number}."));
+        site.run_for(MINUTE);
+    }
+    site.run_for(25 * MINUTE);
+    assert_eq!(site.text_of(VM, "log"), "ice Day 2. OPEN");
+}
+
+#[test]
 fn if_no_second_peer_agrees_with_either_text_both_report_and_keep_their_own_until_one_does() {
     let mut site = reverted_without_proof(VM);
     site.run_for(MINUTE);

@@ -13,3 +13,5 @@ In a fleet of two, status said "Every member has them" during the refill.
 **Fix.** A neighbour whose subscription lacks the stable checkpoint, or its own edits, is no copy until it has been sent everything (`replication/filling.rs`).
 
 **Cost.** The same warning shows while the only other keeper is a newcomer, or is back from a removal. Only the peer that feeds the empty disk knows of it.
+
+**A tester's try.** A restart ended the warning, since the list was kept only in memory. It now has a slot, which is written when a peer enters or leaves it.

@@ -63,14 +63,14 @@ async fn a_removal_whose_answer_a_restart_has_taken_is_not_done_again() {
 
 #[tokio::test]
 async fn a_revocation_outlasts_the_removal_of_its_operator() {
-    let [mut ada, _bo] = fleet(["ada", "bo"], "one").await;
+    let [ada, _bo] = fleet(["ada", "bo"], "one").await;
     ada.says("voters ada");
     let mut ship = join("ship", &ada.says("invite --operator"), "").await;
     ship.says("status --wait");
-    ada.stop();
+    ship.stop();
+    ship.start_at_sea(["ada", "bo"]).await;
     ship.refuses("revoke bo --wait 1s", "goes on asking");
     ship.stop();
-    ada.start().await;
     ada.says("remove ship");
     ship.start().await;
     are_decided(&ship).await;

@@ -74,6 +74,11 @@ pub(crate) fn note_aboard(network: &mut Network, key: Key) {
     network.neighbours.note_aboard(key);
 }
 
+/// Whether this peer keeps tickets that no council has heard of.
+pub(crate) fn set_has_guests(network: &mut Network, has_guests: bool) {
+    network.neighbours.topology.has_guests = has_guests;
+}
+
 impl Network {
     /// The seed must be fresh at each start.
     pub fn new(config: &Config, seed: u64, now: Time) -> Network {
@@ -120,11 +125,6 @@ impl Network {
     /// The credentials of an [`Event::Introduced`] are good.
     pub(crate) fn recognise(&mut self, now: Time, key: Key) {
         self.upkeep.recognise(now, &mut self.neighbours, key);
-    }
-
-    /// Whether this peer keeps tickets that no council has heard of.
-    pub(crate) fn set_has_guests(&mut self, has_guests: bool) {
-        self.neighbours.topology.has_guests = has_guests;
     }
 
     /// The guest on this link is vouched for, so it counts as a contact until the roster changes.

@@ -16,7 +16,7 @@ pub(super) fn advance(peer: &mut Peer) {
     if own.deadline() <= now {
         std::mem::take(&mut own.asked).into_iter().for_each(|(request, invite)| issue(peer, request, invite));
     }
-    peer.network.set_has_guests(!peer.own_tickets.tickets.is_empty());
+    crate::network::set_has_guests(&mut peer.network, !peer.own_tickets.tickets.is_empty());
     if !peer.own_tickets.tickets.is_empty()
         && peer.network.has_quorum()
         && let Some(me) = peer.me().filter(|me| me.is_member()).map(|me| me.id)

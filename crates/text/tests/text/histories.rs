@@ -78,7 +78,8 @@ fn stranded_edits_are_reissued_as_the_model_does() {
             for (original, result) in
                 stranded.iter().zip(new.document.reanchor(&old.document, stranded, &carrying).unwrap())
             {
-                check_reissue(&old.naive, &mut new.naive, &carrying, original, result);
+                let is_unpurged = |id| old.document.position_of(id).and(new.document.position_of(id)).is_some();
+                check_reissue(&old.naive, &mut new.naive, &carrying, is_unpurged, original, result);
             }
             assert_eq!(new.document.text(), new.naive.text());
             assert!(new.document.reordered(&old.document).is_empty());
@@ -87,7 +88,14 @@ fn stranded_edits_are_reissued_as_the_model_does() {
     });
 }
 
-fn check_reissue(old: &Naive, new: &mut Naive, carrying: &Carrying, original: &Edit, edit: Edit) {
+fn check_reissue(
+    old: &Naive,
+    new: &mut Naive,
+    carrying: &Carrying,
+    is_unpurged: impl Fn(Id) -> bool,
+    original: &Edit,
+    edit: Edit,
+) {
     let Carrying { settled, carried, .. } = carrying;
     assert_eq!(edit.span(), original.span());
     let live: Version = new.live().map(|item| Span::from(item.id)).collect();
@@ -98,7 +106,7 @@ fn check_reissue(old: &Naive, new: &mut Naive, carrying: &Carrying, original: &E
         // It also stays behind the newer text that stands before any marker on its left.
         let start = new.0.iter().position(|item| Some(item.id) == nearest).map_or(0, |at| at + 1);
         let rest = Vec::from_iter(new.0[start..].iter().map(|item| item.id).filter(|&id| !carried.contains(id)));
-        let passed = &rest[..rest.iter().rposition(|id| left.contains(id)).unwrap_or(0)];
+        let passed = &rest[..rest.iter().rposition(|id| left.contains(id) && is_unpurged(*id)).unwrap_or(0)];
         assert_eq!(anchor, passed.iter().copied().rfind(|&id| live.contains(id)).or(nearest));
     } else {
         let kept = Version::from_iter(new.0.iter().map(|item| Span::from(item.id)).chain(settled.spans()));

@@ -244,6 +244,11 @@ fn a_peer_that_is_filling_an_empty_disk_is_no_copy_of_its_own_edits_or_of_others
     assert!(fleet.read(ship, Fleet::LOG).is_none());
     let reach = |fleet: &mut Fleet| fleet.inspect(base, |it| it.health().reach).unwrap();
     assert_eq!((reach(&mut fleet), carries_for(&mut fleet, base)), (Reach::ThisPeer, vec![ship]));
+    fleet.isolate(&[ship]);
+    fleet.stop(base);
+    fleet.start(base);
+    assert_eq!((reach(&mut fleet), carries_for(&mut fleet, base)), (Reach::ThisPeer, vec![ship]), "after a restart");
+    fleet.heal();
     fleet.settle();
     assert_eq!((reach(&mut fleet), carries_for(&mut fleet, base)), (Reach::Everyone, vec![]));
 }

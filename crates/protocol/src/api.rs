@@ -67,6 +67,8 @@ pub enum Request {
         base: Option<Revision>,
         /// Each refers to the text that the one before it left.
         patches: Vec<Splice>,
+        /// As in a `LateEdit`, if it is late too.
+        passages: Vec<Passage>,
     },
     /// An `Edit` that brings back an earlier text. If another user does the same unseen, the two end with one copy of it.
     /// It may be of any size. It gets `BaseTooOld` if an edit since `base` has touched a place where it inserts.

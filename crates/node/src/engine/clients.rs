@@ -113,15 +113,13 @@ impl Clients {
             LiveRequest::Edit { id, base, run, patches, passages, undo } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
                 let editor = editor(&id);
+                let passages = passages.map(|all| Vec::from_iter(all.into_iter().map(Into::into)));
                 let request = match base.zip(passages) {
-                    Some((base, passages)) => Request::LateEdit {
-                        doc: watched,
-                        id,
-                        base,
-                        patches,
-                        passages: passages.into_iter().map(Into::into).collect(),
-                    },
-                    None if undo == Some(true) => Request::Undo { doc: watched, id, base, patches },
+                    late if undo == Some(true) => {
+                        let passages = late.map(|(_, passages)| passages).unwrap_or_default();
+                        Request::Undo { doc: watched, id, base, patches, passages }
+                    }
+                    Some((base, passages)) => Request::LateEdit { doc: watched, id, base, patches, passages },
                     None => Request::Edit { doc: watched, id, base, patches },
                 };
                 (editor, request.in_run(run.map(|run| run.0)))

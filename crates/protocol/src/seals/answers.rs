@@ -6,7 +6,7 @@ use super::passage::{Origin, Run, stand_in_a_row};
 use super::retyping::{Gone, dispute_over_the_end};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, covers, touch};
-use super::{neighbours, pairs, wording};
+use super::{latest, neighbours, pairs, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Span, Version};
@@ -29,6 +29,15 @@ struct Candidate<'a> {
     cut: Index,
     extent: Range<usize>,
     is_broken: bool,
+}
+
+/// What one wording calls for.
+enum Due {
+    /// To the conflict that has this place among all.
+    Answer(Seal, usize),
+    Objection(Seal),
+    /// An objection to another change in the sentence of this passage.
+    Pair(Seal, Range<usize>),
 }
 
 /// What one author does about a document's seals.
@@ -80,31 +89,26 @@ fn due(
     }
     let is_unmarked = |place: &Range<usize>| !clashes.iter().any(|clash| covers(&clash.extent, place));
     let settled = Vec::from_iter(seals.iter().filter(|seal| seal.demand == Demand::Settled && !seal.is_answer));
-    let is_settled = |edit, cut: Index, place: &Range<usize>| {
-        let mut informed = settled.iter().filter(|it| it.has_seen(edit) || cut <= it.seen && it.seen != UNCUT);
-        informed.any(|it| it.place(text).is_some_and(|it| touch(&it, place)))
+    let settlements = |edit, cut: Index| {
+        let informed = settled.iter().filter(move |it| it.has_seen(edit) || cut <= it.seen && it.seen != UNCUT);
+        informed.filter_map(|it| it.place(text))
     };
-    let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
-    // One conflict is enough to have a sentence read.
-    let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));
-    for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
+    let is_settled = |edit, cut, place: &Range<usize>| settlements(edit, cut).any(|it| touch(&it, place));
+    let consider = |ours: &Seal, cut: Index, given: &[usize], marked: &[Range<usize>]| {
         let candidate = match ours.judge(text) {
-            Verdict::Intact(extent) => Candidate { ours, cut: *cut, extent, is_broken: false },
-            Verdict::Broken(extent) => Candidate { ours, cut: *cut, extent, is_broken: true },
+            Verdict::Intact(extent) => Candidate { ours, cut, extent, is_broken: false },
+            Verdict::Broken(extent) => Candidate { ours, cut, extent, is_broken: true },
             Verdict::Spent => {
                 // The markers may go within seconds of the checkpoint that has it, so this cannot wait for that.
                 let is_published = || seals.iter().any(|seal| seal.key() == ours.key());
-                let Some(gone) = Gone::of(text, ours).filter(|_| may_object(*cut) || is_published()) else { continue };
+                let gone = Gone::of(text, ours).filter(|_| may_object(cut) || is_published())?;
                 let mut rivals = intact.iter().filter(|(theirs, place)| {
                     !theirs.demand.only_adds()
-                        && may_have_crossed(ours, *cut, theirs)
+                        && may_have_crossed(ours, cut, theirs)
                         && is_unmarked(place)
-                        && !is_settled(ours.edit, *cut, place)
+                        && !is_settled(ours.edit, cut, place)
                 });
-                due.extend(
-                    rivals.find_map(|(theirs, place)| Some((ours.clone(), gone.dispute_with(text, theirs, place)?))),
-                );
-                continue;
+                return rivals.find_map(|(theirs, place)| gone.dispute_with(text, theirs, place)).map(Due::Objection);
             }
         };
         let at = clashes.partition_point(|clash| clash.extent.end < candidate.extent.start);
@@ -114,38 +118,80 @@ fn due(
             candidate.has_an_unbounded_rival(text, clash, seals) && sticks_out()
                 || !is_crowded && given[at] < MOST_ANSWERS && candidate.answers(text, clash, seals)
         };
-        // Its author has seen every prompt edit, so no third peer takes it for a rival.
-        let objection = |seal| (ours.clone(), Seal { is_answer: false, seen: UNCUT, ..seal });
+        let place = &candidate.extent;
         if let Some(clash) = clash.filter(is_needed) {
-            given[at] += 1;
-            due.push((ours.clone(), Seal { is_answer: true, ..shortened(ours, text, &clash.extent) }));
-        } else if is_settled(ours.edit, *cut, &candidate.extent) {
-            continue;
-        } else if may_object(*cut) && (clash.is_none() || sticks_out()) && candidate.objects(text, seals, clash) {
-            due.push(objection(shortened(ours, text, &candidate.extent)));
-        } else if clash.is_none()
-            && may_object(*cut)
-            && ours.bounds.has_cut_the_end
-            && let Some(dispute) = (intact.iter().filter(|(theirs, _)| candidate.may_have_crossed(theirs)))
-                .find_map(|(theirs, _)| dispute_over_the_end(text, [ours, theirs]))
-        {
-            due.push(objection(dispute));
-        } else if clash.is_none() && !candidate.is_broken && may_object(*cut) {
-            let place = &candidate.extent;
-            let beside = intact.iter().filter(|(_, theirs)| pairs::are_near(place, theirs));
-            let mut rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));
-            let pair = rivals.find_map(|(theirs, at)| pairs::broken_with(text, (ours, place), (theirs, at)));
-            let pair = pair.filter(|_| !marked.iter().any(|it| pairs::share_a_sentence(text, it, place)));
-            marked.extend(pair.as_ref().map(|_| place.clone()));
-            let mut undone =
-                gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));
-            let seal =
-                pair.map(Seal::without_context).or_else(|| undone.find_map(|it| it.dispute_with(text, ours, place)));
-            due.extend(seal.map(|seal| objection(Seal { follows: Vec::new(), ..seal })));
+            return Some(Due::Answer(shortened(ours, text, &clash.extent), at));
+        } else if !may_object(cut) || is_settled(ours.edit, cut, place) {
+            return None;
+        } else if (clash.is_none() || sticks_out()) && candidate.objects(text, seals, clash) {
+            return Some(Due::Objection(shortened(ours, text, place)));
+        } else if clash.is_some() {
+            return None;
         }
+        let beside = intact.iter().filter(|(_, theirs)| ours.bounds.has_cut_the_end || pairs::are_near(place, theirs));
+        let rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));
+        if let Some(dispute) =
+            rivals.clone().find_map(|(theirs, _)| dispute_over_the_end(text, [ours, theirs], candidate.is_broken))
+        {
+            return Some(Due::Objection(dispute));
+        }
+        // Lines that were put above it break a wording, and are no conflict.
+        let words = &ours.passage.remains(text).filter(|_| candidate.is_broken).unwrap_or(place.clone());
+        let is_whole = !candidate.is_broken
+            || stand_in_a_row(text, &ours.passage.runs, None)
+                && text.to_word_ends(words.clone()) == *words
+                && text.is_line_start(words.start);
+        let pair =
+            rivals.filter(|_| is_whole).find_map(|(theirs, at)| pairs::broken_with(text, (ours, words), (theirs, at)));
+        // One conflict is enough to have a sentence read.
+        if let Some(pair) = pair.filter(|_| {
+            !marked
+                .iter()
+                .cloned()
+                .chain(settlements(ours.edit, cut))
+                .any(|it| pairs::share_a_sentence(text, &it, words))
+        }) {
+            return Some(Due::Pair(pair.without_context(), words.clone()));
+        }
+        let mut undone =
+            gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));
+        undone.find_map(|it| it.dispute_with(text, ours, place)).map(Due::Objection)
+    };
+    let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
+    let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));
+    // Its author has seen every prompt edit, so no third peer takes it for a rival.
+    let objection = |seal| Seal { is_answer: false, seen: UNCUT, follows: Vec::new(), ..seal };
+    for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
+        // Few come so far, and to bring one up to date takes a pass through the others.
+        let latest = consider(ours, *cut, &given, &marked).map(|_| up_to_date(ours, *cut, kept, seals));
+        let new = latest.and_then(|it| consider(&it, *cut, &given, &marked)).map(|due| match due {
+            Due::Answer(seal, at) => {
+                given[at] += 1;
+                Seal { is_answer: true, ..seal }
+            }
+            Due::Pair(seal, place) => {
+                marked.push(place);
+                objection(seal)
+            }
+            Due::Objection(seal) => objection(seal),
+        });
+        due.extend(new.map(|new| (ours.clone(), new)));
     }
     let (spent, new) = due.into_iter().rev().unzip();
     Response { new, spent, ..Response::default() }
+}
+
+/// `ours`, which lies in this `cut`, with those of its author's later edits that crossed the same `seals`.
+fn up_to_date(ours: &Seal, cut: Index, kept: &[(Index, Seal)], seals: &[&Seal]) -> Seal {
+    let rivals = Vec::from_iter(seals.iter().filter(|seal| may_have_crossed(ours, cut, seal)));
+    let given = seals.iter().copied().filter(|seal| seal.is_answer || is_an_objection(seal));
+    let mut later = Vec::from_iter(kept.iter().map(|(_, it)| it).chain(given).filter(|it| it.is_later_than(ours)));
+    later.retain(|it| it.demand != Demand::Swap);
+    later.sort_by_key(|it| it.edit);
+    later.into_iter().fold(ours.clone(), |ours, later| {
+        let is_informed = || rivals.iter().any(|theirs| has_met(later, theirs));
+        latest::after(&ours, later).filter(|_| !is_informed()).unwrap_or(ours)
+    })
 }
 
 /// Whether a wording whose edit lies in this `cut` may need a seal of its own. One that no checkpoint has was published, and
@@ -210,7 +256,11 @@ impl Candidate<'_> {
                         || self.extent.is_empty()
                         || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end)
                     && !self.is_superseded(text, clash, all)
-                    && seals.any(|seal| self.may_have_crossed(seal) || is_late && is_an_objection(seal))
+                    && seals.any(|seal| {
+                        self.may_have_crossed(seal)
+                            || is_late && is_an_objection(seal)
+                            || self.has_changed_the_subject_of(seal)
+                    })
             }
         }
     }
@@ -250,9 +300,12 @@ impl Candidate<'_> {
     /// Whether another prompt author has typed in it since. That one's wording has this one in it.
     fn is_superseded(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
         let late = clash.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.is_answer).chain([self.ours]);
+        let streams = BTreeSet::from_iter(late.clone().map(|seal| seal.edit.stream));
         let known = late.flat_map(|Seal { passage, .. }| passage.found().chain(passage.added_with_corrections(text)));
         let known = Version::from_iter(known);
-        self.ours.passage.remains(text).is_some_and(|place| !text.ids(place).into_iter().all(|ids| known.covers(ids)))
+        self.ours.passage.remains(text).is_some_and(|place| {
+            !text.ids(place).into_iter().all(|ids| known.covers(ids) || streams.contains(&ids.start.stream))
+        })
     }
 
     /// Whether a late edit has broken it, in a way that the edit's own seal cannot show. Typing a line anew, for one, brings
@@ -271,10 +324,26 @@ impl Candidate<'_> {
                 && theirs.passage.place(text).is_none_or(is_before)
                 && self.may_have_crossed(theirs)
         };
+        // What a rival went on to type stands between its seal and the remains of the text that it deleted.
+        let has_pushed_it_away = |theirs: &&Seal| {
+            let reaches = |place: Range<usize>| {
+                place.start <= self.extent.end
+                    && text
+                        .authors(place.end.min(self.extent.start)..self.extent.start)
+                        .iter()
+                        .all(|&it| it == theirs.author())
+            };
+            !theirs.demand.only_adds()
+                && self.ours.passage.start(text).is_none()
+                && self.may_have_crossed(theirs)
+                && theirs.place(text).is_some_and(reaches)
+        };
         if seals.iter().any(has_cut_it_off) && self.has_a_garbled_word_outside(text, &[]) {
             return true;
         } else if !still_stands(text, self.ours) {
             return false;
+        } else if self.ours.passage.added().next().is_some() && seals.iter().any(has_pushed_it_away) {
+            return true;
         }
         let named = Version::from_iter(self.ours.passage.all_runs().map(|run| run.ids));
         let added =
@@ -317,7 +386,12 @@ impl Candidate<'_> {
 
     /// Readers prefer an answer to a seal, and would take this wording for its author's last.
     fn is_outdated_by(&self, seal: &Seal) -> bool {
-        !seal.is_answer && seal.edit.stream == self.ours.edit.stream && seal.edit > self.ours.edit
+        !seal.is_answer && seal.is_later_than(self.ours)
+    }
+
+    /// An import's seal has the line above it, as that was then.
+    fn has_changed_the_subject_of(&self, seal: &Seal) -> bool {
+        seal.bounds.has_subject && self.ours.is_later_than(seal) && !self.ours.has_seen(seal.edit)
     }
 
     fn is_published_as(&self, seal: &Seal) -> bool {
@@ -332,15 +406,21 @@ impl Candidate<'_> {
 /// Whether `ours`, which lies in this `cut`, was made without seeing the edit of `seal`, whose author may not have seen it.
 fn may_have_crossed(ours: &Seal, cut: Index, seal: &Seal) -> bool {
     let is_pasted = |ids: &Span| ours.passage.runs.iter().any(|run| run.ids == *ids && run.origin == Origin::Pasted);
-    let names =
-        |seal: &Seal, ids: Span| seal.all_runs().any(|run| run.ids.start < ids.end() && ids.start < run.ids.end());
     !seal.is_answer
         && seal.seen < cut
         && seal.author() != ours.author()
-        && !ours.has_seen(seal.edit)
+        && !has_met(ours, seal)
         && !seal.has_seen(ours.edit)
-        && !seal.newest().is_some_and(|ids| names(ours, ids))
         && !ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
+}
+
+/// Whether `ours` shows that its author had the edit of `theirs`.
+fn has_met(ours: &Seal, theirs: &Seal) -> bool {
+    ours.has_seen(theirs.edit) || theirs.newest().is_some_and(|ids| names(ours, ids))
+}
+
+fn names(seal: &Seal, ids: Span) -> bool {
+    seal.all_runs().any(|run| run.ids.start < ids.end() && ids.start < run.ids.end())
 }
 
 /// Otherwise someone has corrected it since, and it is nobody's wording any longer.

@@ -50,7 +50,8 @@ pub enum Intent<'a> {
     /// It settles a conflict, whose wording will stand here. Another reader may be doing the same, so its seal is published at once.
     Settling(&'a Range<usize>),
     /// It puts deleted text back. So may anyone else who deleted it, and two such lines are never two entries.
-    Undoing,
+    /// It may be late too.
+    Undoing(&'a [Passage]),
     /// It brings back an earlier text. If another reader does the same, one copy goes, as after two settlements.
     Restoring,
 }
@@ -80,9 +81,10 @@ impl Issuer<'_> {
         edit_id: &str,
     ) -> Result<(Revision, Span), Rejection> {
         let Issuer { recovery, author, intent } = self;
-        let Some(author) =
-            author.filter(|_| !patches.splices.is_empty() || matches!(intent, Intent::Late(_) | Intent::Settling(_)))
-        else {
+        let Some(author) = author.filter(|_| {
+            !patches.splices.is_empty()
+                || matches!(intent, Intent::Late(_) | Intent::Undoing([_, ..]) | Intent::Settling(_))
+        }) else {
             return recovery.issue(env, documents, doc, patches, Some(edit_id));
         };
         author.issue(&mut Editor { env, documents, recovery }, doc, patches, edit_id, intent)
@@ -189,12 +191,13 @@ impl Author {
         pending.catch_up(documents, doc);
         let last_seen = last_seen(documents, doc, intent, &published);
         let after = |text: Text| {
-            let passages = if let Intent::Late(passages) = intent { passages } else { &[] };
+            let passages = if let Intent::Late(passages) | Intent::Undoing(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
             let as_meant = Vec::from_iter(checked.iter().flatten().cloned());
             let word = match intent {
                 Intent::Settling(wording) => Word::Settles(std::slice::from_ref(wording)),
                 Intent::Restoring => Word::Settles(&[]),
+                Intent::Undoing(_) => Word::Undoes(&as_meant),
                 _ => Word::Vouches(&as_meant),
             };
             let Sealed { mut new, continued, removed } = sealing.after(text, ids, seen, &published, word);
@@ -384,10 +387,10 @@ fn add_pending(
     now: Time,
     due: Time,
 ) -> Vec<Seal> {
-    let is_late = matches!(intent, Intent::Settling(_) | Intent::Undoing | Intent::Restoring)
+    let is_late = matches!(intent, Intent::Settling(_) | Intent::Undoing(_) | Intent::Restoring)
         || continued.iter().any(|own| own.is_late);
     let mut disputed = Vec::new();
-    for mut seal in new {
+    for seal in new {
         match (&seal.demand, intent) {
             (Demand::Swap, _) => {}
             (Demand::Disputed(_), Intent::Settling(_)) => continue,
@@ -395,7 +398,6 @@ fn add_pending(
                 disputed.push(seal.brief());
                 continue;
             }
-            (Demand::Appended | Demand::FirstText, Intent::Undoing) => seal.demand = Demand::Lines,
             _ => {}
         }
         // Nobody watches what comes of an import, so it is never live typing. A new file or a bare entry can garble nothing.

@@ -2,7 +2,7 @@
 
 use super::seal::{Demand, Seal, Verdict};
 use super::sequels;
-use super::text::{Text, covers, hull, touch};
+use super::text::{IdSet, Text, covers, hull, touch};
 use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
 use crate::identity::PeerId;
@@ -50,9 +50,17 @@ pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
     clashes
 }
 
-/// Where any of `seals` stands but this `dispute`. Its wordings say nothing of that.
-fn changed_by_others(text: Text, seals: &[&Seal], dispute: &Seal) -> Vec<Range<usize>> {
-    seals.iter().filter(|&&seal| seal != dispute).filter_map(|seal| seal.place(text)).collect()
+/// What any of `seals` has done but this `dispute`. Its wordings say nothing of that.
+fn beside_a_dispute(text: Text, seals: &[&Seal], dispute: &Seal) -> Unseen {
+    let others = seals.iter().filter(|&&seal| seal != dispute);
+    let disputes = others.clone().filter(|seal| matches!(seal.demand, Demand::Disputed(_)));
+    let disputed = disputes.flat_map(|seal| &seal.passage.runs).map(|run| run.ids).collect();
+    Unseen { changed: others.filter_map(|seal| seal.place(text)).collect(), disputed, ..Unseen::default() }
+}
+
+/// Only a live neighbour says how far that reached.
+fn may_have_deleted(text: Text, seal: &Seal) -> Range<usize> {
+    seal.passage.start(text).unwrap_or(0)..seal.passage.end(text).unwrap_or(text.len())
 }
 
 impl Clash {
@@ -60,7 +68,12 @@ impl Clash {
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
         let additions = self.only_additions(text, seals);
         let unsealed = additions.as_ref().map(|it| it.unsealed.clone()).unwrap_or_default();
-        let (all, seals) = (seals, Vec::from_iter(self.seals.iter().map(|&at| seals[at])));
+        let around = IdSet::of(text.ids(self.extent.start.saturating_sub(1)..self.extent.end + 1).into_iter());
+        let is_near = |(at, seal): &(usize, &&Seal)| {
+            self.seals.binary_search(at).is_ok() || seal.passage.all_runs().any(|run| around.touches(run.ids))
+        };
+        let near = Vec::from_iter(seals.iter().enumerate().filter(is_near).map(|(_, &seal)| seal));
+        let seals = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
         let (mut sides, mut authors) = (Vec::new(), Vec::new());
         for seal in &seals {
             if let (Demand::Disputed(disputed), Verdict::Broken(replaces)) = (&seal.demand, seal.judge(text)) {
@@ -69,19 +82,19 @@ impl Clash {
                         replaces: replaces.clone(),
                         text: words,
                         is_partial,
-                        has_text_ends: [false; 2],
+                        is_bounded: [replaces.start == self.extent.start, replaces.end == self.extent.end],
                     }];
-                    let unseen = Unseen { changed: changed_by_others(text, &seals, seal), ..Unseen::default() };
+                    let unseen = beside_a_dispute(text, &near, seal);
                     sides.push((author, wording::join(text, wording, self.extent.clone(), &unseen)));
                 }
             } else if !authors.contains(&seal.author()) {
                 authors.push(seal.author());
-                sides.push((Some(seal.author()), self.wording_of(text, all, seal.author(), &unsealed)));
+                sides.push((Some(seal.author()), self.wording_of(text, &seals, &near, seal.author(), &unsealed)));
             }
         }
         if let Some((Additions { sealed, .. }, longest)) = additions.zip(unsealed.spans().max_by_key(|ids| ids.len)) {
             let wording =
-                wording::join(text, Vec::new(), self.extent.clone(), &Unseen { added: sealed, changed: Vec::new() });
+                wording::join(text, Vec::new(), self.extent.clone(), &Unseen { added: sealed, ..Unseen::default() });
             sides.push((Some(PeerId::author_of(longest.start.stream)), wording));
         }
         let mut distinct = Vec::new();
@@ -108,18 +121,29 @@ impl Clash {
         Some(Additions { unsealed: Version::from(text.ids(self.extent.clone())).without(&known), sealed })
     }
 
-    fn wording_of(&self, text: Text, all: &[&Seal], author: PeerId, unsealed: &Version) -> Wording {
-        let seals = Vec::from_iter(self.seals.iter().map(|&at| all[at]));
+    /// From its own `seals`. Those that are `near` it may be intact.
+    fn wording_of(&self, text: Text, seals: &[&Seal], near: &[&Seal], author: PeerId, unsealed: &Version) -> Wording {
         let undisputed = seals.iter().rev().filter(|seal| !matches!(seal.demand, Demand::Disputed(_)));
         let (mut own, others): (Vec<&Seal>, Vec<&Seal>) = undisputed.partition(|seal| seal.author() == author);
         // An answer says most, and the newest has the author's earlier edits in it.
-        own.sort_by_key(|seal| (!seal.is_answer, Reverse(seal.edit)));
+        own.sort_by_key(|seal| {
+            (!seal.is_answer, Reverse((seal.edit, seal.all_runs().map(|run| run.ids.len).sum::<u64>())))
+        });
         let known = Version::from_iter(own.iter().flat_map(|seal| seal.all_runs()).map(|run| run.ids));
         let others = others.iter().filter(|seal| !seal.passage.added().any(|ids| known.touches(ids)));
         let added = others.flat_map(|seal| seal.passage.added_with_corrections(text)).chain(unsealed.spans()).collect();
-        let deleters = seals.iter().filter(|seal| !own.contains(seal) && !seal.demand.only_adds());
-        let unseen = Unseen { added, changed: deleters.filter_map(|seal| seal.place(text)).collect() };
-        let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &self.extent, all));
-        wording::join(text, wordings.collect(), self.extent.clone(), &unseen)
+        let deleters = near.iter().filter(|seal| !own.contains(seal) && !seal.demand.only_adds());
+        let changed = deleters.clone().map(|seal| may_have_deleted(text, seal)).collect();
+        let intact = near.iter().filter(|seal| seal.author() != author && !seals.contains(seal));
+        let unseen = Unseen { added, changed, disputed: intact.flat_map(|seal| seal.passage.added()).collect() };
+        let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &self.extent, near));
+        let wording = wording::join(text, wordings.collect(), self.extent.clone(), &unseen);
+        // A rival's new end can land among lines that this author put above the old one, which would then be lost with it.
+        let has_replaced_the_end = |seal: &&Seal| seal.bounds.has_cut_the_end && seal.newest().is_some();
+        let is_above_it =
+            |seal: &&Seal| seal.passage.right.is_some() && seal.passage.all_runs().all(|run| text.has_all(run.ids));
+        let is_displaced =
+            self.extent.end < text.len() && own.iter().all(is_above_it) && deleters.clone().any(has_replaced_the_end);
+        if is_displaced { wording.cut_short() } else { wording }
     }
 }

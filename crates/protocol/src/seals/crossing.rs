@@ -22,17 +22,26 @@ pub struct Trace {
     deleted: Version,
     /// The highest of their inserts.
     clock: Option<u64>,
+    most_at_once: u64,
 }
 
 impl Trace {
     pub fn add(&mut self, own: &Change) {
         self.deleted.extend(own.targets());
+        self.most_at_once = self.most_at_once.max(own.targets().map(|ids| ids.len).sum());
         self.clock = self.clock.max(own.inserts().then(|| own.clock()));
     }
 
     pub fn merge(&mut self, other: &Trace) {
         self.deleted.merge(&other.deleted);
         self.clock = self.clock.max(other.clock);
+        self.most_at_once = self.most_at_once.max(other.most_at_once);
+    }
+
+    /// Whether one of them has deleted more than a word, as no typing does.
+    pub fn is_large(&self) -> bool {
+        const A_WORD: u64 = 10;
+        self.most_at_once > A_WORD
     }
 
     /// An edit names only live characters. An insert passes every clock that it has seen, unless it types on from its author's own.

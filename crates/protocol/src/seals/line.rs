@@ -127,9 +127,24 @@ pub fn write(seal: &Seal) -> String {
         Demand::Inserted => (6, None),
         Demand::Swap => (7, None),
     };
-    let Bounds { has_text_ends: [has_start, has_end], has_cut_the_end, has_subject, names_the_seen, has_sequel } =
-        seal.bounds;
-    let flags = [seal.was_unique, has_start, has_end, has_cut_the_end, has_subject, names_the_seen, has_sequel];
+    let Bounds {
+        has_text_ends: [has_start, has_end],
+        has_cut_the_end,
+        has_subject,
+        names_the_seen,
+        has_sequel,
+        has_cut_its_last_line,
+    } = seal.bounds;
+    let flags = [
+        seal.was_unique,
+        has_start,
+        has_end,
+        has_cut_the_end,
+        has_subject,
+        names_the_seen,
+        has_sequel,
+        has_cut_its_last_line,
+    ];
     let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
     out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
     if let Some(sides) = sides {
@@ -168,8 +183,16 @@ pub fn read(line: &str) -> Option<Seal> {
     };
     let (edit, seen) = (reader.span(1)?.start, Index(reader.number()?));
     let passage = Passage { left: reader.runs()?.pop(), runs: reader.runs()?, right: reader.runs()?.pop() };
-    let [was_unique, has_start, has_end, has_cut_the_end, has_subject, names_the_seen, has_sequel] =
-        std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
+    let [
+        was_unique,
+        has_start,
+        has_end,
+        has_cut_the_end,
+        has_subject,
+        names_the_seen,
+        has_sequel,
+        has_cut_its_last_line,
+    ] = std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
         edit,
@@ -184,6 +207,7 @@ pub fn read(line: &str) -> Option<Seal> {
             has_subject,
             names_the_seen,
             has_sequel,
+            has_cut_its_last_line,
         },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })

@@ -18,6 +18,7 @@ mod crossing;
 mod disputes;
 mod entries;
 mod kept;
+mod latest;
 mod line;
 mod neighbours;
 mod pairs;

@@ -12,6 +12,7 @@ use super::seal::{Bounds, Demand, Seal, Verdict, share_a_line};
 use super::text::{Text, hull, touch};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
+use std::collections::BTreeSet;
 
 /// A longer seal, or one beside a longer change, stays broken.
 const LONGEST_MENDED: u64 = 100_000;
@@ -34,7 +35,8 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
         if mended.iter().all(Option::is_some) { &mut gone } else { &mut left }.push(&clash.extent);
         mending.seals.extend(mended.into_iter().flatten());
     }
-    for (_, wording) in kept.iter().filter(|_| !gone.is_empty()) {
+    let edits = BTreeSet::from_iter(swaps.iter().map(|(_, swap)| swap.edit).filter(|_| !gone.is_empty()));
+    for (_, wording) in kept.iter().filter(|(_, it)| edits.contains(&it.edit)) {
         if let Verdict::Broken(extent) = wording.judge(text)
             && [&gone, &left].map(|clashes| clashes.iter().any(|it| touch(it, &extent))) == [true, false]
         {
@@ -81,6 +83,7 @@ fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal>
     }
     (new.follows, new.bounds) =
         (seal.follows.clone(), Bounds { has_text_ends: new.bounds.has_text_ends, ..seal.bounds });
+    new.bounds.has_cut_its_last_line = seal.has_cut_a_line();
     let found = ids_of(&new.passage.runs)?.into_iter().map(Some).chain([id_of(&new.passage.right)]);
     let is_sound = matches!(new.judge(text), Verdict::Intact(_)) && (new.was_unique || !seal.was_unique);
     (found.eq(expected.into_iter().skip(1)) && is_sound).then(|| new.brief())

@@ -52,10 +52,11 @@ fn inserted(text: Text, seal: &Seal) -> Option<Range<usize>> {
     hull(seal.passage.added().flat_map(|ids| text.stretches(ids))).filter(|_| seal.demand == Demand::Inserted)
 }
 
-/// Whether it has added anything in the last line of its `place`. A change to whole lines takes in the next line's first word.
+/// Whether it has changed anything in the last line of its `place`. A change to whole lines takes in the next line's first word.
 fn has_changed_its_edge(text: Text, seal: &Seal, place: &Range<usize>) -> bool {
     let line = text.line_around(place.end..place.end);
-    seal.passage.added().flat_map(|ids| text.stretches(ids)).any(|added| line.start < added.end)
+    seal.bounds.has_cut_its_last_line
+        || seal.passage.added().flat_map(|ids| text.stretches(ids)).any(|added| line.start < added.end)
 }
 
 fn ends_a_sentence(words: &str) -> bool {

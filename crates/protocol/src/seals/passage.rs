@@ -41,6 +41,18 @@ impl Origins {
         }
     }
 
+    /// `run` in parts, each with its origin here.
+    pub fn divide(&self, mut run: Run) -> Vec<Run> {
+        let mut parts = Vec::new();
+        while run.ids.len > 0 {
+            let (origin, len) = self.at_start_of(run.ids);
+            let [part, rest] = run.split(len);
+            parts.push(Run { origin, ..part });
+            run = rest;
+        }
+        parts
+    }
+
     /// The origin of the first of `ids`, and how many share it.
     fn at_start_of(&self, ids: Span) -> (Origin, u64) {
         let (first, mut len) = (ids.start.counter, ids.len);

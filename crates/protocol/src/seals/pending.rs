@@ -133,7 +133,8 @@ impl Own {
         if ids.start.stream != self.seal.edit.stream {
             self.crossing = self.crossing.max(self.trace.crossing(change));
             // One of them may have typed that text anew, which breaks neither's seal.
-            self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt == Some(true);
+            self.is_late |=
+                self.crossing == Crossing::SameText && (self.is_in_doubt == Some(true) || self.trace.is_large());
         } else if ids.end() == self.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
             self.trace.add(change);
         }

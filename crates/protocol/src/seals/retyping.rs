@@ -7,6 +7,7 @@ use super::conflicts::Clash;
 use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::seal::{Demand, Seal};
+use super::sequels;
 use super::text::{Text, hull, touch};
 use crate::api::Side;
 use std::ops::Range;
@@ -40,27 +41,33 @@ impl<'a> Gone<'a> {
         // To settle a passage away overrules whoever kept it, though nothing is typed.
         let overruled = Some(place.clone()).filter(|_| [self.seal, anew].iter().all(|it| it.demand == Demand::Settled));
         let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids)).chain(overruled);
-        if !added.any(|added| self.at.map_or_else(is_likely_there, |at| touch(&added, &(at..at)))) {
+        let is_at = |at| touch(&sequels::with_what_follows(text, anew, place.clone()), &(at..at));
+        if added.next().is_none() || !self.at.map_or_else(is_likely_there, is_at) {
             return None;
         }
         let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));
-        let sides = vec![
-            Side { author: Some(self.seal.author()), text: format!("…{had}…"), is_partial: true },
-            Side { author: Some(anew.author()), text: text.slice(place.clone()), is_partial: false },
-        ];
+        let mut sides = vec![Side { author: Some(self.seal.author()), text: format!("…{had}…"), is_partial: true }];
+        sides.extend(Clash { extent: place.clone(), seals: vec![0] }.sides(text, &[anew]));
         Some(dispute(text, place.clone(), sides, anew.edit, UNCUT).brief())
     }
 }
 
 /// A dispute, if both have deleted the end of the text and either has typed another. Readers take that for appended entries.
-pub fn dispute_over_the_end(text: Text, mut both: [&Seal; 2]) -> Option<Seal> {
+pub fn dispute_over_the_end(text: Text, mut both: [&Seal; 2], is_one_broken: bool) -> Option<Seal> {
     both.sort_by_key(|seal| seal.edit);
-    let have_cut_it = both.iter().all(|seal| seal.bounds.has_cut_the_end && seal.passage.right.is_none());
-    let mut added = both.iter().flat_map(|seal| seal.passage.added()).flat_map(|ids| text.stretches(ids));
-    if !have_cut_it || added.next().is_none() {
+    let has_cut_it = |seal: &Seal| seal.bounds.has_cut_the_end && seal.passage.right.is_none();
+    if !both.into_iter().any(has_cut_it) || both.iter().any(|seal| seal.demand.only_adds()) {
         return None;
     }
-    let extent = hull([both[0].passage.place(text)?, both[1].passage.place(text)?])?;
+    // One who has also appended lines has a neighbour there. It is intact right after the other only by having deleted the same text.
+    let places = [both[0].passage.place(text)?, both[1].passage.place(text)?];
+    let mut added = both.iter().flat_map(|seal| seal.passage.added()).flat_map(|ids| text.stretches(ids));
+    let end = places[usize::from(has_cut_it(both[1]))].end;
+    let is_after = |added: Range<usize>| !is_one_broken && touch(&places[0], &places[1]) && end <= added.start;
+    if !added.any(|added| both.into_iter().all(has_cut_it) || is_after(added)) {
+        return None;
+    }
+    let extent = text.without_half_words(hull(places)?);
     let sides = Clash { extent: extent.clone(), seals: vec![0, 1] }.sides(text, &both);
     Some(dispute(text, extent, sides, both[0].edit, UNCUT).brief())
 }

@@ -76,6 +76,8 @@ pub struct Bounds {
     pub names_the_seen: bool,
     /// Its lines were put right above others that its author had just added, and belong with those.
     pub has_sequel: bool,
+    /// Its passage has several lines, and its author deleted from the last of them.
+    pub has_cut_its_last_line: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -129,6 +131,11 @@ impl Seal {
         PeerId::author_of(self.edit.stream)
     }
 
+    /// Whether it is of a later edit by the same author.
+    pub fn is_later_than(&self, other: &Seal) -> bool {
+        self.edit.stream == other.edit.stream && self.edit > other.edit
+    }
+
     /// Whether it says that its author had this `edit`.
     pub fn has_seen(&self, edit: Id) -> bool {
         self.follows.iter().any(|seen| seen.stream == edit.stream && *seen >= edit)
@@ -138,6 +145,12 @@ impl Seal {
     pub fn has_text_ends(&self) -> [bool; 2] {
         let [has_start, has_end] = self.bounds.has_text_ends;
         [has_start || self.passage.left.is_none(), has_end || self.passage.right.is_none()]
+    }
+
+    /// Whether its author has deleted from the line in which its passage ends.
+    pub fn has_cut_a_line(&self) -> bool {
+        let is_in_a_line = |run: &Run| run.text.as_ref().is_some_and(|it| !it.contains('\n'));
+        self.bounds.has_cut_its_last_line || self.demand == Demand::Words && self.passage.runs.iter().all(is_in_a_line)
     }
 
     /// With nothing beyond its neighbours.
@@ -193,7 +206,7 @@ impl Seal {
 
     /// Whether an edit anywhere may affect it, and not only one near the characters that it names.
     pub fn is_about_all(&self) -> bool {
-        self.demand == Demand::FirstText || self.all_runs().next().is_none()
+        self.demand == Demand::FirstText || self.bounds.has_cut_the_end || self.all_runs().next().is_none()
     }
 
     pub fn judge(&self, text: Text) -> Verdict {
@@ -268,7 +281,14 @@ impl Seal {
         let earlier = before.trim_end().strip_suffix(words).filter(|rest| !rest.ends_with(char::is_alphanumeric));
         let later = after.trim_start().strip_prefix(words).filter(|rest| !rest.starts_with(char::is_alphanumeric));
         let earlier = earlier.map(|rest| added.start - len(&before, rest)..added.end);
-        earlier.or(later.map(|rest| added.start..added.end + len(&after, rest)))
+        // Lines that begin or end like those around them can be added at several places with one result.
+        let shifted = || {
+            let left = before.chars().rev().zip(all.chars().rev()).take_while(|(a, b)| a == b).count();
+            let right = after.chars().zip(all.chars()).take_while(|(a, b)| a == b).count();
+            (words.contains('\n') && left + right >= added.len())
+                .then(|| added.start - left..added.end + added.len() - left)
+        };
+        earlier.or(later.map(|rest| added.start..added.end + len(&after, rest))).or_else(shifted)
     }
 
     /// Nothing is left of the passage or its neighbours. That is no harm if a rival has deleted whole words around it,
@@ -339,7 +359,10 @@ impl Seal {
             .or_else(|| self.parted_from_sequel(text, &lines))
             .or_else(|| entries::mixed(text, passage, &lines))
         {
-            return Some(Verdict::Broken(extent));
+            let [start, end] = [extent.start, extent.end].map(|at| {
+                if text.is_line_start(at) || text.is_line_end(at) { at..at } else { text.line_around(at..at) }
+            });
+            return Some(Verdict::Broken(start.start..end.end));
         }
         if self.demand == Demand::Lines {
             // Where a neighbour is gone, a second copy would be within its own length.

@@ -36,6 +36,8 @@ pub struct Part {
 pub enum Word<'a> {
     /// These stretches read as they were meant to.
     Vouches(&'a [Range<usize>]),
+    /// The same, of an edit that puts deleted text back. That is a replacement, however long ago the delete was.
+    Undoes(&'a [Range<usize>]),
     /// It is a settlement of these stretches, or a restore. Its seals are the record of just what it has typed.
     Settles(&'a [Range<usize>]),
 }
@@ -45,6 +47,7 @@ pub enum Word<'a> {
 pub enum Occasion {
     Edit,
     FirstText,
+    Undo,
     Settlement,
 }
 
@@ -64,6 +67,8 @@ pub struct Sealing {
     only_adds: Vec<bool>,
     /// Where whole lines will stand in the place of others, with the ids of those.
     swaps: Vec<(Range<usize>, Vec<Span>)>,
+    /// Where in the new text it has deleted part of a line, or an edit has whose seal it may take over.
+    cuts: Vec<usize>,
     is_first_text: bool,
     has_cut_the_end: bool,
     origins: Origins,
@@ -154,10 +159,15 @@ impl Sealing {
         let swaps = stretches.map(|it| (it.new.clone(), text.ids(it.old.clone()))).collect();
         let has_cut_the_end = changed.0.last().is_some_and(|it| it.old.len() > 1 && it.old.end == text.len())
             || continued.iter().any(|it| pending[it.at].bounds.has_cut_the_end);
+        let intact = near
+            .iter()
+            .filter_map(|(at, it)| if let Verdict::Intact(it) = it { Some((published[*at], it)) } else { None });
+        let cuts = cuts(text, &changed, continued.iter().map(|it| (pending[it.at], &it.range)).chain(intact));
         Sealing {
             changed,
             only_adds,
             swaps,
+            cuts,
             is_first_text,
             has_cut_the_end,
             origins,
@@ -174,6 +184,7 @@ impl Sealing {
             changed,
             only_adds,
             swaps,
+            cuts,
             is_first_text,
             mut has_cut_the_end,
             mut origins,
@@ -185,8 +196,10 @@ impl Sealing {
         let edit = ids.start.plus(ids.len - 1);
         let (also, occasion) = match word {
             Word::Settles(also) => (also, Occasion::Settlement),
+            Word::Undoes(also) => (also, Occasion::Undo),
             Word::Vouches(also) => (also, if is_first_text { Occasion::FirstText } else { Occasion::Edit }),
         };
+        let is_anew = matches!(occasion, Occasion::Undo | Occasion::Settlement);
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
         for conflict in conflicts {
             if let Some((seals, dispute)) = conflict.after(text, published, edit, seen) {
@@ -199,10 +212,17 @@ impl Sealing {
         // The inside of a paste is not checked, but for the words that a later edit has gone on with.
         let mut reworded = found;
         for (at, before) in near.into_iter().filter(|&(at, _)| !published[at].is_answer) {
-            // A paste that has lost an end stays intact whatever is put there.
+            // A paste that has lost an end stays intact whatever is put there. So does a deleted end that is put back.
             let is_blind = |range: &Range<usize>| {
                 let mut runs = published[at].passage.runs.iter();
-                !changed.touching(range).is_empty() && runs.any(|run| run.lost_ends(text).contains(&true))
+                let is_a_section = |it: &Stretch| {
+                    published[at].edit.stream == edit.stream && text.slice(it.new.clone()).trim().contains('\n')
+                };
+                let is_undone = published[at].bounds.has_cut_the_end
+                    && (is_anew
+                        || published[at].newest().is_none() && changed.touching(range).iter().any(is_a_section));
+                !changed.touching(range).is_empty()
+                    && (is_undone || runs.any(|run| run.lost_ends(text).contains(&true)))
             };
             match (before, published[at].judge(text)) {
                 (Verdict::Intact(range), Verdict::Intact(_))
@@ -245,7 +265,7 @@ impl Sealing {
                 let around = [range.start.saturating_sub(1)..stretch.new.start, stretch.new.end..range.end + 1];
                 reworded.extend(around.into_iter().flat_map(|side| text.ids(side)));
             }
-            parts.push(Part { range, only_adds });
+            parts.push(Part { range, only_adds: only_adds && occasion != Occasion::Undo });
         }
         origins.typed.merge(&origins.pasted.intersection(&reworded));
         if occasion == Occasion::Settlement {
@@ -263,9 +283,12 @@ impl Sealing {
             let is_vouched_for = |start: usize| also.iter().any(|it| it.start < start && start < it.end);
             seal.bounds.has_subject =
                 seal.demand.is_of_lines() && !also.is_empty() && seal.passage.start(text).is_some_and(is_vouched_for);
-            if seal.passage.right.is_none()
-                && (has_cut_the_end && !seal.demand.only_adds() || occasion == Occasion::Settlement)
-            {
+            seal.bounds.has_cut_its_last_line = !cuts.is_empty()
+                && seal.place(text).is_some_and(|place| {
+                    let line = text.line_around(place.end..place.end).start;
+                    place.start < line && cuts.iter().any(|cut| (line..=place.end).contains(cut))
+                });
+            if seal.passage.right.is_none() && (has_cut_the_end && !seal.demand.only_adds() || is_anew) {
                 seal.bounds.has_cut_the_end = true;
                 seal.allow_repetition(text);
             }
@@ -275,6 +298,13 @@ impl Sealing {
         new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
         Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed }
     }
+}
+
+/// [`Sealing::cuts`], from the old text and the `earlier` seals with their places there.
+fn cuts<'a>(text: Text, changed: &Changed, earlier: impl Iterator<Item = (&'a Seal, &'a Range<usize>)>) -> Vec<usize> {
+    let earlier = earlier.filter(|&(seal, place)| !changed.touching(place).is_empty() && seal.has_cut_a_line());
+    let own = changed.0.iter().filter(|it| !it.old.is_empty() && !text.is_line_start(it.old.end));
+    own.map(|it| it.new.end).chain(earlier.map(|(_, place)| changed.around(place.clone()).new.end)).collect()
 }
 
 /// Whether the edit only goes on after this `range` of the old text, on a new line.

@@ -13,12 +13,12 @@ use std::ops::Range;
 /// What `seal` says of `extent`, as far as its author's later edits have left that true. Their seals are among `all`, if any are.
 pub fn wording(text: Text, seal: &Seal, extent: &Range<usize>, all: &[&Seal]) -> Option<Wording> {
     let mut seal = seal.clone();
-    let Some(place) = seal.place(text).filter(|_| !seal.demand.is_of_lines()).or(seal.passage.remains(text)) else {
-        return wording::of_seal(text, &seal, extent);
-    };
     let mut typed = typed_since(text, &seal, extent);
+    let Some(place) = seal.place(text).filter(|_| !seal.demand.is_of_lines()).or(seal.passage.remains(text)) else {
+        return wording::of_seal(text, &seal, extent).filter(|_| typed.is_empty());
+    };
     typed.retain(|it| !covers(&place, it));
-    let deleters = all.iter().filter(|it| it.edit.stream == seal.edit.stream && it.edit > seal.edit);
+    let deleters = all.iter().filter(|it| it.is_later_than(&seal));
     let changed = Vec::from_iter(deleters.filter(|it| !it.demand.only_adds()).filter_map(|it| it.place(text)));
     for (side, beyond) in [extent.start..place.start, place.end..extent.end].into_iter().enumerate() {
         // Who has deleted from the context cannot be told then.
@@ -36,12 +36,32 @@ pub fn wording(text: Text, seal: &Seal, extent: &Range<usize>, all: &[&Seal]) ->
         let [has_start, has_end] = seal.has_text_ends();
         let is_beyond = has_start && stretch.end <= reach.start || has_end && reach.end <= stretch.start;
         if is_beyond || covers(&reach, &stretch) {
-            is_partial |= is_beyond && !is_lines && !touch(&reach, &stretch);
+            // It may belong after characters that have been deleted since.
+            let is_unplaced = stretch.end <= reach.start && runs.first().is_some_and(|run| !text.has_all(run.ids));
+            is_partial |= is_unplaced || is_beyond && !is_lines && !touch(&reach, &stretch);
             insert(text, &mut runs, stretch, &reach);
         }
     }
     let wording = wording::of_runs(text, &seal, &runs, extent)?;
-    Some(if is_partial { Wording { text: wording.text + "…", is_partial, ..wording } } else { wording })
+    Some(if is_partial { wording.cut_short() } else { wording })
+}
+
+/// The `place` of `seal`, with all that its author has since typed right after it. Whatever its edit deleted lay beyond that.
+pub fn with_what_follows(text: Text, seal: &Seal, place: Range<usize>) -> Range<usize> {
+    const STEP: usize = 200;
+    let own = seal.passage.added().map(|ids| ids.start).filter(|id| id.stream == seal.edit.stream);
+    let (first, mut end) = (own.min().unwrap_or(seal.edit), place.end);
+    loop {
+        let later = text
+            .ids(end..end + STEP)
+            .into_iter()
+            .take_while(|ids| ids.start.stream == first.stream && ids.start > first);
+        let len = later.map(|ids| ids.len as usize).sum::<usize>();
+        end += len;
+        if len < STEP {
+            return place.start..end;
+        }
+    }
 }
 
 /// Where characters stand in `extent` that the author of `seal` has added after its edit, from left to right.

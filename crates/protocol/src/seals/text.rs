@@ -141,6 +141,12 @@ impl<'a> Text<'a> {
         self.widen(range, WORD_REACH, 0, ends_word)
     }
 
+    /// `range`, widened only on a side where it ends within a word.
+    pub fn without_half_words(self, Range { start, end }: Range<usize>) -> Range<usize> {
+        let [first, last] = [start, end].map(|at| self.to_word_ends(at..at));
+        (if first.end > start { first.start } else { start })..(if last.start < end { last.end } else { end })
+    }
+
     /// `range`, widened until there is a line end on both sides.
     pub fn line_around(self, range: Range<usize>) -> Range<usize> {
         self.line_within(range, LINE_REACH)

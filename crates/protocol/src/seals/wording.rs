@@ -14,8 +14,15 @@ pub struct Wording {
     pub text: String,
     /// Some of it may have been deleted, of which the seal has no copy.
     pub is_partial: bool,
-    /// Its author had nothing before it, and nothing after it.
-    pub has_text_ends: [bool; 2],
+    /// Its author is known to have had nothing more within the conflict before it, and after it.
+    pub is_bounded: [bool; 2],
+}
+
+impl Wording {
+    /// Its author may have had more.
+    pub fn cut_short(self) -> Wording {
+        Wording { text: if self.is_partial { self.text } else { self.text + "…" }, is_partial: true, ..self }
+    }
 }
 
 /// Part of a run.
@@ -66,9 +73,12 @@ pub fn of_runs<'a>(
         pieces.push(Piece::Unknown);
     }
 
+    let has_edges = [has_start || reach.start < extent.start, has_end || extent.end < reach.end];
     let first = pieces.iter().rposition(|it| live(it).is_some_and(|it| it.end <= extent.start)).map_or(0, |at| at + 1);
-    let mut pieces = &pieces[first..];
+    let (mut pieces, mut is_cut) = (&pieces[first..], false);
     if let Some(end) = pieces.iter().position(|it| live(it).is_some_and(|it| it.start >= extent.end)) {
+        // Others' text stands between the two halves of its last word.
+        is_cut = matches!(&pieces[..=end], [.., Piece::Deleted(c), Piece::Live(next)] if !ends_word(*c) && next.start > extent.end && !text.slice(next.clone()).starts_with(ends_word));
         pieces = &pieces[..end];
     }
     // White space that only bounded the seal is not put back where other white space has taken its place.
@@ -93,9 +103,9 @@ pub fn of_runs<'a>(
     });
     Some(Wording {
         replaces,
-        text: spelt.collect(),
-        is_partial: pieces.iter().any(|it| matches!(it, Piece::Unknown)),
-        has_text_ends: [has_start, has_end],
+        text: spelt.chain(is_cut.then(|| "…".into())).collect(),
+        is_partial: is_cut || pieces.iter().any(|it| matches!(it, Piece::Unknown)),
+        is_bounded: has_edges,
     })
 }
 
@@ -131,6 +141,8 @@ pub struct Unseen {
     pub added: Version,
     /// Where they may have deleted text.
     pub changed: Vec<Range<usize>>,
+    /// What they may have added.
+    pub disputed: Version,
 }
 
 impl Unseen {
@@ -144,7 +156,9 @@ impl Unseen {
         let is_changed = |joint: Range<usize>| self.changed.iter().any(|it| touch(it, &joint));
         let (mut next, mut next_id) = (gap.start, None);
         for &((at, id), _) in &seen {
-            if at >= gap.start && next_id != Some(id) && is_changed(next..at) {
+            if at >= gap.start && (next, next_id) != (at, Some(id)) && is_changed(next..at)
+                || gap.contains(&at) && self.disputed.contains(id)
+            {
                 return None;
             }
             (next, next_id) = (at + 1, Some(id.plus(1)));
@@ -160,27 +174,30 @@ pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &U
     for wording in wordings {
         let Range { start, end } = wording.replaces;
         let overlaps = |it: &Wording| it.replaces == (start..end) || it.replaces.start < end && start < it.replaces.end;
-        if !chosen.iter().any(overlaps) {
+        let is_beyond =
+            |it: &Wording| it.is_bounded[0] && end <= it.replaces.start || it.is_bounded[1] && it.replaces.end <= start;
+        let is_said = |it: &Wording| (start == end || it.replaces.is_empty()) && touch(&it.replaces, &(start..end));
+        if !chosen.iter().any(|it| overlaps(it) || is_beyond(it) || is_said(it)) {
             chosen.push(wording);
         }
     }
     chosen.sort_by_key(|wording| (wording.replaces.start, wording.replaces.end));
-    let has_text_ends =
-        [chosen.first().is_some_and(|it| it.has_text_ends[0]), chosen.last().is_some_and(|it| it.has_text_ends[1])];
+    let is_bounded =
+        [chosen.first().is_some_and(|it| it.is_bounded[0]), chosen.last().is_some_and(|it| it.is_bounded[1])];
     let fill = |gap: Range<usize>, is_beyond: bool| {
-        if gap.is_empty() || is_beyond { Some(String::new()) } else { unseen.taken_from(text, gap) }
+        if is_beyond { Some(String::new()) } else { unseen.taken_from(text, gap) }
     };
     let (mut parts, mut at) = (Vec::new(), extent.start);
     for wording in &chosen {
-        let gap = fill(at..wording.replaces.start, parts.is_empty() && has_text_ends[0]);
+        let gap = fill(at..wording.replaces.start, parts.is_empty() && is_bounded[0]);
         parts.extend([gap, Some(wording.text.clone())]);
         at = wording.replaces.end;
     }
-    parts.push(fill(at..extent.end, has_text_ends[1]));
+    parts.push(fill(at..extent.end, is_bounded[1]));
     let is_partial = parts.contains(&None) || chosen.iter().any(|wording| wording.is_partial);
     let mut joined = String::from_iter(parts.iter().map(|part| part.as_deref().unwrap_or("…")));
     while is_partial && joined.contains("……") {
         joined = joined.replace("……", "…");
     }
-    Wording { replaces: extent, text: joined, is_partial, has_text_ends }
+    Wording { replaces: extent, text: joined, is_partial, is_bounded }
 }

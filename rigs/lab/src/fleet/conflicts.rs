@@ -21,6 +21,11 @@ impl Fleet {
     /// Puts `lines` in the place of whole `old` ones, and vouches for them and the line above, as `import` does. The text must be
     /// ASCII. The checker is not told.
     pub fn import_lines(&mut self, peer: usize, old: Range<usize>, lines: &str) {
+        self.vouch_for_lines(peer, old, lines, false);
+    }
+
+    /// The same, or else as an undo that has waited in a page.
+    pub fn vouch_for_lines(&mut self, peer: usize, old: Range<usize>, lines: &str, is_undo: bool) {
         let (doc, open) = (|| Fleet::LOG.into(), false);
         let replies = self.call(peer, [&Request::Watch { doc: doc(), open }, &Request::Unwatch { doc: doc(), open }]);
         let Some([Ok(Reply::Text { text, revision, runs, .. }), _]) = replies else { panic!("{replies:?}") };
@@ -37,7 +42,11 @@ impl Fleet {
             format!("import-{}", revision.0),
             vec![Splice { position: old.start, deleted: old.len(), inserted: lines.into() }],
         );
-        let request = Request::LateEdit { doc: doc(), id, base: revision, patches, passages: vec![passage] };
+        let (doc, passages) = (doc(), vec![passage]);
+        let request = match is_undo {
+            true => Request::Undo { doc, id, base: Some(revision), patches, passages },
+            false => Request::LateEdit { doc, id, base: revision, patches, passages },
+        };
         self.say(format_args!("{peer} is asked {request:?}"));
         let reply = self.call(peer, [&request]);
         assert!(matches!(reply, Some([Ok(_)])), "{reply:?}");
@@ -51,6 +60,22 @@ impl Fleet {
             &now,
             vec![Splice { position: old.start, deleted: old.len(), inserted: text.into() }]
         ));
+    }
+
+    /// The same, as an undo. The checker is not told.
+    pub fn undo_to(&mut self, peer: usize, old: Range<usize>, text: &str) {
+        let base = self.read(peer, Fleet::LOG).expect("the peer has the log").revision;
+        let patches = vec![Splice { position: old.start, deleted: old.len(), inserted: text.into() }];
+        let request = Request::Undo {
+            doc: Fleet::LOG.into(),
+            id: format!("undo-{}", base.0),
+            base: Some(base),
+            patches,
+            passages: Vec::new(),
+        };
+        self.say(format_args!("{peer} is asked {request:?}"));
+        let reply = self.call(peer, [&request]);
+        assert!(matches!(reply, Some([Ok(_)])), "{reply:?}");
     }
 
     /// The checker is not told, so it takes any edit that this makes for one that nobody asked for.

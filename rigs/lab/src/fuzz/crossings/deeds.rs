@@ -16,6 +16,7 @@ pub enum Way {
     Import,
     /// The old text is deleted, and a restore brings it back.
     WipeAndRestore,
+    WipeAndUndo,
 }
 
 #[derive(Debug)]
@@ -69,12 +70,27 @@ impl Deed {
             4 => (String::new(), section, at_once),
             5 => (reworded(&line), line, at_once),
             6 => (reworded(&section), section, Way::Paste),
-            7 => (text[section.clone()].into(), section, Way::WipeAndRestore),
+            7 => (
+                text[section.clone()].into(),
+                section,
+                if at_once == Way::Paste { Way::WipeAndRestore } else { Way::WipeAndUndo },
+            ),
             8 => (words.lines(rng, 1), line.end..line.end, at_once),
             9 => (words.lines(rng, 2), line.start..line.start, by_hand),
             _ => (words.lines(rng, 2), text.len()..text.len(), by_hand),
         };
         Deed { old, new, way }
+    }
+
+    /// Mostly none. They are done to `text`.
+    pub fn draw_sequels(rng: &mut SmallRng, words: &mut Words, text: &mut String, focus: usize) -> Vec<Deed> {
+        let mut deeds = Vec::new();
+        while rng.random_bool(0.3) && !text.is_empty() && text.split_terminator([' ', '\n']).all(|it| it.len() == 5) {
+            let deed = Deed::draw(rng, words, text, focus.min(text.lines().count() - 1));
+            *text = deed.done_to(text);
+            deeds.push(deed);
+        }
+        deeds
     }
 
     pub fn done_to(&self, text: &str) -> String {
@@ -89,6 +105,10 @@ impl Deed {
             Way::WipeAndRestore => {
                 fleet.splice(peer, old.clone(), "");
                 fleet.restore_text(peer, old.start..old.start, new);
+            }
+            Way::WipeAndUndo => {
+                fleet.splice(peer, old.clone(), "");
+                fleet.undo_to(peer, old.start..old.start, new);
             }
             Way::Keys => {
                 let backspaces = old.clone().rev().map(|at| (at..at + 1, ""));

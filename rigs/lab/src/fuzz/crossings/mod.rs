@@ -4,9 +4,10 @@
 //! 2. With no conflict, the text is just what the one change and then the other would give.
 //! 3. A line that neither author had lies under a conflict.
 //! 4. Changes with whole lines between them, and entries that both append, raise none.
-//! 5. A whole side is a text that its author had, and choosing it loses no word that both had.
+//! 5. A whole side is a text that its author had, and choosing it loses no word of that text.
 //! 6. Two changes by hand within one line give two whole sides.
 //! 7. Settling gives exactly the wording. Equal choices made apart leave one copy and no conflict, and others a conflict.
+//! 8. No word goes that every choice has.
 
 mod deeds;
 
@@ -29,12 +30,27 @@ const OUTAGE_SECONDS: [u64; 6] = [20, 85, 95, 125, 310, 900];
 /// For every author to have answered.
 const REVIEWS: Duration = Duration::from_secs(120);
 
+/// Why the ship does not see the shore's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Absence {
+    CutOff,
+    /// It is also removed, and cleanup goes on without it.
+    Removed,
+    /// Its link is up, but holds changes back.
+    Metered,
+}
+
 struct Crossing {
     rng: SmallRng,
+    absence: Absence,
     fleet: Fleet,
     words: Words,
     base: String,
     deeds: [Deed; 2],
+    /// What each author did after that, while still apart.
+    sequels: [Vec<Deed>; 2],
+    /// Each one's text before they met.
+    had: [String; 2],
     counts: BTreeMap<&'static str, u64>,
 }
 
@@ -44,19 +60,33 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
     let (base, focus) = (words.lines(&mut rng, lines), rng.random_range(0..lines + lines / 3).min(lines - 1));
     let deeds = [(); 2].map(|()| Deed::draw(&mut rng, &mut words, &base, focus));
-    let mut fleet = Fleet::new(Plan { seed, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
+    let (mut had, mut more) = (deeds.each_ref().map(|deed| deed.done_to(&base)), generator(seed, "crossings", 1));
+    let sequels = had.each_mut().map(|text| Deed::draw_sequels(&mut more, &mut words, text, focus));
+    let metered_sites = Vec::from_iter(AUTHORS.into_iter().filter(|_| more.random_bool(0.2)));
+    let is_metered = metered_sites.contains(&SHIP);
+    let mut fleet = Fleet::new(Plan { metered_sites, seed, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
     let voters = [&[0][..], &[1], &[0, 1, 2], &[1, 2]][rng.random_range(0..4)];
     fleet.agree(READER, Order::SetVoters(voters.into()));
-    let mut crossing = Crossing { rng, fleet, words, base, deeds, counts: BTreeMap::new() };
+    let absence = match more.random_range(0..8) {
+        0..4 if voters == [READER] => Absence::Removed,
+        4..8 if is_metered && sequels.iter().all(Vec::is_empty) && deeds.iter().all(|it| it.way != Way::Keys) => {
+            Absence::Metered
+        }
+        _ => Absence::CutOff,
+    };
+    let mut crossing = Crossing { rng, absence, fleet, words, base, deeds, sequels, had, counts: BTreeMap::new() };
     let failure = crossing.play().err().map(|failure| {
-        let Crossing { base, deeds, fleet, .. } = &mut crossing;
+        let Crossing { absence, base, deeds, sequels, fleet, .. } = &mut crossing;
         let shown = fleet
             .conflicts(READER)
             .into_iter()
             .flatten()
             .map(|it| (it.text, Vec::from_iter(it.sides.into_iter().map(|it| it.text))));
         let shown = Vec::from_iter(shown);
-        format!("{failure}: {deeds:?} on {base:?} gave {:?} with {shown:?}", fleet.text(READER))
+        format!(
+            "{failure}: {absence:?} {deeds:?} and then {sequels:?} on {base:?} gave {:?} with {shown:?}",
+            fleet.text(READER)
+        )
     });
     (Vec::from_iter(failure), crossing.counts)
 }
@@ -72,11 +102,29 @@ fn settled(text: &str, conflict: &Conflict, wording: &str) -> String {
 impl Crossing {
     fn play(&mut self) -> Result<(), String> {
         self.meet()?;
-        self.fleet.isolate(&[SHIP]);
+        if self.absence != Absence::Metered {
+            self.fleet.isolate(&[SHIP]);
+        }
         std::iter::zip(&self.deeds, AUTHORS).for_each(|(deed, peer)| deed.carry_out(&mut self.fleet, peer));
+        for (deeds, peer) in std::iter::zip(&self.sequels, AUTHORS) {
+            for deed in deeds {
+                self.fleet.run_for(Duration::from_secs([0, 5, 200][self.rng.random_range(0..3)]));
+                deed.carry_out(&mut self.fleet, peer);
+            }
+        }
+        if self.absence == Absence::Removed {
+            self.fleet.agree(READER, Order::Remove(vec![SHIP]));
+            self.fleet.create(READER, "removal");
+            self.fleet.settle();
+        }
+        self.count("crossings: removals", self.absence == Absence::Removed);
+        self.count("crossings: held back by a metered link", self.absence == Absence::Metered);
         self.stay_apart();
         let (text, conflicts) = self.meet()?;
-        self.judge_marks(&text, &conflicts)?;
+        self.judge_lines(&text, &conflicts)?;
+        if self.sequels.iter().all(Vec::is_empty) {
+            self.judge_marks(&text, &conflicts)?;
+        }
         conflicts.iter().try_for_each(|conflict| self.judge_sides(&text, conflict))?;
         if let [conflict] = &conflicts[..] { self.settle(&text, conflict) } else { Ok(()) }
     }
@@ -106,9 +154,19 @@ impl Crossing {
         *self.counts.entry(name).or_default() += u64::from(is_so);
     }
 
+    fn judge_lines(&self, text: &str, conflicts: &[Conflict]) -> Result<(), String> {
+        for line in text.lines().filter(|&line| !self.had.iter().any(|had| had.lines().any(|it| it == line))) {
+            let start = line.as_ptr().addr() - text.as_ptr().addr();
+            let marks = |it: &Conflict| it.position <= start + line.len() && start <= it.position + it.text.len();
+            require(conflicts.iter().any(marks), "a line that nobody had has no conflict")?;
+        }
+        let is_due = |word| text.matches(word).count() <= usize::from(self.had.iter().all(|had| had.contains(word)));
+        require(!conflicts.is_empty() || self.base.split_whitespace().all(is_due), "a word is back, with no conflict")
+    }
+
+    /// Of one change by each.
     fn judge_marks(&mut self, text: &str, conflicts: &[Conflict]) -> Result<(), String> {
         let (base, mut deeds) = (&self.base, self.deeds.each_ref());
-        let had = deeds.map(|deed| deed.done_to(base));
         deeds.sort_by_key(|deed| (deed.old.start, deed.old.end));
         let [first, second] = deeds;
         let (head, tail) = (&base[..first.old.start], &base[first.old.end.max(second.old.end)..]);
@@ -127,11 +185,6 @@ impl Crossing {
         let are_restores = deeds.iter().all(|it| it.way == Way::WipeAndRestore);
         let is_good = is_good || are_restores && text == base;
         require(is_good || !conflicts.is_empty(), "a change is undone or garbled, with no conflict")?;
-        for line in text.lines().filter(|&line| !had.iter().any(|had| had.lines().any(|it| it == line))) {
-            let start = line.as_ptr().addr() - text.as_ptr().addr();
-            let marks = |it: &Conflict| it.position <= start + line.len() && start <= it.position + it.text.len();
-            require(conflicts.iter().any(marks), "a line that nobody had has no conflict")?;
-        }
         let are_entries = deeds.iter().all(|it| it.old.start == base.len());
         let are_far_apart = between.is_some_and(|it| it.matches('\n').count() > 2);
         require(conflicts.is_empty() || !are_entries && !are_far_apart, "a conflict is needless")?;
@@ -141,20 +194,24 @@ impl Crossing {
     }
 
     fn judge_sides(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
-        let had = self.deeds.each_ref().map(|deed| deed.done_to(&self.base));
+        let had = &self.had;
         let whole = Vec::from_iter(conflict.sides.iter().filter(|side| !side.is_partial));
         for side in &whole {
-            require(had.iter().any(|had| had.contains(&side.text)), "nobody had a whole side")?;
             let after = settled(text, conflict, &side.text);
-            let mut shared =
-                text.split_whitespace().filter(|word| word.len() == 5 && had.iter().all(|it| it.contains(word)));
-            require(shared.all(|word| after.contains(word)), "a whole side lacks a word that both had")?;
+            let mut authors = had.iter().filter(|had| had.contains(&side.text)).peekable();
+            require(authors.peek().is_some(), "nobody had a whole side")?;
+            let lost = Vec::from_iter(text.split_whitespace().filter(|word| word.len() == 5 && !after.contains(word)));
+            require(
+                authors.any(|had| !lost.iter().any(|word| had.contains(word))),
+                "a whole side lacks a word of its author's",
+            )?;
             let is_known = |word| [text, &had[0], &had[1]].iter().any(|it| it.split_whitespace().any(|it| it == word));
             require(after.split_whitespace().all(is_known), "a whole side makes a new word")?;
         }
         let is_within_a_line =
             |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');
-        require(whole.len() == 2 || !self.deeds.iter().all(is_within_a_line), "a side is missing")?;
+        let are_small = self.deeds.iter().all(is_within_a_line) && self.sequels.iter().all(Vec::is_empty);
+        require(whole.len() == 2 || !are_small, "a side is missing")?;
         self.count("crossings: conflicts", true);
         self.count("crossings: conflicts with two whole sides", whole.len() >= 2);
         Ok(())
@@ -177,6 +234,12 @@ impl Crossing {
         self.stay_apart();
         let (now, conflicts) = self.meet()?;
         due.dedup();
+        let mut shared =
+            due[0].split_whitespace().filter(|word| due.iter().all(|it| it.split_whitespace().any(|it| it == *word)));
+        require(
+            shared.all(|word| now.contains(word)),
+            &format!("a word of every choice is gone, from {text:?} to {due:?}"),
+        )?;
         match &due[..] {
             [due] => {
                 require(now == *due && conflicts.is_empty(), &format!("it is not settled, from {text:?} to {due:?}"))

@@ -249,8 +249,39 @@ fn text_that_was_typed_anew_is_disputed_though_cleanup_has_taken_the_markers() {
 }
 
 #[test]
-#[should_panic(expected = "with no conflict")]
-fn known_issue_a_long_paste_now_and_then_undoes_a_delete_unmarked() {
+fn an_undo_after_a_wipe_does_not_bring_anothers_delete_back_in_silence() {
+    for [undoer, deleter] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(MANUAL, |fleet| {
+            fleet.delete(deleter, "the ");
+            fleet.splice(undoer, 0..MANUAL.len(), "");
+            fleet.run_for(HOUR / 10);
+            fleet.undo_to(undoer, 0..0, MANUAL);
+        });
+        assert_eq!(shown(&mut fleet, READER).len(), 1);
+    }
+}
+
+#[test]
+fn two_late_undos_of_a_last_line_are_not_two_entries() {
+    let mut fleet = apart(MANUAL, |fleet| {
+        for peer in [SHIP, SHORE] {
+            fleet.vouch_for_lines(peer, MANUAL.len()..MANUAL.len(), "4. Wait.\n", true);
+        }
+    });
+    assert_eq!(shown(&mut fleet, READER).len(), 1);
+}
+
+#[test]
+fn a_section_that_both_add_is_a_conflict_though_each_begins_it_at_another_line() {
+    let mut fleet = apart("Pump:\n  check\nFan:\n  check\n", |fleet| {
+        fleet.splice(SHIP, 6..6, "  check\nStove:\n");
+        fleet.splice(SHORE, 14..14, "Stove:\n  check\n");
+    });
+    assert_eq!(shown(&mut fleet, READER).len(), 1);
+}
+
+#[test]
+fn a_long_paste_does_not_undo_a_delete_unmarked() {
     let tally = fuzz::run(7002202..7002203, fuzz::run_crossings, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
 }

@@ -6,10 +6,12 @@ use super::passage::{Origin, Run, stand_in_a_row};
 use super::retyping::{Gone, dispute_over_the_end};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, covers, touch};
+use super::twins::AddedLines;
 use super::{latest, neighbours, pairs, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Span, Version};
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -94,6 +96,7 @@ fn due(
         informed.filter_map(|it| it.place(text))
     };
     let is_settled = |edit, cut, place: &Range<usize>| settlements(edit, cut).any(|it| touch(&it, place));
+    let added_lines = LazyCell::new(|| AddedLines::of(text, intact.iter().map(|(seal, _)| *seal)));
     let consider = |ours: &Seal, cut: Index, given: &[usize], marked: &[Range<usize>]| {
         let candidate = match ours.judge(text) {
             Verdict::Intact(extent) => Candidate { ours, cut, extent, is_broken: false },
@@ -152,6 +155,10 @@ fn due(
                 .any(|it| pairs::share_a_sentence(text, &it, words))
         }) {
             return Some(Due::Pair(pair.without_context(), words.clone()));
+        }
+        let twin = added_lines.dispute(text, ours, |theirs| candidate.may_have_crossed(theirs));
+        if let Some((dispute, _)) = twin.filter(|(_, copy)| is_unmarked(copy) && !is_settled(ours.edit, cut, copy)) {
+            return Some(Due::Objection(dispute));
         }
         let mut undone =
             gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));

@@ -109,16 +109,25 @@ impl Clash {
 
     /// If its late authors have only added, the other side is the merged text without their additions, and needs no answer.
     pub fn only_additions(&self, text: Text, seals: &[&Seal]) -> Option<Additions> {
-        let seals = self.seals.iter().map(|&at| seals[at]);
+        let (all, mut seals) = (seals, self.seals.iter().map(|&at| seals[at]));
         let bounds = |Seal { demand, passage, is_answer, .. }: &Seal| {
             let end = if passage.right.is_none() { text.len() } else { passage.end(text)? };
             Some(passage.start(text)?..end).filter(|_| demand.only_adds() && *demand != Demand::FirstText && !is_answer)
         };
         hull(seals.clone().map(bounds).collect::<Option<Vec<_>>>()?).filter(|it| covers(it, &self.extent))?;
         let sealed = Version::from_iter(seals.clone().flat_map(|seal| seal.passage.added_with_corrections(text)));
-        let mut known = Version::from_iter(seals.flat_map(|seal| seal.passage.found()));
+        let mut known = Version::from_iter(seals.clone().flat_map(|seal| seal.passage.found()));
         known.merge(&sealed);
-        Some(Additions { unsealed: Version::from(text.ids(self.extent.clone())).without(&known), sealed })
+        let unsealed = Version::from(text.ids(self.extent.clone())).without(&known);
+        let has_gone_on =
+            |seal: &Seal| unsealed.spans().any(|ids| ids.start.stream == seal.edit.stream && ids.start > seal.edit);
+        // What an author found may be its own paste, which the rival had not seen either.
+        let is_in_its_paste = |seal: &Seal| {
+            let mut pastes = all.iter().filter(|it| seal.is_later_than(it)).flat_map(|it| it.passage.added());
+            pastes.any(|ids| known.touches(ids) && !sealed.touches(ids))
+        };
+        (!seals.any(|seal| seal.demand.is_of_lines() && has_gone_on(seal) || is_in_its_paste(seal)))
+            .then_some(Additions { unsealed, sealed })
     }
 
     /// From its own `seals`. Those that are `near` it may be intact.
@@ -139,11 +148,14 @@ impl Clash {
         let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &self.extent, near));
         let wording = wording::join(text, wordings.collect(), self.extent.clone(), &unseen);
         // A rival's new end can land among lines that this author put above the old one, which would then be lost with it.
-        let has_replaced_the_end = |seal: &&Seal| seal.bounds.has_cut_the_end && seal.newest().is_some();
-        let is_above_it =
-            |seal: &&Seal| seal.passage.right.is_some() && seal.passage.all_runs().all(|run| text.has_all(run.ids));
-        let is_displaced =
-            self.extent.end < text.len() && own.iter().all(is_above_it) && deleters.clone().any(has_replaced_the_end);
+        let has_replaced_the_end = |seal: &&Seal| {
+            seal.bounds.has_cut_the_end && seal.author() != author && seal.passage.added().next().is_some()
+        };
+        let is_displaced = text.authors(self.extent.end..self.extent.end + 1) == [author]
+            && !own.iter().any(|seal| {
+                seal.passage.right.is_none() || seal.has_text_ends()[1] && seal.passage.end(text).is_none()
+            })
+            && deleters.clone().any(has_replaced_the_end);
         if is_displaced { wording.cut_short() } else { wording }
     }
 }

@@ -12,6 +12,8 @@ pub enum Crossing {
     Unproved,
     /// It was made without seeing that.
     Blind,
+    /// It has also typed among characters that were deleted.
+    Inside,
     /// It has also deleted some of the same characters.
     SameText,
 }
@@ -48,7 +50,7 @@ impl Trace {
     pub fn crossing(&self, theirs: &Change) -> Crossing {
         let of_edit = |edit: &Edit| match (edit, edit.names().any(|ids| self.deleted.touches(ids))) {
             (Edit::Delete { .. }, true) => Crossing::SameText,
-            (_, true) => Crossing::Blind,
+            (_, true) => Crossing::Inside,
             (Edit::Insert { id, anchor, clock, .. }, _)
                 if anchor.is_none_or(|it| it.stream != id.stream) && Some(*clock) <= self.clock =>
             {

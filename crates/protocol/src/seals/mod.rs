@@ -38,6 +38,7 @@ mod successor;
 #[cfg(test)]
 mod tests;
 mod text;
+mod twins;
 mod wording;
 
 pub use author::{Intent, Issuer};

@@ -84,6 +84,9 @@ fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal>
     (new.follows, new.bounds) =
         (seal.follows.clone(), Bounds { has_text_ends: new.bounds.has_text_ends, ..seal.bounds });
     new.bounds.has_cut_its_last_line = seal.has_cut_a_line();
+    // Whoever names an edit is taken to have seen it.
+    let had = Version::from_iter(seal.all_runs().map(|run| run.ids));
+    new.context.iter_mut().for_each(|side| side.retain(|run| had.touches(run.ids)));
     let found = ids_of(&new.passage.runs)?.into_iter().map(Some).chain([id_of(&new.passage.right)]);
     let is_sound = matches!(new.judge(text), Verdict::Intact(_)) && (new.was_unique || !seal.was_unique);
     (found.eq(expected.into_iter().skip(1)) && is_sound).then(|| new.brief())

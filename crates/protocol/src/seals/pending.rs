@@ -133,8 +133,8 @@ impl Own {
         if ids.start.stream != self.seal.edit.stream {
             self.crossing = self.crossing.max(self.trace.crossing(change));
             // One of them may have typed that text anew, which breaks neither's seal.
-            self.is_late |=
-                self.crossing == Crossing::SameText && (self.is_in_doubt == Some(true) || self.trace.is_large());
+            self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt == Some(true)
+                || self.crossing >= Crossing::Inside && self.trace.is_large();
         } else if ids.end() == self.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
             self.trace.add(change);
         }
@@ -179,7 +179,7 @@ impl Own {
         let was_blind = match self.crossing {
             Crossing::Unproved => false,
             Crossing::SameText if is_the_last_word && passage.has_two_wordings(text) => true,
-            Crossing::Blind | Crossing::SameText => last_key + TYPING_PAUSE <= now,
+            Crossing::Blind | Crossing::Inside | Crossing::SameText => last_key + TYPING_PAUSE <= now,
         };
         self.crossing = Crossing::Unproved;
         if !(self.is_live() && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING) {
@@ -344,7 +344,7 @@ impl Pending {
             });
         }
         // A change that has crossed a seal elsewhere says nothing of the next. But a delete may be followed by its replacement.
-        let unharmed = self.seals.iter_mut().filter(|own| own.crossing == Crossing::Blind);
+        let unharmed = self.seals.iter_mut().filter(|own| own.crossing < Crossing::SameText);
         unharmed.for_each(|own| own.crossing = Crossing::Unproved);
     }
 

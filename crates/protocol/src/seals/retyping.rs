@@ -10,6 +10,7 @@ use super::seal::{Demand, Seal};
 use super::sequels;
 use super::text::{Text, hull, touch};
 use crate::api::Side;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A seal of which every character is deleted.
@@ -31,23 +32,27 @@ impl<'a> Gone<'a> {
         let is_a_restored_section = || anew.demand == Demand::Settled && text.slice(place.clone()).lines().count() > 1;
         let [had_start, had_end] = self.seal.has_text_ends();
         let shares_an_end = had_start && anew.passage.left.is_none() || had_end && anew.bounds.has_cut_the_end;
+        let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));
         let has_its_words = || {
-            let words = self.seal.passage.all_runs().map(|run| run.text.as_deref()).collect::<Option<String>>();
-            let new = text.slice(place.clone());
-            new.lines().count() > 1 && words.is_some_and(|it| !it.trim().is_empty() && new.contains(&it))
+            let new =
+                String::from_iter(anew.passage.added().flat_map(|ids| text.stretches(ids)).map(|it| text.slice(it)));
+            let [old, new] = [&had, &new].map(|it| BTreeSet::from_iter(it.split_whitespace()));
+            new.len() > 1 && !old.is_empty() && 2 * old.intersection(&new).count() >= old.len()
         };
+        // To settle a passage away overrules whoever kept it, though nothing is typed.
+        let is_overruled = [self.seal, anew].iter().all(|it| it.demand == Demand::Settled);
         let is_likely_there =
             || is_a_restored_section() || shares_an_end && !anew.demand.only_adds() || has_its_words();
-        // To settle a passage away overrules whoever kept it, though nothing is typed.
-        let overruled = Some(place.clone()).filter(|_| [self.seal, anew].iter().all(|it| it.demand == Demand::Settled));
-        let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids)).chain(overruled);
+        let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids));
         let is_at = |at| touch(&sequels::with_what_follows(text, anew, place.clone()), &(at..at));
-        if added.next().is_none() || !self.at.map_or_else(is_likely_there, is_at) {
+        if added.next().is_none() && !is_overruled || !self.at.map_or_else(is_likely_there, is_at) {
             return None;
         }
-        let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));
         let mut sides = vec![Side { author: Some(self.seal.author()), text: format!("…{had}…"), is_partial: true }];
-        sides.extend(Clash { extent: place.clone(), seals: vec![0] }.sides(text, &[anew]));
+        // A seal that has been mended has the other's lines in it.
+        let mut own = anew.clone();
+        own.passage.runs.retain(|run| run.ids.start.stream != self.seal.edit.stream || run.ids.start < self.seal.edit);
+        sides.extend(Clash { extent: place.clone(), seals: vec![0] }.sides(text, &[&own]));
         Some(dispute(text, place.clone(), sides, anew.edit, UNCUT).brief())
     }
 }

@@ -157,8 +157,9 @@ impl Sealing {
         };
         let stretches = changed.0.iter().filter(|_| !is_key).filter(is_lines);
         let swaps = stretches.map(|it| (it.new.clone(), text.ids(it.old.clone()))).collect();
-        let has_cut_the_end = changed.0.last().is_some_and(|it| it.old.len() > 1 && it.old.end == text.len())
-            || continued.iter().any(|it| pending[it.at].bounds.has_cut_the_end);
+        let has_cut_the_end = changed.0.last().is_some_and(|it| {
+            it.old.end == text.len() && it.old.len() > usize::from(!text.is_line_start(it.old.start))
+        }) || continued.iter().any(|it| pending[it.at].bounds.has_cut_the_end);
         let intact = near
             .iter()
             .filter_map(|(at, it)| if let Verdict::Intact(it) = it { Some((published[*at], it)) } else { None });
@@ -245,6 +246,7 @@ impl Sealing {
                         published[at].seen,
                     );
                     (record.follows, record.bounds.names_the_seen) = (published[at].follows.clone(), true);
+                    record.bounds.has_cut_the_end = published[at].bounds.has_cut_the_end;
                     new.push(record);
                 }
                 (Verdict::Intact(range), _) => {

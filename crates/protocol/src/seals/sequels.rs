@@ -36,10 +36,10 @@ pub fn wording(text: Text, seal: &Seal, extent: &Range<usize>, all: &[&Seal]) ->
         let [has_start, has_end] = seal.has_text_ends();
         let is_beyond = has_start && stretch.end <= reach.start || has_end && reach.end <= stretch.start;
         if is_beyond || covers(&reach, &stretch) {
+            is_partial |= is_beyond && !is_lines && !touch(&reach, &stretch);
+            let next = insert(text, &mut runs, stretch, &reach);
             // It may belong after characters that have been deleted since.
-            let is_unplaced = stretch.end <= reach.start && runs.first().is_some_and(|run| !text.has_all(run.ids));
-            is_partial |= is_unplaced || is_beyond && !is_lines && !touch(&reach, &stretch);
-            insert(text, &mut runs, stretch, &reach);
+            is_partial |= runs.get(next).is_some_and(|run| text.position(run.ids.start).is_none());
         }
     }
     let wording = wording::of_runs(text, &seal, &runs, extent)?;
@@ -77,17 +77,22 @@ fn typed_since(text: Text, seal: &Seal, extent: &Range<usize>) -> Vec<Range<usiz
     typed
 }
 
-/// Puts the characters of `stretch` after the last of `runs` that stands before them. Those have this `reach`.
-fn insert(text: Text, runs: &mut Vec<Run>, stretch: Range<usize>, reach: &Range<usize>) {
+/// Puts the characters of `stretch` after the last of `runs` that stands before them. Those have this `reach`. Returns which run
+/// comes next.
+fn insert(text: Text, runs: &mut Vec<Run>, stretch: Range<usize>, reach: &Range<usize>) -> usize {
     let last_before = |run: &Run| text.stretches(run.ids).into_iter().rfind(|it| it.end <= stretch.start);
-    let new = text.ids(stretch.clone()).into_iter().map(|ids| Run { ids, origin: Origin::Typed, text: None });
-    if reach.end <= stretch.start {
-        return runs.extend(new);
-    }
-    let Some((at, before)) = runs.iter().enumerate().rev().find_map(|(at, run)| Some((at, last_before(run)?))) else {
-        return drop(runs.splice(..0, new));
+    let at = match runs.iter().enumerate().rev().find_map(|(at, run)| Some((at, last_before(run)?))) {
+        _ if reach.end <= stretch.start => runs.len(),
+        None => 0,
+        Some((at, before)) => {
+            let len = text.ids(before).pop().map_or(0, |ids| ids.end().counter - runs[at].ids.start.counter);
+            let halves = runs[at].split(len);
+            runs.splice(at..=at, halves.into_iter().filter(|run| run.ids.len > 0));
+            at + 1
+        }
     };
-    let len = text.ids(before).pop().map_or(0, |ids| ids.end().counter - runs[at].ids.start.counter);
-    let [head, tail] = runs[at].split(len);
-    runs.splice(at..=at, [head].into_iter().chain(new).chain([tail]).filter(|run| run.ids.len > 0));
+    let new = text.ids(stretch).into_iter().map(|ids| Run { ids, origin: Origin::Typed, text: None });
+    let next = at + new.len();
+    runs.splice(at..at, new);
+    next
 }

@@ -43,7 +43,19 @@ fn pieces_of(text: Text, run: &Run) -> Vec<Piece> {
                 |(n, c)| text.position(run.ids.start.plus(n)).map_or(Piece::Deleted(c), |at| Piece::Live(at..at + 1));
             (0..).zip(copy.chars()).map(piece).collect()
         }
-        _ => stretches.into_iter().map(Piece::Live).chain((!is_all_live).then_some(Piece::Unknown)).collect(),
+        _ if is_all_live => stretches.into_iter().map(Piece::Live).collect(),
+        _ => {
+            let (mut pieces, mut next) = (Vec::new(), run.ids.start);
+            for stretch in stretches {
+                let first = text.ids(stretch.start..stretch.start + 1)[0].start;
+                pieces.extend(
+                    (std::mem::replace(&mut next, first.plus(stretch.len() as u64)) != first).then_some(Piece::Unknown),
+                );
+                pieces.push(Piece::Live(stretch));
+            }
+            pieces.extend((next != run.ids.end()).then_some(Piece::Unknown));
+            pieces
+        }
     }
 }
 

@@ -330,12 +330,11 @@ fn a_line_that_is_cut_short_or_garbled_is_skipped_or_harmless() {
     }
 }
 
-/// The exception is a seal that lacks a neighbour, and so cannot say how far its passage reached. `SEED=n` replays a failure.
+/// `SEED` and `SEEDS` choose others.
 #[test]
 fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed() {
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
-    let first = std::env::var("SEED").map_or(now, |seed| seed.parse().unwrap());
-    let (mut invented, mut answered, mut missed) = (0, 0, 0);
+    let first = std::env::var("SEED").map_or(0, |seed| seed.parse().unwrap());
+    let (mut invented, mut answered) = (0, 0);
     for seed in first..first + std::env::var("SEEDS").map_or(5000, |seeds| seeds.parse().unwrap()) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let some = |rng: &mut SmallRng, len| {
@@ -371,18 +370,11 @@ fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sea
             let start = word.as_ptr().addr() - merged.as_ptr().addr();
             let covers = |it: &conflicts::Clash| it.extent.start <= start && start + word.len() <= it.extent.end;
             answered += usize::from(!at_once.iter().any(covers));
-            if !clashes.iter().any(covers) {
-                let has_lost_a_neighbour =
-                    |seal: &Seal| seal.passage.start(reader.text()).and(seal.passage.end(reader.text())).is_none();
-                assert!(reader.published.iter().any(has_lost_a_neighbour), "seed {seed}: {word:?} in {merged:?}");
-                missed += 1;
-            }
+            assert!(clashes.iter().any(covers), "seed {seed}: {word:?} in {merged:?}");
             invented += 1;
         }
         desks[0].meet(&desks[1], true).conflicts();
     }
-    println!(
-        "Of {invented} invented words, {answered} needed the rival's answer, and {missed} of those stayed unmarked."
-    );
-    assert!(invented > 1000 && missed * 200 < invented);
+    println!("Of {invented} invented words, {answered} needed the rival's answer.");
+    assert!(invented > 1000);
 }

@@ -281,6 +281,17 @@ fn a_section_that_both_add_is_a_conflict_though_each_begins_it_at_another_line()
 }
 
 #[test]
+fn a_step_that_both_add_in_different_places_is_a_conflict_and_a_tick_is_none() {
+    for (line, conflicts) in [("Bleed the air from the suction hose.\n", 1), ("  Done.\n", 0)] {
+        let mut fleet = apart(MANUAL, |fleet| {
+            fleet.splice(SHIP, 5..5, line);
+            fleet.splice(SHORE, 40..40, line);
+        });
+        assert_eq!(shown(&mut fleet, READER), vec![[line, "", line]; conflicts]);
+    }
+}
+
+#[test]
 fn a_long_paste_does_not_undo_a_delete_unmarked() {
     let tally = fuzz::run(7002202..7002203, fuzz::run_crossings, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");

@@ -1,0 +1,81 @@
+//! Lines that two authors have both added, in different places. Neither's seal breaks, and the text says it all twice.
+
+use super::disputes::dispute;
+use super::kept::UNCUT;
+use super::seal::{Demand, Seal};
+use super::text::{Text, hull};
+use crate::api::Side;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// In bytes. Less than this, such as a tick or a name, may well be meant in both places.
+const LEAST_SHARED: usize = 30;
+const LONGEST_COMPARED: usize = 20_000;
+
+/// The seals that have added each line.
+pub struct AddedLines<'a>(BTreeMap<String, Vec<&'a Seal>>);
+
+impl<'a> AddedLines<'a> {
+    pub fn of(text: Text, seals: impl Iterator<Item = &'a Seal>) -> AddedLines<'a> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for seal in seals {
+            lines_of(text, seal).into_iter().for_each(|line| all.entry(line).or_default().push(seal));
+        }
+        AddedLines(all)
+    }
+
+    /// A dispute over one copy, and its place, if a seal that `is_rival` has added lines that `ours` has, and that stand nowhere else.
+    pub fn dispute(&self, text: Text, ours: &Seal, is_rival: impl Fn(&Seal) -> bool) -> Option<(Seal, Range<usize>)> {
+        let lines = if self.0.is_empty() { return None } else { lines_of(text, ours) };
+        let mut rivals = lines.iter().filter_map(|line| self.0.get(line)).filter(|it| it.len() == 1).flatten();
+        let mut tried = BTreeSet::new();
+        let theirs = *rivals.find(|theirs| {
+            tried.insert(theirs.key())
+                && [ours, theirs].iter().any(|it| it.demand != Demand::Appended)
+                && is_rival(theirs)
+                && are_twins(text, &lines, &lines_of(text, theirs))
+        })?;
+        // Both authors may find it, and must choose the same copy.
+        let mut both = [ours, theirs];
+        both.sort_by_key(|seal| (seal.demand.only_adds(), seal.edit));
+        let [first, second] = both;
+        let place = added(text, second)?;
+        let is_whole = second.demand.only_adds() && text.is_whole_lines(place.clone());
+        let place = text.without_half_words(place);
+        let sides = vec![
+            Side { author: Some(second.author()), text: text.slice(place.clone()), is_partial: false },
+            Side {
+                author: Some(first.author()), text: if is_whole { "" } else { "…" }.into(), is_partial: !is_whole
+            },
+        ];
+        Some((dispute(text, place.clone(), sides, second.edit, UNCUT).brief(), place))
+    }
+}
+
+/// A third of the shorter must be in both.
+fn are_twins(text: Text, ours: &BTreeSet<String>, theirs: &BTreeSet<String>) -> bool {
+    let [own, other] = [ours, theirs].map(|lines| lines.iter().map(String::len).sum::<usize>());
+    let least = LEAST_SHARED.max(own.min(other) / 3);
+    let mut counts = BTreeMap::from_iter(ours.intersection(theirs).map(|line| (line.as_str(), 0)));
+    if counts.keys().map(|line| line.len()).sum::<usize>() < least {
+        return false;
+    }
+    for line in text.slice(0..text.len()).lines() {
+        counts.get_mut(line.trim()).into_iter().for_each(|count| *count += 1);
+    }
+    counts.iter().filter(|(_, count)| **count == 2).map(|(line, _)| line.len()).sum::<usize>() >= least
+}
+
+fn added(text: Text, seal: &Seal) -> Option<Range<usize>> {
+    hull(seal.passage.added().flat_map(|ids| text.stretches(ids)))
+}
+
+/// What it has added, line by line.
+fn lines_of(text: Text, seal: &Seal) -> BTreeSet<String> {
+    let len = seal.passage.added().fold(0, |len: usize, ids| len.saturating_add(ids.len as usize));
+    if !(LEAST_SHARED..=LONGEST_COMPARED).contains(&len) || seal.demand == Demand::Settled {
+        return BTreeSet::new();
+    }
+    let all = text.slice(added(text, seal).unwrap_or_default());
+    all.lines().filter(|line| line.contains(char::is_alphanumeric)).map(|line| line.trim().into()).collect()
+}

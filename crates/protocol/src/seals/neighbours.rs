@@ -35,8 +35,13 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
         if mended.iter().all(Option::is_some) { &mut gone } else { &mut left }.push(&clash.extent);
         mending.seals.extend(mended.into_iter().flatten());
     }
-    let edits = BTreeSet::from_iter(swaps.iter().map(|(_, swap)| swap.edit).filter(|_| !gone.is_empty()));
-    for (_, wording) in kept.iter().filter(|(_, it)| edits.contains(&it.edit)) {
+    let named =
+        Version::from_iter(mending.seals.iter().flat_map(|&(at, _)| seals[at].passage.all_runs()).map(|run| run.ids));
+    let beside =
+        swaps.iter().filter(|(_, swap)| !gone.is_empty() && swap.passage.all_runs().any(|run| named.touches(run.ids)));
+    let edits = BTreeSet::from_iter(beside.map(|(_, swap)| swap.edit));
+    // Any other wording may yet have to say that a delete has been undone.
+    for (_, wording) in kept.iter().filter(|(_, it)| edits.contains(&it.edit) && !it.bounds.has_cut_its_last_line) {
         if let Verdict::Broken(extent) = wording.judge(text)
             && [&gone, &left].map(|clashes| clashes.iter().any(|it| touch(it, &extent))) == [true, false]
         {

@@ -132,9 +132,9 @@ impl Own {
         let ids = change.span();
         if ids.start.stream != self.seal.edit.stream {
             self.crossing = self.crossing.max(self.trace.crossing(change));
-            // One of them may have typed that text anew, which breaks neither's seal.
+            // One of them may have typed that text anew, which breaks neither's seal. Only a paste amid typing is watched.
             self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt == Some(true)
-                || self.crossing >= Crossing::Inside && self.trace.is_large();
+                || self.crossing >= Crossing::Inside && self.trace.is_large() && self.due == self.last_key;
         } else if ids.end() == self.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
             self.trace.add(change);
         }

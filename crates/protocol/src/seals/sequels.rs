@@ -7,7 +7,7 @@ use super::passage::{Origin, Run};
 use super::seal::Seal;
 use super::text::{Text, covers, hull, touch};
 use super::wording::{self, Wording};
-use driftline_text::{Span, Version};
+use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
 /// What `seal` says of `extent`, as far as its author's later edits have left that true. Their seals are among `all`, if any are.
@@ -49,8 +49,7 @@ pub fn wording(text: Text, seal: &Seal, extent: &Range<usize>, all: &[&Seal]) ->
 /// The `place` of `seal`, with all that its author has since typed right after it. Whatever its edit deleted lay beyond that.
 pub fn with_what_follows(text: Text, seal: &Seal, place: Range<usize>) -> Range<usize> {
     const STEP: usize = 200;
-    let own = seal.passage.added().map(|ids| ids.start).filter(|id| id.stream == seal.edit.stream);
-    let (first, mut end) = (own.min().unwrap_or(seal.edit), place.end);
+    let (first, mut end) = (first_edit(seal), place.end);
     loop {
         let later = text
             .ids(end..end + STEP)
@@ -64,11 +63,16 @@ pub fn with_what_follows(text: Text, seal: &Seal, place: Range<usize>) -> Range<
     }
 }
 
+/// Of those that it stands for, as far as it tells.
+fn first_edit(seal: &Seal) -> Id {
+    seal.passage.added().map(|ids| ids.start).filter(|id| id.stream == seal.edit.stream).min().unwrap_or(seal.edit)
+}
+
 /// Where characters stand in `extent` that the author of `seal` has added after its edit, from left to right.
 fn typed_since(text: Text, seal: &Seal, extent: &Range<usize>) -> Vec<Range<usize>> {
     let named = Version::from_iter(seal.all_runs().map(|run| run.ids));
     let others = Version::from(text.ids(extent.clone())).without(&named);
-    let (stream, first) = (seal.edit.stream, seal.edit.counter + 1);
+    let (stream, first) = (seal.edit.stream, first_edit(seal).counter + 1);
     let ranges = others.ranges(stream);
     let later = ranges.iter().filter(|it| it.end > first);
     let mut typed = Vec::from_iter(later.flat_map(|it| text.stretches(Span::new(stream, it.start.max(first)..it.end))));

@@ -1,7 +1,7 @@
 //! How one author would have a stretch of the merged text read.
 
 use super::passage::{Origin, Run};
-use super::seal::{Demand, Seal};
+use super::seal::{Demand, LONGEST_REPEATED, Seal};
 use super::text::{Text, ends_word, hull, touch};
 use driftline_text::Version;
 use std::collections::BTreeSet;
@@ -37,7 +37,8 @@ fn pieces_of(text: Text, run: &Run) -> Vec<Piece> {
     let is_all_live = stretches.iter().map(|stretch| stretch.len() as u64).sum::<u64>() == run.ids.len;
     match &run.text {
         // Whoever has changed it since meant to, so its author's wording has that change.
-        _ if run.origin == Origin::Pasted => hull(stretches).map(Piece::Live).into_iter().collect(),
+        _ if run.origin == Origin::Pasted && run.ids.len <= LONGEST_REPEATED && stretches.is_empty() => Vec::new(),
+        _ if run.origin == Origin::Pasted => vec![hull(stretches).map_or(Piece::Unknown, Piece::Live)],
         Some(copy) if !is_all_live => {
             let piece =
                 |(n, c)| text.position(run.ids.start.plus(n)).map_or(Piece::Deleted(c), |at| Piece::Live(at..at + 1));

@@ -377,3 +377,20 @@ async fn a_new_file_from_the_template_of_a_renamed_one_is_edited_with_no_conflic
         it.shows(text).await;
     }
 }
+
+#[tokio::test]
+async fn lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict() {
+    let [ada] = fleet(["ada"], "Fuel\n").await;
+    let copy = |from: &str, to: &str| {
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([ada.path(from), ada.path(to)]).status().unwrap().success()
+        );
+    };
+    ada.says("export work");
+    put_file(&ada, "work/log", "Fuel\nTook 1 drum.\n");
+    copy("work", "backup");
+    ada.says("import work");
+    copy("backup/.", "work");
+    ada.says("import work");
+    assert!(ada.says("conflicts").contains("Took 1 drum."));
+}

@@ -17,6 +17,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 use unicode_normalization::UnicodeNormalization;
 
 pub const BASES: &str = ".driftline-bases";
@@ -29,6 +30,8 @@ const DRAFT: &str = "draft";
 const GITIGNORE: &str = ".gitignore";
 /// A running mirror holds a lock on it.
 const MIRROR: &str = "mirror";
+/// The magic number of a skippable frame, and its length.
+const TRAILER: [u8; 8] = [0x50, 0x2a, 0x4d, 0x18, 16, 0, 0, 0];
 const SALVAGE: &str = "salvage";
 
 /// Only one command at a time has a folder's bases open for writing.
@@ -160,7 +163,8 @@ impl Bases {
             proposed.map(|it| Base { identity: base.identity.clone(), versions: base.versions.clone(), ..it });
         let give_bases = || {
             for (kind, base) in proposed.iter().map(|it| ("next", it)).chain([("base", base)]) {
-                self.write(&key(to, kind), from, base)?.sync_all()?;
+                self.write(DRAFT, from, base)?.sync_all()?;
+                change(|| self.dir.rename(DRAFT, &self.dir, key(to, kind)))?;
             }
             self.sync()?;
             if !self.root.exists(&folder) {
@@ -281,7 +285,24 @@ impl Bases {
         // Otherwise each small file has tables cleared that would suit a large one.
         encoder.set_pledged_src_size(Some(bytes.len() as u64))?;
         change(|| encoder.write_all(&bytes))?;
-        encoder.finish()
+        let mut written = encoder.finish()?;
+        written.write_all(&self.trailer(key)).map(|()| written)
+    }
+
+    /// Ends an entry, and names the very file that it was written to. It is a frame that zstd skips.
+    fn trailer(&self, key: &str) -> Vec<u8> {
+        let born = self.dir.metadata(key).and_then(|it| it.created()).ok();
+        let born = born.and_then(|time| time.into_std().duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        let number = file_number(&self.dir, key.as_ref()).unwrap_or_default();
+        [&TRAILER[..], &number.to_le_bytes(), &(born.as_nanos() as u64).to_le_bytes()].concat()
+    }
+
+    /// Whether the base of `file` has been copied here, or put back from a backup. It may then be older than the file.
+    pub fn is_a_copy(&self, file: &Path) -> bool {
+        let key = self.key(file, "base");
+        let (bytes, own) = (self.dir.read(&key).unwrap_or_default(), self.trailer(&key));
+        let found = &bytes[bytes.len().saturating_sub(own.len())..];
+        found.starts_with(&TRAILER) && found != own
     }
 
     fn read(&self, key: &str) -> io::Result<Option<Base>> {

@@ -223,6 +223,7 @@ impl Importer<'_> {
                 },
             )?;
         }
+        contents.doubts.may_be_in_already = self.bases.is_some_and(|bases| bases.is_a_copy(self.file));
         self.require_edits(&held)?;
         self.require_writable()?;
         warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));

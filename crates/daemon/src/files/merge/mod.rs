@@ -84,7 +84,8 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
     let regions = regions(&texts, theirs, ours);
     let lifted = texts.lifted(&regions);
     let is_same = |it: &Region| texts.document.all[it.document.clone()] == texts.file.all[it.file.clone()];
-    let has_one_source = regions.iter().any(|it| it.is_theirs && it.is_ours && !it.base.is_empty() && is_same(it));
+    let has_one_source = doubts.may_be_in_already
+        || regions.iter().any(|it| it.is_theirs && it.is_ours && !it.base.is_empty() && is_same(it));
     let change = |(at, region): (usize, &Region)| {
         let above = regions[..at].last().filter(|above| above.is_theirs && above.touches(region));
         let below = regions.get(at + 1).filter(|below| below.is_theirs && region.touches(below));

@@ -6,7 +6,7 @@
 
 use super::reading::Comparison;
 use super::{Entry, Source, Versions, hash, hashes};
-use crate::files::common::Stretch;
+use crate::files::common::{Pair, Stretch};
 use crate::files::lines::{Line, Lines};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -46,6 +46,10 @@ impl Versions {
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
         let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
         let is_replaced_whole = loaded.pairs.is_empty() && entries().all(|it| it.is_typed() || it.born <= surely_had);
+        // As `tail` leaves it: several rows, and no line that an editor could have had without them.
+        let is_a_row = |&(line, _): &Pair| self.entries[loaded.lines[line]].source == Source::Appended;
+        let is_the_end_of_a_log =
+            saved.len() > 1 && loaded.pairs.len() == file.count() && loaded.pairs.iter().all(is_a_row);
         let stand_ins = self.stand_ins(&saved, surely_had);
         let (has_a_companion, corrected) =
             (self.with_a_companion(loaded, file), self.corrected(loaded, &present, file));
@@ -54,6 +58,9 @@ impl Versions {
                 file.all[new.clone()].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts),
             );
             let is_replaced_again = !new.is_empty()
+                && !file.all[new.clone()]
+                    .iter()
+                    .any(|it| old.len() < new.len() && it.says_something() && known.contains(&hash(it)))
                 && !old.clone().any(|line| corrected.contains(&line) && stand_ins.contains(&loaded.lines[line]))
                 && (old.len() <= new.len() || old.clone().all(|line| stand_ins.contains(&loaded.lines[line])));
             for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
@@ -63,6 +70,7 @@ impl Versions {
                     false => file.all[new.clone()].iter().any(|it| it.words.contains(text.words.trim())),
                 };
                 let was_saved = all[line] || Some(entry.born) < last_shared_delete;
+                let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
                     Source::Typed | Source::TypedFirst => {
                         let is_taken_back = loaded.is_undo || is_replaced_whole || text.is_blank();
@@ -72,8 +80,8 @@ impl Versions {
                     Source::Moved => {
                         all[line] && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line)
                     }
-                    _ if entry.born == 0 || text.is_blank() => all[line],
-                    _ => was_saved && (has_a_companion[line] || corrected.contains(&line)),
+                    _ if entry.born == 0 => all[line],
+                    _ => is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)),
                 };
             }
         }

@@ -52,6 +52,8 @@ pub struct Doubts {
     anywhere: HashSet<u64>,
     /// Lines that one save has deleted and this one brings back. A colleague may have moved them in between.
     in_the_document: HashSet<u64>,
+    /// The base is a copy, so the document may have got the file's changes by way of another.
+    pub may_be_in_already: bool,
 }
 
 impl Doubts {
@@ -168,7 +170,11 @@ impl Versions {
         deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
         versions.add_save(&loaded, &new);
         let (text, origins) = joined(&lines, (&old, base.1), &new);
-        let doubts = Doubts { anywhere: overruled.iter().map(hash).chain(marked).collect(), in_the_document };
+        let doubts = Doubts {
+            anywhere: overruled.iter().map(hash).chain(marked).collect(),
+            in_the_document,
+            may_be_in_already: false,
+        };
         Reading { text, origins, doubts, overruled: overruled.iter().map(|it| it.words.into()).collect(), versions }
     }
 

@@ -166,3 +166,8 @@ fn known_issue_a_line_that_two_editors_type_is_no_proof() {
 fn known_issue_a_list_whose_lines_come_and_go_reads_as_it_was_saved() {
     Mirrored::of("Out\n").plain_save("Out\nAnna\n").plain_save("Out\nBoris\n");
 }
+
+#[test]
+fn a_log_can_be_trimmed_to_its_last_rows() {
+    Mirrored::of("").append("1\n").append("2\n3\n4\n").plain_save("3\n4\n").append("5\n").plain_save("4\n5\n");
+}

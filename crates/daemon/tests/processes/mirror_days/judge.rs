@@ -157,11 +157,22 @@ impl Judge {
                 .filter(|line| COMMON.contains(line) && count(on_disk, line) == 0)
                 .for_each(|line| self.typed(line));
         }
+        // A stale save's blank line comes back as if it were typed.
+        (count(on_disk, "")..count(old, "").min(count(new, ""))).for_each(|_| self.typed(""));
         present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), new));
         for text in Vec::from_iter(
             is.iter().filter(|it| it.contains(' ')).filter_map(|&line| self.first_texts.get(line)).flatten().cloned(),
         ) {
             self.excuse(&text, new);
+        }
+        for (gone, _) in present.iter().flat_map(|text| stretches(text, new)).filter(|it| !it.1.is_empty()) {
+            // They stand where a line stood that this editor has deleted, perhaps in an earlier save.
+            let replaced = self
+                .heirs
+                .iter()
+                .filter(|it| !is.contains(&**it.0) && (COMMON.contains(&&**it.0) || self.deleted.get(it.0) > Some(&0)));
+            let heirs = replaced.flat_map(|it| it.1).filter(|&line| gone.contains(line));
+            self.excuse(&String::from_iter(BTreeSet::from_iter(heirs).iter().flat_map(|it| [it, "\n"])), new);
         }
         for (gone, typed) in stretches(old, new) {
             let (mut rewritten, mut heirs) = (gone.clone(), BTreeSet::new());
@@ -202,12 +213,15 @@ impl Judge {
     /// After files may have been imported.
     pub fn check(&mut self, identity: &str, now: &Shown) -> Result<(), String> {
         let before = self.documents.get(identity).map_or("", |it| &it.text);
-        for line in COMMON {
+        for (gone, typed) in stretches(before, &now.text) {
+            gone.into_iter().for_each(|line| self.heirs.entry(line).or_default().extend(typed.clone()));
+        }
+        for line in COMMON.into_iter().filter(|_| !before.is_empty()) {
             let (was, is) = (count(before, line), count(&now.text, line));
             let may_go = self.deleted.entry(line.into()).or_default();
             *may_go = may_go.checked_sub(was.saturating_sub(is)).ok_or(format!("a {line:?} too many is gone"))?;
             let (more, may_come) = (is.saturating_sub(was), self.added.entry(line.into()).or_default());
-            if more > *may_come + now.marked(line) && !line.is_empty() && !before.is_empty() {
+            if more > *may_come + now.marked(line) && !line.is_empty() {
                 return Err(format!("a {line:?} too many has come, with no conflict"));
             }
             *may_come = may_come.saturating_sub(more.saturating_sub(now.marked(line))) + was.saturating_sub(is);

@@ -55,7 +55,7 @@ These changes were made together, so the shares are from the first profile:
 A peer in the real `peak-short` types less than these did, and has taken 5 to 8 s of processor on an idle machine. If the load here inflated nothing, 0.5 s would be 6 to 10% of that. The run itself has not been timed with and without history.
 
 A made-up year of the median document, with 550,000 edits, on a shelf with eight like it: the newest 50 versions are listed in 8 ms, all 8,761 in 49 ms, and the oldest is compared with the present in 197 ms.
-That is one run, from the page cache, without HTTP: `cargo test --workspace --lib a_year_of -- --ignored --nocapture`.
+That is one run, from the page cache, without HTTP, at b400a554: `cargo test --workspace --lib a_year_of -- --ignored --nocapture`. That measurement went with the old recorder, and the present one has not been timed.
 
 Taking 2,000 emptied documents back took 4.7 s on that machine, and they were on two other peers after 15 s: `cargo test --workspace --test processes two_thousand -- --ignored --nocapture`.
 

@@ -407,6 +407,8 @@ pub enum Observation {
         holds: Version,
         /// The first ids of its text, from left to right.
         text: Vec<Span>,
+        /// The deleted characters of which the copy still has a marker.
+        markers: Version,
         /// The checkpoint that the copy holds in full.
         level: Index,
         /// The deletes whose markers it has lost.
@@ -489,6 +491,8 @@ pub struct Retained {
     pub was_preview: bool,
     /// It was pieced together from a base that had been purged by a checkpoint which damage has taken.
     pub was_purged_further: bool,
+    /// It was pieced together from a root whose list of segments had gone.
+    pub was_bare_root: bool,
 }
 
 /// How a peer stands with the fleet, as far as it has heard.

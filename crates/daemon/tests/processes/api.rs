@@ -35,6 +35,10 @@ impl Socket {
     pub fn next(&mut self, kind: &str) -> Value {
         loop {
             let message: Value = serde_json::from_slice(&self.0.read().unwrap().into_data()).unwrap();
+            // A peer that a busy machine has held up gives every document a new version.
+            if message["type"] == "change" && message["patches"] == json!([]) && message["ids"].is_null() {
+                continue;
+            }
             if message["type"] == kind {
                 return message;
             }

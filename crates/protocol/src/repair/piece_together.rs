@@ -115,7 +115,8 @@ pub fn piece_together(
     copy.purge(&purged.cut);
     let installed = install_base(env, documents, doc, copy, checkpoint, &purged);
     let was_purged_further = level > at.index && info.purged > purged.index;
-    let mut kept = Retained { checkpoint: level, ids, was_preview: false, was_purged_further };
+    let mut kept =
+        Retained { checkpoint: level, ids, was_preview: false, was_purged_further, was_bare_root: keeps_bare_root };
     if keeps_bare_root {
         kept.checkpoint = at.index.max(info.purged);
         kept.ids.merge(&taken);

@@ -49,6 +49,7 @@ pub fn keep_as_it_is(
         ids: documents.shown_ids(doc),
         was_preview,
         was_purged_further: false,
+        was_bare_root: false,
     };
     // A stranded change may have been issued again, and cut, on disks that are gone.
     if let Some(copy) = documents.stranded.contains(doc).then(|| documents.fleet_copy(env, doc)).flatten() {

@@ -157,6 +157,7 @@ impl Reports {
                 doc: documents.identity(doc).text(),
                 holds: documents.shown_ids(doc),
                 text: documents.renumberings.first_runs(copy.runs(0..copy.len())),
+                markers: copy.markers_after(&Version::default(), &documents.shown_ids(doc)).0,
                 level: level.index,
                 purged: documents.purge_level(doc).cut.clone(),
                 notice: documents.reorderings.newest(),

@@ -76,7 +76,10 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
             match loss.what {
                 Lost::Text(_) | Lost::Undeleted(_) => !has_written_off,
                 Lost::GivenUp(_) => !is_given_up,
-                Lost::Emptied(_) => !loss.doc.as_ref().is_some_and(|doc| evidence.fleet_record.is_emptied(doc)),
+                Lost::Emptied(_) => {
+                    let is_emptied = loss.doc.as_ref().is_some_and(|doc| evidence.fleet_record.is_emptied(doc));
+                    !is_emptied || !look.removals.iter().any(|it| it == name)
+                }
                 Lost::MaybeDoubled(_) => !evidence.records[peer].lost_a_disk,
                 Lost::Unknown if has_written_off && evidence.records[peer].has_lacked_folders => false,
                 Lost::Edit { .. } | Lost::Unknown | Lost::Records | Lost::Doubled(_) | Lost::Differed(_) => true,

@@ -31,7 +31,6 @@ pub use record::{Ask, Backup, Record, edit_id};
 use crate::paths::Paths;
 use crate::report::Report;
 use crate::timeline::Timeline;
-use driftline_protocol::api::Rejection;
 use driftline_protocol::time::Time;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
@@ -153,13 +152,4 @@ fn seconds(at: Time) -> String {
 
 fn show(ids: driftline_text::Span) -> String {
     format!("{:016x}:{:?}", ids.start.stream.0, ids.counters())
-}
-
-/// Why an edit is refused now. A refusal must have the same grounds, whether or not an earlier try is in doubt.
-pub fn ground_of(refusal: &Rejection) -> &Rejection {
-    use Rejection::*;
-    match refusal {
-        InDoubt(why) if !matches!(**why, NoSuchEdit | RunEnded | BaseTooOld) => why,
-        _ => refusal,
-    }
 }

@@ -118,6 +118,8 @@ pub struct Record {
     pub withdrawn: Version,
     /// The edits whose text that disk had when it read of a give-up or a write-off.
     pub at_stake: Version,
+    /// Its own edits that only a base had, by the time it read of some write-off.
+    pub compacted_by_a_write_off: Version,
     pub(super) damage: Damage,
     /// What damage has spoilt on any of its disks.
     pub(super) ever_spoilt: Version,
@@ -167,6 +169,7 @@ impl Record {
             passed_by: Arc::default(),
             withdrawn: Version::default(),
             at_stake: Version::default(),
+            compacted_by_a_write_off: Version::default(),
             damage: Damage::default(),
             ever_spoilt: Version::default(),
             forgotten_targets: Version::default(),
@@ -229,8 +232,17 @@ impl Record {
         let ask = self.asked.remove(&number);
         self.rejected_count += 1;
         let too_old = matches!(why, BaseTooOld | InDoubt(_)) && ask.as_ref().is_some_and(|ask| ask.has_base);
-        if !too_old && !matches!(super::ground_of(why), Joining | NoSuchDocument | Revoked | Damaged) {
+        if !too_old && !matches!(self.ground_of(why), Joining | NoSuchDocument | Revoked | Damaged) {
             self.fail(at, format!("rejected the valid edit {ask:?}: {why}"));
+        }
+    }
+
+    /// Why an edit is refused now. The grounds must be the same if an earlier try is in doubt, as it can be after harm.
+    pub fn ground_of<'a>(&self, refusal: &'a Rejection) -> &'a Rejection {
+        use Rejection::*;
+        match refusal {
+            InDoubt(why) if self.has_had_harm() && !matches!(**why, NoSuchEdit | RunEnded | BaseTooOld) => why,
+            _ => refusal,
         }
     }
 

@@ -147,7 +147,8 @@ impl Case<'_> {
         (is_kept && !record.has_written_off).then(|| {
             // A sound author still has its own copy, where nothing is deleted that came after the write-off.
             let deletes = self.history.originals.iter().map(|it| it.ids);
-            let deletes = deletes.filter(|&ids| record.damage.is_any || last_cut.covers(ids));
+            let is_compacted = record.compacted_by_a_write_off.covers(original.ids);
+            let deletes = deletes.filter(|&ids| record.damage.is_any || is_compacted && last_cut.covers(ids));
             let deleted = deleted_by(&deletes.collect(), self.history);
             inserted(original).chars().filter(|it| !deleted.contains(it)).collect()
         })

@@ -401,7 +401,7 @@ impl Fleet {
             let is_lost = self.inspect(peer, |it| it.losses().any(names_it)) == Some(true);
             let (may_lack, has_it) = (self.may_lack(peer, doc), self.holds(peer, doc));
             let record = &mut self.machines[peer].host.record;
-            match (reply.map_err(|why| check::ground_of(&why).clone()), sent.saved_as) {
+            match (reply.map_err(|why| record.ground_of(&why).clone()), sent.saved_as) {
                 (Err(Rejection::MaybeWrittenOff), _) if is_in_doubt => {}
                 (Err(Rejection::Damaged), _) if cannot_look => {}
                 (Ok(Reply::Saved { ids, .. }), None) => {
@@ -446,7 +446,7 @@ impl Fleet {
         if matches!(reply, Ok(_) | Err(Rejection::MaybeWrittenOff | Rejection::EditLost)) || names_a_run {
             [reply] = self.call(peer, [&sent.in_its_run()])?;
         }
-        let is_right = match reply.clone().map_err(|why| check::ground_of(&why).clone()) {
+        let is_right = match reply.clone().map_err(|why| self.machines[peer].host.record.ground_of(&why).clone()) {
             Ok(Reply::Saved { ids: again, maybe_saved_before, .. }) => again == ids && !maybe_saved_before,
             Err(Rejection::InDoubt(_)) => may_lack_stub || is_in_doubt,
             Err(Rejection::MaybeWrittenOff | Rejection::EditLost) => is_in_doubt,

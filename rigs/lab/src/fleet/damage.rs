@@ -5,8 +5,7 @@ use super::{Crash, Fleet};
 use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Report, Request};
 use driftline_protocol::change::Change;
-use driftline_protocol::council::Council;
-use driftline_protocol::store::{Blob, Disk, Harm, Kind, MemoryDisk, Region, Slot, Store, StoreLoss, spare_of};
+use driftline_protocol::store::{Blob, Disk, Harm, Kind, MemoryDisk, Region, Slot, Store, spare_of};
 use driftline_protocol::{readable_changes, readable_reports};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
@@ -34,6 +33,8 @@ struct Survey {
     stranded: Version,
     /// The documents whose journals have a hole, and those whose stranded changes have one.
     holed: [Vec<String>; 2],
+    /// The documents whose list of segments can be read.
+    segmented: BTreeSet<String>,
     /// The documents that have changes kept for a report, each with those bytes if they can be read.
     unreported: Vec<(String, Option<Vec<u8>>)>,
 }
@@ -67,7 +68,12 @@ impl Survey {
             let name = store.try_load(Kind::Metadata.slot(number)).ok()??;
             Some((name, store.try_read(Kind::Unreported.slot(number)).ok().flatten().map(Vec::from)))
         }));
+        let segmented = BTreeSet::from_iter(store.numbers(Kind::Segments).into_iter().filter_map(|number| {
+            store.try_read(Kind::Segments.slot(number)).ok()??;
+            store.try_load(Kind::Metadata.slot(number)).ok()?
+        }));
         Survey {
+            segmented,
             unreported,
             has_loss,
             has_head,
@@ -148,6 +154,7 @@ impl Fleet {
         let spoilt = readable.without(&after.named).without(&after.nameless);
         self.say(format_args!("that spoils [{}], and leaves nameless [{}]", ids(&spoilt), ids(&after.nameless)));
         self.machines[peer].is_damaged = true;
+        self.machines[peer].unlisted.extend(before.segmented.difference(&after.segmented).cloned());
         self.machines[peer].client.has_lost_stubs |= after.has_loss || after.damaged.contains(&Kind::Stubs);
         self.harm_receipts(peer);
         let records = [Kind::Receipts, Kind::Reports, Kind::Unreported, Kind::Metadata];
@@ -276,12 +283,6 @@ impl Fleet {
     pub fn slots_on_disk(&self, peer: usize, kinds: &[Kind]) -> Vec<Slot> {
         let Ok(store) = Store::open(Box::new(self.machines[peer].host.disk.fork())) else { return Vec::new() };
         kinds.iter().flat_map(|&kind| store.numbers(kind).into_iter().map(move |number| kind.slot(number))).collect()
-    }
-
-    /// Whether its next start would find a ledger, and not go back to before a lost commit.
-    pub fn would_start_with_its_ledger(&self, peer: usize) -> bool {
-        let store = Store::open(Box::new(self.machines[peer].host.disk.fork()));
-        store.is_ok_and(|mut store| store.loss() != Some(StoreLoss::Commit) && Council::read(&mut store).is_some())
     }
 
     pub fn was_damaged(&self, peer: usize) -> bool {

@@ -2,11 +2,12 @@
 
 use super::{Fleet, Machine};
 use crate::host::FleetSetup;
-use driftline_protocol::Folders;
 use driftline_protocol::api::{Observation, Output};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Closings, EpochKind};
 use driftline_protocol::naming::seals_of;
+use driftline_protocol::store::Store;
+use driftline_protocol::{Folders, readable_changes};
 use driftline_text::{Span, Version};
 use std::sync::Arc;
 
@@ -33,6 +34,9 @@ impl Fleet {
             let text = self.text_held(peer, before, &had);
             self.machines[peer].host.record.at_stake.merge(&text);
         }
+        if has_written_off {
+            self.note_compacted(peer);
+        }
         for (doc, at) in closed.into_iter().flat_map(|(doc, at)| [(seals_of(&doc).into(), at), (doc, at)]) {
             let first = setup
                 .fleet_record
@@ -48,12 +52,28 @@ impl Fleet {
                     let closed_at = setup.fleet_record.closed_at(doc);
                     closed_at.into_iter().for_each(|at| setup.fleet_record.give_up(doc, at, [change.span()]));
                 }
-                Output::Observation(Observation::WrittenOff { checkpoint, cut, .. }) => {
+                Output::Observation(Observation::WrittenOff { checkpoint, cut, docs }) => {
                     self.check_write_off(peer, *checkpoint, cut);
+                    let mut bare = docs.iter().filter(|(_, kept)| kept.was_bare_root).map(|(doc, _)| doc);
+                    if let Some(doc) = bare.find(|doc| !self.machines[peer].unlisted.contains(&***doc)) {
+                        self.fail(
+                            peer,
+                            format!("calls the root of {doc} bare, and no damage took its list of segments"),
+                        );
+                    }
                 }
                 _ => {}
             }
         }
+    }
+
+    /// Reads from the peer's disk which of its own edits it no longer has as changes, with all their text.
+    fn note_compacted(&mut self, peer: usize) {
+        let host = &mut self.machines[peer].host;
+        let mut store = Store::open(Box::new(host.disk.fork_as_it_is())).expect("any disk opens");
+        let whole = Version::from_iter(readable_changes(&mut store).iter().map(|(_, change)| change.span()));
+        let compacted = host.record.saved_ids().without(&host.record.renumberings.first_ids(&whole));
+        host.record.compacted_by_a_write_off.merge(&compacted);
     }
 
     /// The changes among `ids` that lie in the peer's folders, and are not void if it has `read` so far.

@@ -124,6 +124,8 @@ struct Machine {
     is_damaged: bool,
     /// The blobs of its store's head, from before the last damage that found one.
     last_head: Vec<(u64, Option<driftline_protocol::store::Blob>)>,
+    /// The documents whose list of segments damage has taken.
+    unlisted: BTreeSet<String>,
     is_reader: bool,
     /// What it has said since the checker last looked at it.
     unchecked: Vec<Output>,
@@ -216,6 +218,7 @@ impl Fleet {
                 frozen: None,
                 is_damaged: false,
                 last_head: Vec::new(),
+                unlisted: BTreeSet::new(),
                 is_reader: false,
                 unchecked: Vec::new(),
                 has_said_goodbye: false,

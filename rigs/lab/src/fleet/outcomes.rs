@@ -1,7 +1,7 @@
 //! Works out each report's outcome from the record of what all clients did, and demands that its peer says just that.
 //!
-//! It reads no marker and no receipt. Of the peer it takes only which edits it held, and in what order, when it looked, and its notices, which
-//! `orders` has checked.
+//! It reads no receipt. Of the peer it takes only which edits it held, and in what order, when it looked, and its notices, which
+//! `orders` has checked. It asks which markers are left only after a write-off.
 
 use super::edits::Made;
 use super::orders::Order;
@@ -50,6 +50,7 @@ struct Facts {
     held: Version,
     cut: Version,
     text: Order,
+    markers: Version,
     deleted_by_others: Version,
     /// What deletes whose markers had gone were to delete: any of them, and those of the peer's that it has receipts for.
     purged: Version,
@@ -107,8 +108,16 @@ impl Fleet {
         let ((notices, read, write_offs), renumberings) =
             (seen.flatten().unwrap_or_default(), &host.record.renumberings);
         let of_look = |output: &Output| {
-            let Output::Observation(Observation::Looked { doc: name, holds, text, level, purged, notice, is_last }) =
-                output
+            let Output::Observation(Observation::Looked {
+                doc: name,
+                holds,
+                text,
+                markers,
+                level,
+                purged,
+                notice,
+                is_last,
+            }) = output
             else {
                 return None;
             };
@@ -135,6 +144,7 @@ impl Fleet {
                 is_last: *is_last,
                 held,
                 text: Order::of(text.iter().copied()),
+                markers: renumberings.first_ids(markers).into_owned(),
                 cut: Version::clone(&fleet_record.newest_up_to(*level).cut),
                 deleted_by_others: by_others.into(),
                 purged: purged.into(),
@@ -249,7 +259,7 @@ impl Fleet {
         // Its own delete from before a write-off may have left no marker in the copy that stood for that.
         let ground = made.inserts.iter().flat_map(|it| [it.anchor, it.footing]).flatten().map(Span::from);
         let ground = if made.inserts.is_empty() { targets.clone() } else { ground.collect() };
-        if looks.iter().any(|it| it.purged_by_own.overlaps(&ground))
+        if looks.iter().any(|it| it.purged_by_own.overlaps(&ground.without(&it.markers).without(&it.text.ids())))
             && self.setup.fleet_record.lacks_markers(&report.doc)
         {
             due.push(UNCHECKED);

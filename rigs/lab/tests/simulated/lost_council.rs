@@ -2,9 +2,10 @@
 
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::Reach;
+use driftline_protocol::api::{Lost, Reach, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Epoch, EpochKind, Standing};
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
 
@@ -291,4 +292,24 @@ fn a_voter_and_its_running_copy_do_not_fork_across_a_partition() {
     fleet.heal();
     fleet.settle();
     assert!(!waits_for(&mut fleet, near, Cause::Fork), "both sides decided");
+}
+
+#[test]
+#[should_panic(expected = "it never joins again")]
+fn known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger() {
+    let (mut fleet, [ada, bo]) = Fleet::with_text([0, 1], "wind 40 kn");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    let old = fleet.backup(ada);
+    fleet.append(bo, ", ice");
+    fleet.delete(bo, ",");
+    fleet.run_for(Duration::from_secs(9 * 3600));
+    fleet.stop(bo);
+    let ledger = Vec::from_iter(fleet.slots_on_disk(bo, &[Kind::Ledger]).into_iter().map(Region::BothCopies));
+    assert!(fleet.damage(bo, Harm::Vanish, &ledger));
+    fleet.restore(ada, &old);
+    [ada, bo].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert!(fleet.losses(bo).iter().any(|it| it.what == Lost::Text("wind 40 kn ice".into())));
+    assert_eq!(fleet.inspect(bo, |it| it.state()), Some(State::Member), "it never joins again");
 }

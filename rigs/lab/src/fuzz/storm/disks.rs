@@ -97,7 +97,7 @@ impl Storm {
     fn has_an_heir(&mut self, peer: usize) -> bool {
         let read = self.fleet.holds_all_it_has_read(peer);
         let mut others = self.fleet.in_good_standing();
-        others.retain(|&other| other != peer && self.fleet.would_start_with_its_ledger(other));
+        others.retain(|&other| other != peer);
         read.is_some() && others.into_iter().any(|other| self.fleet.holds_all_it_has_read(other) == read)
     }
 

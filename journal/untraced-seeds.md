@@ -12,5 +12,3 @@ A change to the protocol gives each seed a new history. So these replay only on 
 | Shortly before bfdb181a | 790500, with `--folders` | Two trees never met. |
 
 Also untraced: the story `lost_cut`, seed 794120964, broke F2. Of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.
-
-At 9bba7c78, on a busy machine, `a_live_socket_takes_edits_in_order_and_tells_how_far_they_got` once got a change with no `id` in place of its own. 220 more runs did not show it. The test now prints that change.

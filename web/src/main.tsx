@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { App } from "./app";
 import { watchForFailure } from "./failure";
+import { guardGestures } from "./parts/gestures";
 import { signIn } from "./peer/api";
 import { followStatus } from "./peer/status";
 import { followRoute } from "./route";
@@ -10,6 +11,7 @@ import "./style/frame.css";
 
 if (!document.body.hasAttribute("data-too-old")) {
   watchForFailure();
+  guardGestures();
   const arrive = () => signIn().then(followRoute);
   addEventListener("hashchange", arrive);
   await arrive();

@@ -83,3 +83,30 @@ test("a correction by hand leaves both wordings in the panel", async () => {
   await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
   await comesToShow(page, "Set 48 psi.");
 });
+
+test("a wording that is being typed outlasts a rename of its document", async () => {
+  const { station, ship } = await with58Psi();
+  const page = await openDoc(station, DOC);
+  await page.getByRole("button", { name: "Edit the passage" }).click();
+  await page.getByLabel("How it should read").fill("52, by the plate");
+  await ship.command("mv", DOC, "pump.md");
+  await comesToSay(page, "pump.md");
+  await ship.ask("POST", `/conflicts/${(await conflicts(ship))[0].id}/settle`, { text: "48" });
+  await comesToSay(page, "Your wording was not saved");
+  await comesToSay(page, "52, by the plate");
+});
+
+test("a box in which nothing was typed does not come back with a later conflict", async () => {
+  const { station, ship, apart } = await with58Psi();
+  const page = await openDoc(station, DOC);
+  await page.getByRole("button", { name: "Edit the passage" }).click();
+  await apart(async () => {
+    const [{ id }] = await conflicts(ship);
+    await ship.ask("POST", `/conflicts/${id}/settle`, { text: "48" });
+    await station.ask("POST", `/conflicts/${id}/settle`, { text: "55" });
+    await page.locator(".conflict").waitFor({ state: "detached" });
+    await page.locator(".cm-content").focus();
+  });
+  await comesToSay(page, "bo had");
+  expect(await page.getByLabel("How it should read").count()).toBe(0);
+});

@@ -3,7 +3,7 @@ import { dirname, join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { TopFolders } from "../src/peer/types";
-import { docLink, folderLink } from "../src/route";
+import { docLink, folderLink, historyLink } from "../src/route";
 import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
 import { lonePeer, type Peer, scratchFolder, stationAndShip } from "./support/fleet";
 
@@ -178,4 +178,20 @@ test("the page says which folders are missing, and how to get them", async () =>
   link.isCut = true;
   await ship.ask("PUT", "/folders", { chosen: ["ice", "manuals"] });
   await comesToSay(page, "Folders are still arriving");
+});
+
+test("a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create("ice/a.md", "Thin.");
+  await ship.ask("PUT", "/folders", { chosen: ["ice"] });
+  await ship.comesToShow("ice/a.md", "Thin.");
+  const history = await visit(ship, historyLink("ice/a.md"));
+  await comesToSay(history, "Thin.");
+  await station.command("mv", "ice/a.md", "crew/a.md");
+  await station.command("rm", "crew/a.md");
+  await comesToSay(history, "It is not in this laptop’s trash");
+  const page = await visit(ship);
+  await comesToSay(page, "No documents on this laptop");
+  await page.getByRole("button", { name: "Go back in time" }).waitFor();
+  await page.getByRole("link", { name: "Trash", exact: true }).waitFor();
 });

@@ -267,7 +267,7 @@ test("an erasure is confirmed and truly dated, and a wipe just after it can be u
 test("two quick taps restore one row of the trash, though the next slides under the finger", async () => {
   const peer = await lonePeer();
   for (const name of ["a.md", "b.md", "c.md"]) await peer.create(name, name).then(() => peer.command("rm", name));
-  const page = await visit(peer, "#/trash");
+  const page = await visit(peer, "#/trash", await newProfile(PHONE));
   const asked: string[] = [];
   page.on("request", (it) => it.url().endsWith("/restore") && asked.push(it.url()));
   const tap = (timeStamp: number, row: number) =>

@@ -193,3 +193,28 @@ test("Ctrl E works with Caps Lock on", async () => {
   await page.locator("body").dispatchEvent("keydown", { key: "E", ctrlKey: true, metaKey: true });
   await page.locator(".preview").getByText("Calm.").waitFor();
 });
+
+test.each(["Control+d", "Control+Shift+L", "Control+u", "Escape"])("nor after %s on a search hit", async (key) => {
+  const text = "Do not open valve 3.\nClose valve 4.";
+  const peer = await peerWith(text);
+  const page = await visit(peer);
+  await page.locator("#search").fill("valve");
+  await page.locator(".hit").first().click();
+  await comesToSay(page, "To edit, click");
+  await press(page, key, "Space", "ControlOrMeta+End", "Enter", "!");
+  await peer.comesToShow(DOC, `${text}!`);
+});
+
+test("an Enter that begins editing does not go on to split the line, and one that is held in the text repeats", async () => {
+  const peer = await peerWith("Close valve 4.");
+  const page = await visit(peer);
+  await page.locator("#search").fill("valve");
+  await page.locator(".hit").click();
+  await comesToSay(page, "To edit, click");
+  for (const key of ["1", "2"]) {
+    for (let repeats = 0; repeats < 3; repeats++) await page.keyboard.down("Enter");
+    await page.keyboard.up("Enter");
+    await press(page, key);
+  }
+  await peer.comesToShow(DOC, "Close valve1\n\n\n2 4.");
+});

@@ -8,6 +8,7 @@ test("the link is paused and resumed, and given a budget and a schedule", async 
   const usage = () => ship.ask<Usage>("GET", "/usage");
   const page = await visit(ship, "#/link");
   await page.getByRole("button", { name: "Pause" }).click();
+  await page.getByRole("button", { name: "Resume" }).dispatchEvent("click", { detail: 2 });
   await comesToSay(page, "The link is paused. Keep writing");
   await comesToSay(page, "It goes on after you press Resume");
   await comesToSay(page, "Only here");

@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { unsettle } from "../editor/steady";
-import { once, useAction } from "../parts/hooks";
+import { useAction } from "../parts/hooks";
 import type { Conflict } from "../peer/types";
 import { settle } from "./list";
 import { beginDraft, draftFor, endDraft, OwnWording } from "./own-wording";
@@ -11,6 +11,8 @@ import "./conflicts.css";
 
 interface Props {
   conflict: Conflict;
+  /** Of the document, under its editor. */
+  identity?: string;
   isReadOnly: boolean;
   /** In a list of cards. */
   rowsAbove?: number;
@@ -20,13 +22,13 @@ interface Props {
   children: ComponentChildren;
 }
 
-export function ConflictCard({ conflict, isReadOnly, rowsAbove, onDone, children }: Props) {
+export function ConflictCard({ conflict, identity, isReadOnly, rowsAbove, onDone, children }: Props) {
   const action = useAction();
   const draft = draftFor(conflict);
   const finish = () => draft && (endDraft(draft), onDone?.());
   const choose = (text?: string) => action.run(() => settle(conflict, text).then(finish));
   const button = (label: string, name: string, onClick: () => unknown, kind = "") => (
-    <button class={kind} hidden={isReadOnly} aria-label={name} aria-disabled={action.isBusy} onClick={once(onClick)}>
+    <button class={kind} hidden={isReadOnly} aria-label={name} aria-disabled={action.isBusy} onClick={onClick}>
       {label}
     </button>
   );
@@ -48,7 +50,7 @@ export function ConflictCard({ conflict, isReadOnly, rowsAbove, onDone, children
         {draft?.of.text !== conflict.text && (
           <Wording of="It now reads" text={conflict.text} context={conflict.context}>
             {button("Keep", "Keep it as it reads", () => choose(), "quiet")}
-            {!draft && button("Edit", "Edit the passage", () => beginDraft(conflict), "quiet")}
+            {!draft && button("Edit", "Edit the passage", () => beginDraft(conflict, identity), "quiet")}
           </Wording>
         )}
         {draft && <OwnWording draft={draft} conflict={conflict} onSave={choose} onCancel={finish} />}

@@ -4,13 +4,15 @@
 import { signal } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { CopyButton } from "../parts/copy-button";
-import { once } from "../parts/hooks";
 import type { Conflict } from "../peer/types";
 
 interface Draft {
   /** As it was when the typing began. */
   of: Conflict;
+  /** Of the document under whose editor it was begun. Its name may change. */
+  identity?: string;
   text: string;
+  hasBeenShown: boolean;
 }
 
 const drafts = signal<Draft[]>([]);
@@ -19,12 +21,14 @@ const drafts = signal<Draft[]>([]);
 const plain = (text: string) => text.replace(/\r\n?/g, "\n");
 const isTyped = ({ of, text }: Draft) => text !== plain(of.text);
 
-/** A conflict's id changes with its text. */
-const isFor = ({ of }: Draft, { id, doc, after, before }: Conflict) =>
-  of.id === id || (of.doc === doc && (of.after === after || of.before === before));
+/** A conflict's id changes with its text. A neighbour's id is of one document, whatever that is called. */
+const isFor = ({ of }: Draft, now: Conflict) =>
+  of.id === now.id ||
+  (["after", "before"] as const).some((side) => of[side] === now[side] && (of[side] !== null || of.doc === now.doc));
 
 export const draftFor = (conflict: Conflict) => drafts.value.find((draft) => isFor(draft, conflict));
-export const beginDraft = (of: Conflict) => (drafts.value = [...drafts.value, { of, text: plain(of.text) }]);
+export const beginDraft = (of: Conflict, identity?: string) =>
+  (drafts.value = [...drafts.value, { of, identity, text: plain(of.text), hasBeenShown: false }]);
 export const endDraft = (ended: Draft) => (drafts.value = drafts.value.filter((draft) => draft !== ended));
 
 addEventListener("beforeunload", (event) => drafts.peek().some(isTyped) && event.preventDefault());
@@ -34,9 +38,10 @@ export function OwnWording(props: { draft: Draft; conflict: Conflict; onSave(tex
   const box = useRef<HTMLTextAreaElement>(null);
   useLayoutEffect(() => {
     box.current!.value = draft.text;
-    if (isTyped(draft) && document.activeElement !== document.body) return;
-    box.current!.focus();
-    if (!isTyped(draft)) box.current!.select();
+    if (!draft.hasBeenShown || document.activeElement === document.body) box.current!.focus();
+    if (!draft.hasBeenShown) box.current!.select();
+    draft.hasBeenShown = true;
+    return () => void (isTyped(draft) || endDraft(draft));
   }, [draft]);
   const hasChanged = conflict.text !== draft.of.text;
   const save = () => props.onSave(draft.text.replaceAll("\n", conflict.text.includes("\r\n") ? "\r\n" : "\n"));
@@ -61,10 +66,10 @@ export function OwnWording(props: { draft: Draft; conflict: Conflict; onSave(tex
         {hasChanged && <small role="alert">The passage has changed since you began. Saving replaces all of it.</small>}
       </dd>
       <dd class="choices screen-only">
-        <button class="primary" onClick={once(save)}>
+        <button class="primary" onClick={save}>
           Save
         </button>
-        <button class="quiet" onClick={once(onCancel)}>
+        <button class="quiet" onClick={onCancel}>
           Cancel
         </button>
       </dd>
@@ -73,9 +78,15 @@ export function OwnWording(props: { draft: Draft; conflict: Conflict; onSave(tex
 }
 
 /** The wordings whose conflicts are no longer among `conflicts`, which are those of `doc` or of all documents. */
-export function UnusedWordings({ conflicts, doc }: { conflicts: Conflict[]; doc?: string }) {
-  const isUnused = (draft: Draft) =>
-    (doc ?? draft.of.doc) === draft.of.doc && !conflicts.some((it) => isFor(draft, it));
+export function UnusedWordings({
+  conflicts,
+  doc,
+}: {
+  conflicts: Conflict[];
+  doc?: { name: string; identity: string };
+}) {
+  const isHere = ({ of, identity }: Draft) => !doc || (identity ? identity === doc.identity : of.doc === doc.name);
+  const isUnused = (draft: Draft) => isHere(draft) && !conflicts.some((it) => isFor(draft, it));
   return (
     <>
       {drafts.value
@@ -88,7 +99,7 @@ export function UnusedWordings({ conflicts, doc }: { conflicts: Conflict[]; doc?
             </p>
             <q dir="auto">{draft.text}</q>
             <CopyButton text={draft.text} />
-            <button class="quiet" onClick={once(() => endDraft(draft))}>
+            <button class="quiet" onClick={() => endDraft(draft)}>
               Discard
             </button>
           </div>

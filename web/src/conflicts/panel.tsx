@@ -39,7 +39,9 @@ export function ConflictPanel({
     return () => removeEventListener("click", follow);
   }, [conflicts]);
   if (!conflicts) return null;
-  const unused = <UnusedWordings conflicts={conflicts} doc={session.name.value} />;
+  const unused = (
+    <UnusedWordings conflicts={conflicts} doc={{ name: session.name.value, identity: session.identity! }} />
+  );
   if (conflicts.length === 0) return unused;
 
   const conflict = conflicts[shown - 1];
@@ -61,7 +63,13 @@ export function ConflictPanel({
     <>
       {unused}
       <aside class="conflict-panel screen-only" aria-label="Conflicts">
-        <ConflictCard key={conflict.after} onDone={returnToText} conflict={conflict} isReadOnly={isReadOnly}>
+        <ConflictCard
+          key={conflict.after}
+          onDone={returnToText}
+          conflict={conflict}
+          identity={session.identity}
+          isReadOnly={isReadOnly}
+        >
           <h2 aria-live="polite">
             Conflict{conflicts.length > 1 && ` ${number(shown)} of ${number(conflicts.length)}`}
           </h2>
@@ -73,10 +81,10 @@ export function ConflictPanel({
             while they were apart.
           </span>
           <span class="steps" hidden={conflicts.length === 1}>
-            <button class="quiet" onClick={() => goOn(-1)}>
+            <button class="quiet" data-repeats onClick={() => goOn(-1)}>
               Previous
             </button>
-            <button class="quiet" onClick={() => goOn(1)}>
+            <button class="quiet" data-repeats onClick={() => goOn(1)}>
               Next
             </button>
           </span>

@@ -1,4 +1,5 @@
 import { render } from "preact";
+import { guardGestures } from "../parts/gestures";
 import { signIn } from "../peer/api";
 import { Tour } from "./tour";
 import "../style/base.css";
@@ -6,6 +7,7 @@ import "../style/frame.css";
 import "./tour.css";
 
 if (!document.body.hasAttribute("data-too-old")) {
+  guardGestures();
   addEventListener("hashchange", signIn);
   await signIn();
   render(<Tour />, document.body);

@@ -3,7 +3,7 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, number } from "../format";
 import { Empty } from "../parts/empty";
-import { once, useAction } from "../parts/hooks";
+import { useAction } from "../parts/hooks";
 import { repeat } from "../peer/polling";
 import { docLink } from "../route";
 import { browserStore, Shelf } from "../storage";
@@ -78,7 +78,7 @@ function Guide({ station, ship }: { station: Site; ship: Site }) {
           <button
             class="primary"
             aria-disabled={action.isBusy || !!waitingFor}
-            onClick={once(() => waitingFor || action.run(next))}
+            onClick={() => waitingFor || action.run(next)}
           >
             {step.button}
           </button>
@@ -125,7 +125,7 @@ function Link({ ship, toggle }: { ship: Site; toggle: () => void }) {
       <small>
         <span>{number(ship.kbit)} kbit/s</span> <span>{number(ship.rtt_ms)} ms</span>
       </small>
-      <button class="quiet" aria-label={ship.cut ? "Restore the link" : "Cut the link"} onClick={once(toggle)}>
+      <button class="quiet" aria-label={ship.cut ? "Restore the link" : "Cut the link"} onClick={toggle}>
         {ship.cut ? "Restore" : "Cut"}
       </button>
     </div>

@@ -90,18 +90,18 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
   const [showsTree, setShowsTree] = useState(false);
   useLayoutEffect(() => setShowsTree(false), [folder]);
   const { compare, chooser } = useOrder();
-  // The keys keep an open "Go back in time" in place when the documents come back.
   const holdsSome = useComputed(() => !!status.value?.folders).value;
-  if (listings.length === 0 && holdsSome)
-    return <Empty title="No documents on this laptop">The fleet may have some, in folders that are not here.</Empty>;
+  // The keys keep an open "Go back in time" in place when the documents come back.
   if (listings.length === 0) {
     return (
       <div>
         <div key="list">
           <ListTools key="tools" folder="" size={0} />
-          <Empty title="No documents yet">
-            Make the first one. Every member of the fleet will get a copy. Deleted ones are in the{" "}
-            <a href="#/trash">trash</a>.
+          <Empty title={holdsSome ? "No documents on this laptop" : "No documents yet"}>
+            {holdsSome
+              ? "The fleet may have some, in folders that are not here."
+              : "Make the first one. Every member of the fleet will get a copy."}{" "}
+            Deleted ones are in the <a href="#/trash">trash</a>.
           </Empty>
         </div>
       </div>

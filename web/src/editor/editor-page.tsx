@@ -9,7 +9,7 @@ import { Unseen } from "../history/unseen";
 import { useFiling } from "../names/filing";
 import { NameTools, useName } from "../names/open-document";
 import { Empty } from "../parts/empty";
-import { MODIFIER, once, useShortcut, useTitle } from "../parts/hooks";
+import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
 import { contact, isCutOff, mayWrite, status } from "../peer/status";
 import { docLink, folderLink, historyLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
@@ -111,7 +111,7 @@ export function EditorPage(props: { name: string }) {
         <PrintedWhen />
         {view && (
           <Tools>
-            <button hidden={isReadOnly} onClick={once(newEntry)} title={`F2 or ${MODIFIER} Enter`}>
+            <button hidden={isReadOnly} onClick={newEntry} title={`F2 or ${MODIFIER} Enter`}>
               New entry <kbd class="wide-only">F2</kbd>
             </button>
             {!isPreview && <TouchTools view={view} isReadOnly={isReadOnly} />}

@@ -5,7 +5,7 @@ import { EditorSelection, EditorState, Prec, StateEffect, StateField, Transactio
 import { Decoration, EditorView, keymap, showPanel, ViewPlugin, WidgetType } from "@codemirror/view";
 import type { Range } from "../sync/runs";
 
-const point = StateEffect.define();
+const point = StateEffect.define<boolean>();
 
 class Caret extends WidgetType {
   toDOM(): HTMLElement {
@@ -24,10 +24,9 @@ function hint() {
 const isPointing = StateField.define<boolean>({
   create: () => false,
   update(was, transaction) {
-    if (transaction.effects.some((effect) => effect.is(point))) return true;
-    // Keys that move the cursor are also those with which a reader scrolls.
-    const isScrolling = transaction.annotation(Transaction.userEvent) === "select";
-    return was && (!transaction.selection || isScrolling || !!transaction.annotation(Transaction.remote));
+    // No key that moves or widens the selection ends it: a reader scrolls and searches with those.
+    const isOwnEdit = transaction.docChanged && !!transaction.selection && !transaction.annotation(Transaction.remote);
+    return transaction.effects.find((effect) => effect.is(point))?.value ?? (was && !isOwnEdit);
   },
   provide: (field) => [
     EditorView.editable.from(field, (isOn) => !isOn),
@@ -41,7 +40,7 @@ const isPointing = StateField.define<boolean>({
 
 function beginEditing(view: EditorView, anchor = view.state.selection.main.to): boolean {
   if (!view.state.field(isPointing)) return false;
-  view.dispatch({ selection: { anchor } });
+  view.dispatch({ selection: { anchor }, effects: point.of(false) });
   // Firefox takes no typing in an element that had the focus before it became editable.
   view.contentDOM.blur();
   view.focus();
@@ -71,7 +70,7 @@ export const pointing = [
     const isRefused = isKey && !transaction.isUserEvent("input.replace") && transaction.startState.field(isPointing);
     return isRefused ? [] : transaction;
   }),
-  Prec.high(keymap.of(["Enter", "Escape"].map((key) => ({ key, run: (view) => beginEditing(view) })))),
+  Prec.high(keymap.of([{ key: "Enter", run: (view) => beginEditing(view) }])),
   EditorView.domEventObservers({
     mousedown: (event, view) => void (event.button === 0 && beginEditing(view, view.posAtCoords(event, false))),
   }),
@@ -81,6 +80,6 @@ export const pointing = [
 export function pointOut(view: EditorView, { from, to }: Range): void {
   view.dispatch({
     selection: EditorSelection.range(from, to),
-    effects: [point.of(null), EditorView.scrollIntoView(from, { y: "center" })],
+    effects: [point.of(true), EditorView.scrollIntoView(from, { y: "center" })],
   });
 }

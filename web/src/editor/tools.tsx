@@ -18,7 +18,7 @@ export function Tools({ children }: { children: ComponentChildren }) {
 /** For a screen that has no Ctrl key. */
 export function TouchTools({ view, isReadOnly }: { view: EditorView; isReadOnly: boolean }) {
   const button = (label: string, run: Command, symbol = label) => (
-    <button class="quiet touch-only" aria-label={label} onClick={() => run(view)}>
+    <button class="quiet touch-only" aria-label={label} data-repeats onClick={() => run(view)}>
       {symbol}
     </button>
   );

@@ -62,6 +62,12 @@ function Versions({ identity: name }: { identity: string }) {
   useTitle(title ? `History of ${splitName(title).file}` : "History");
   if (filing?.place === "deleted for good")
     return <Empty title="Deleted for good">The trash has been emptied of this document, and of its history.</Empty>;
+  if (filing?.place === "deleted")
+    return (
+      <Empty title="Deleted">
+        It is not in this laptop’s trash. A laptop that holds all folders may still have it in its own.
+      </Empty>
+    );
   if (!filing || !list.value) return <Unopened why={list.error} />;
   function onErased() {
     setErased(true);

@@ -3,13 +3,15 @@
 import { useEffect, useState } from "preact/hooks";
 import { ask, docPath } from "../peer/api";
 import { repeat } from "../peer/polling";
+import { status } from "../peer/status";
 import type { Document, Trashed } from "../peer/types";
 
 const ASK_EVERY_MS = 4000;
 
 export interface Filing {
-  place: "listed" | "trashed" | "deleted for good";
-  /** None once it is deleted for good. */
+  /** It is just "deleted" if it may be in the trash of a folder that this laptop does not hold. */
+  place: "listed" | "trashed" | "deleted" | "deleted for good";
+  /** None unless it is listed or trashed. */
   name?: string;
 }
 
@@ -22,7 +24,8 @@ async function filingOf(identity: string): Promise<Filing> {
   if (trashed !== undefined) return { place: "trashed", name: trashed };
   // It may have been restored between those two answers, or moved to a folder that this laptop does not list.
   const { name } = await ask<Document>("GET", docPath(identity));
-  return name === null ? { place: "deleted for good" } : { place: "listed", name };
+  if (name !== null) return { place: "listed", name };
+  return { place: status.peek()?.folders ? "deleted" : "deleted for good" };
 }
 
 /** Undefined until the peer has answered, and without an `identity`. */

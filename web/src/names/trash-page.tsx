@@ -6,7 +6,7 @@ import { foldersAround } from "../documents/folders";
 import { count, utc, utcToTheSecond } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
-import { oncePerRow, useAction, useTitle } from "../parts/hooks";
+import { useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
@@ -124,7 +124,7 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
     <>
       <button
         hidden={!mayWrite.value}
-        onClick={oncePerRow(() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain)))}
+        onClick={() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain))}
       >
         {label}
       </button>

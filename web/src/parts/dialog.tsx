@@ -27,8 +27,6 @@ export function Dialog({ title, submit, isPastCancelling, onClose, children }: P
   return (
     <dialog ref={dialog} onClose={onClose} aria-label={title}>
       <form
-        // A key that is held, or a double click, must not also answer the question that its first half brought up.
-        onKeyDown={(event) => event.key === "Enter" && event.repeat && event.preventDefault()}
         onSubmit={(event) => {
           event.preventDefault();
           const form = new FormData(event.currentTarget);
@@ -52,11 +50,7 @@ export function Dialog({ title, submit, isPastCancelling, onClose, children }: P
             {submit && !action.isBusy && !isPastCancelling ? "Cancel" : "Close"}
           </button>
           {submit && (
-            <button
-              class={submit.isGrave ? "grave" : "primary"}
-              aria-disabled={action.isBusy}
-              onClick={(event) => submit.isGrave && event.detail > 1 && event.preventDefault()}
-            >
+            <button class={submit.isGrave ? "grave" : "primary"} aria-disabled={action.isBusy}>
               {action.isBusy ? submit.busyLabel : submit.label}
             </button>
           )}

@@ -28,27 +28,6 @@ export function useShortcut(key: string, action: () => void): void {
   }, [key]);
 }
 
-/** A click handler for which a double click is one click. */
-export function once(action: () => unknown): (event: MouseEvent) => void {
-  return ({ detail }) => void (detail > 1 || action());
-}
-
-const DOUBLE_CLICK = { ms: 500, pixels: 10 };
-let lastClickInARow: MouseEvent | undefined;
-
-/** For a button whose row goes, so that the next slides under the pointer. Two quick taps do not count in `detail`. */
-export function oncePerRow(action: () => unknown): (event: MouseEvent) => void {
-  return (click) => {
-    const last = lastClickInARow;
-    const isSecondHalf =
-      last &&
-      click.detail > 0 &&
-      click.timeStamp - last.timeStamp < DOUBLE_CLICK.ms &&
-      Math.hypot(click.clientX - last.clientX, click.clientY - last.clientY) < DOUBLE_CLICK.pixels;
-    if (!isSecondHalf) once(action)((lastClickInARow = click));
-  };
-}
-
 export function useTitle(title: string): void {
   useEffect(() => void (document.title = `${title} · Driftline`), [title]);
 }

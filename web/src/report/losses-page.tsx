@@ -5,7 +5,7 @@ import { useState } from "preact/hooks";
 import { count, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Empty } from "../parts/empty";
-import { once, useAction, useLoaded, useTitle } from "../parts/hooks";
+import { useAction, useLoaded, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
 import { status } from "../peer/status";
@@ -37,7 +37,7 @@ export function LossesPage() {
     <div class="page report">
       <div class="heading">
         <h1>What has been lost</h1>
-        <button onClick={once(() => action.run(dismiss))} onBlur={() => setAskedThrough(undefined)}>
+        <button onClick={() => action.run(dismiss)} onBlur={() => setAskedThrough(undefined)}>
           {isAsking ? "Dismiss, and drop the text for good" : more ? `Dismiss these ${shown.length}` : "Dismiss"}
         </button>
       </div>

@@ -2,7 +2,7 @@
 
 import { useMemo, useState } from "preact/hooks";
 import { CopyButton } from "../parts/copy-button";
-import { once, useAction } from "../parts/hooks";
+import { useAction } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
 import { mayWrite, noteSaved } from "../peer/status";
 import type { Saved } from "../peer/types";
@@ -58,7 +58,7 @@ export function Refusal({ doc, copy, label, passage }: Props) {
         {text && <CopyButton text={text} />}
         {added && <a href={passageLink(doc, [added])}>Go there</a>}
         {text && mayWrite.value && !added && (
-          <button aria-disabled={action.isBusy} onClick={once(() => action.run(add))}>
+          <button aria-disabled={action.isBusy} onClick={() => action.run(add)}>
             {hasTwin ? "Add them again" : "Add at the end"}
           </button>
         )}

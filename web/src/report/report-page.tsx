@@ -4,7 +4,7 @@ import { useComputed } from "@preact/signals";
 import { useMemo, useState } from "preact/hooks";
 import { count, names, number } from "../format";
 import { Empty } from "../parts/empty";
-import { once, useLoaded, useTitle } from "../parts/hooks";
+import { useLoaded, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
 import { usePolled } from "../peer/polling";
@@ -70,7 +70,7 @@ export function ReportPage() {
       <div class="heading">
         <h1>{titleFor(reports)}</h1>
         {(unread.length > 0 || hasNewReports.value || newOrders.length > 0) && (
-          <button onClick={once(markShown)}>Mark as read</button>
+          <button onClick={markShown}>Mark as read</button>
         )}
       </div>
       {newOrders.length > 0 && reordered}

@@ -233,3 +233,16 @@ test("on a small phone, the conflicts leave room for a linked passage, and for t
   await page.getByRole("button", { name: "Find" }).click();
   await expect.poll(async () => (await room(".cm-scroller")).height).toBeGreaterThan(90);
 });
+
+test("on a small phone, a notice and a conflict leave room for the text", async () => {
+  const { station } = await correctedApart();
+  await station.command("pause");
+  const page = await openDoc(station, DOC, await newProfile({ ...PHONE, viewport: { width: 320, height: 568 } }));
+  await comesToSay(page, "The link is paused");
+  await page.locator(".conflict-panel").waitFor();
+  const [text, main] = [
+    (await page.locator(".cm-scroller").boundingBox())!,
+    (await page.locator("main").boundingBox())!,
+  ];
+  expect(Math.min(text.height, main.y + main.height - text.y)).toBeGreaterThan(60);
+});

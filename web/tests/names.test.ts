@@ -126,3 +126,43 @@ test("emptying the trash spares what a colleague has put there since the questio
   await comesToSay(page, "More has been put in the trash");
   expect(await peer.command("trash")).toContain("needed.md");
 });
+
+test.each(["Empty the trash", "Delete for good"])("%s spares what was written while it was asking", async (button) => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "Old.");
+  await peer.command("rm", "log.md");
+  const page = await visit(peer, "#/trash");
+  await press(page, button);
+  await peer.ask("POST", "/trash/log.md/restore", {});
+  await peer.edit("log.md", [4, 0, " Fuel leak."]);
+  await peer.command("rm", "log.md");
+  await page.getByRole("dialog").getByRole("button", { name: "Delete for good" }).click();
+  await comesToSay(page, "More has been put in the trash");
+  expect(await peer.command("trash")).toContain("log.md");
+});
+
+test("deleting a folder spares another that has taken its name meanwhile", async () => {
+  const peer = await lonePeer();
+  for (const name of ["draft/a.md", "final/a.md"]) await peer.create(name, name);
+  const page = await visit(peer, folderLink("draft"));
+  await press(page, "Delete folder");
+  await peer.ask("POST", "/folders/draft%2F/rename", { to: "old/" });
+  await peer.ask("POST", "/folders/final%2F/rename", { to: "draft/" });
+  await press(page, "Move to the trash");
+  await comesToSay(page, "More has been put in this folder");
+  expect(await peer.text("draft/a.md")).toBe("final/a.md");
+});
+
+test("the question for a name stays open while a colleague deletes the document, and does not come back", async () => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "Wind");
+  const page = await openDoc(peer, "log.md");
+  await press(page, "Rename");
+  await peer.command("rm", "log.md");
+  await comesToSay(page, "In the trash");
+  expect(await page.getByRole("dialog").count()).toBe(1);
+  await page.keyboard.press("Escape");
+  await peer.ask("POST", "/trash/log.md/restore", {});
+  await page.getByRole("button", { name: "Rename" }).waitFor();
+  expect(await page.getByRole("dialog").count()).toBe(0);
+});

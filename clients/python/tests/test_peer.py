@@ -140,6 +140,15 @@ class Client(unittest.TestCase):
             self.assertRaises(driftline.NoAnswer, call)
             self.assertLess(time.monotonic() - began, 59)
 
+    def test_a_running_watch_counts_a_frozen_peers_silence_against_its_patience(self):
+        ada = Station(self, "ada")
+        ada.peer.append("log", "one")
+        watch = driftline.Peer(ada.folder, patience=4).watch("log")
+        next(watch)
+        ada.process.send_signal(signal.SIGSTOP)
+        with mock.patch("driftline.peer.Connection", side_effect=AssertionError("it begins its patience anew")):
+            self.assertRaises(driftline.NoAnswer, list, watch)
+
     def test_another_program_on_the_port_is_not_given_the_token(self):
         ada, heard = Station(self, "ada"), []
         ada.kill()

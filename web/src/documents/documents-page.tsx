@@ -96,7 +96,7 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
     return (
       <div>
         <div key="list">
-          <ListTools key="tools" folder="" size={0} />
+          <ListTools key="tools" folder="" listed={listings} />
           <Empty title={holdsSome ? "No documents on this laptop" : "No documents yet"}>
             {holdsSome
               ? "The fleet may have some, in folders that are not here."
@@ -116,7 +116,7 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
       </button>
       <FolderTree listings={listings} chosen={folder} />
       <div key="list">
-        <ListTools key="tools" folder={folder} size={listed.length} />
+        <ListTools key="tools" folder={folder} listed={listed} />
         {listed.length === 0 ? <p class="faint">There are no documents in {prefix}</p> : chooser}
         <Some name="documents" of={listed} first={50}>
           {(shown) =>

@@ -19,9 +19,16 @@ export function showDefinitions(state: StateCore): void {
   });
 }
 
-/** After it. A link uses only the first definition of its label, and a title would not show on paper. */
+/** A colon follows the link that opens `at` that place, so it is the label of another line of the log. */
+function isLabel(tokens: Token[], at: number): boolean {
+  while (tokens[at].type !== "link_close") at++;
+  return tokens[at + 1]?.content.startsWith(":") ?? false;
+}
+
+/** After the inline pass. A link uses only the first definition of its label, and a title would not show on paper. */
 export function hideUsedDefinitions(state: StateCore): void {
-  const standsIn = (token: Token) => token.type === "link_open" && !token.attrGet("title");
+  const standsIn = (token: Token, at: number, all: Token[]) =>
+    token.type === "link_open" && !token.attrGet("title") && !isLabel(all, at);
   const links = state.tokens.flatMap(({ children }) => children?.filter(standsIn) ?? []);
   const used = new Set(links.map(({ meta }) => meta?.label));
   let hiddenUntil = 0;

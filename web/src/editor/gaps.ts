@@ -2,7 +2,7 @@
 // can see what others have done there since.
 
 import { invertedEffects } from "@codemirror/commands";
-import { type ChangeSet, StateEffect, StateField, type Text, Transaction } from "@codemirror/state";
+import { type ChangeSet, StateEffect, StateField, Transaction } from "@codemirror/state";
 import type { Range } from "../sync/runs";
 
 export const DEPTH = 1000;
@@ -16,7 +16,7 @@ export interface Gap extends Range {
   edits: symbol[];
   /** `byOthers` came while the user had nothing there, and so stands in the place of the deleted text. */
   isFilled: boolean;
-  /** Others have deleted some of what the user typed there, or of the word from which the text was deleted. */
+  /** Others have changed what the user typed there, or the word from which the text was deleted. */
   isRewritten: boolean;
   /** The user's last change to it was an undo. */
   isUndone: boolean;
@@ -48,7 +48,7 @@ export const gaps = StateField.define<Gap[]>({
   create: () => [],
   update(old, transaction) {
     if (!transaction.docChanged) return old;
-    const { changes, startState, newDoc } = transaction;
+    const { changes, newDoc } = transaction;
     const [parts, isRemote] = [partsOf(changes), transaction.annotation(Transaction.remote)];
     const isStep = transaction.annotation(Transaction.addToHistory) !== false;
     const kept = ({ from, to }: Range) => ({ from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) });
@@ -67,7 +67,7 @@ export const gaps = StateField.define<Gap[]>({
         edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
         isUndone: isStep && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
         isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
-        isRewritten: gap.isRewritten || (!!isRemote && parts.some((part) => rewrites(part, gap, startState.doc))),
+        isRewritten: gap.isRewritten || (!!isRemote && parts.some((part) => rewrites(part, gap, transaction))),
       };
     });
   },
@@ -86,11 +86,17 @@ export function gapsOf({ effects, startState }: Transaction): Gap[] {
   return startState.field(gaps).filter((gap) => gap.edits.some((edit) => edits.has(edit)));
 }
 
-function rewrites(part: Range, gap: Gap, doc: Text): boolean {
-  if (part.from === part.to || part.to < gap.from - WORD_LENGTH || part.from > gap.to + WORD_LENGTH) return false;
+function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transaction): boolean {
+  if (part.to < gap.from - WORD_LENGTH || part.from > gap.to + WORD_LENGTH) return false;
   const head = /^\s/.test(gap.deleted) ? "" : doc.sliceString(Math.max(0, gap.from - WORD_LENGTH), gap.from);
   const tail = /\s/.test(gap.deleted.at(-1)!) ? "" : doc.sliceString(gap.to, gap.to + WORD_LENGTH);
   const word = { from: gap.from - head.split(/\s/).at(-1)!.length, to: gap.to + tail.split(/\s/)[0].length };
+  if (part.from === part.to) {
+    const typed = newDoc.sliceString(part.after.from, part.after.to);
+    const joinsLeft = word.from < part.from && part.from <= word.to && /^\S/.test(typed);
+    const joinsRight = word.from <= part.from && part.from < word.to && /\S$/.test(typed);
+    return !gap.isFilled && (joinsLeft || joinsRight);
+  }
   // The first deleted character of it that is not one of theirs. Their ranges can overlap.
   let first = Math.max(word.from, part.from);
   for (const { from, to } of gap.byOthers.toSorted((a, b) => a.from - b.from))

@@ -119,3 +119,7 @@ test.each(["", "> "])("a cell that has no heading is shown, after %j", (prefix) 
   expect(html).toContain(">40 | leaks | <em>badly</em></td>");
   expect(html).toContain(">12</td>");
 });
+
+test("two lines of a log with one label both show", () => {
+  expect(renderMarkdown("[14:00]: #3\n[14:00]: pump is off")).toMatch(/\[14:00\]: #3.*pump is off/);
+});

@@ -35,6 +35,9 @@ test.each([
   ["what they typed where I deleted", "me|0|2|,bo|0|0|6,bo|1|1|0,undo", "60 psi"],
   ["their word where I deleted one", "me|0|3|,bo|0|0|60 ,undo", "60 psi"],
   ["their second correction", "me|0|2|5,bo|1|1|0,bo|1|2|1,bo|0|2|60,undo", "60 psi"],
+  ["a point that they typed into my number", "me|0|2|55,bo|1|1|.,undo", "5.5 psi"],
+  ["a digit that they typed after it", "me|0|2|55,bo|2|2|0,undo", "550 psi"],
+  ["a digit that they typed before what I left", "me|1|2|,bo|0|0|1,undo", "14 psi"],
   ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
   ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
 ])("undo and redo put nothing beside %s", (_, steps, text) => {

@@ -8,11 +8,13 @@ interface Props {
   name: string;
   /** Of the document or the folder, in the API. */
   path: string;
+  /** Fails if `path` no longer leads to what its user saw. */
+  check?: () => Promise<void>;
   onDone: (name: string) => void;
   onClose: () => void;
 }
 
-export function RenameDialog({ name, path, onDone, onClose }: Props) {
+export function RenameDialog({ name, path, check, onDone, onClose }: Props) {
   const input = useRef<HTMLInputElement>(null);
   const [id] = useState(freshId);
   useLayoutEffect(() => {
@@ -22,6 +24,7 @@ export function RenameDialog({ name, path, onDone, onClose }: Props) {
   }, []);
   async function run(form: FormData) {
     const to = String(form.get("to")).trim().normalize();
+    await check?.();
     await ask("POST", `${path}/rename`, { id, to });
     onClose();
     onDone(to);
@@ -37,8 +40,9 @@ export function RenameDialog({ name, path, onDone, onClose }: Props) {
   );
 }
 
-export function DeleteDialog({ name, path, onDone, onClose }: Props) {
+export function DeleteDialog({ name, path, check, onDone, onClose }: Props) {
   async function run() {
+    await check?.();
     await ask("DELETE", path);
     onClose();
     onDone(name);

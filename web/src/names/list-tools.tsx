@@ -1,24 +1,32 @@
 // What the list of documents offers besides opening them: the chosen folder's name, the trash, and a way back in time.
 
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import { count, splitName } from "../format";
 import { GoBackDialog } from "../history/dialogs";
+import { ask, Problem } from "../peer/api";
 import { pollAgain } from "../peer/polling";
 import { mayWrite } from "../peer/status";
+import type { Listed } from "../peer/types";
 import { folderLink } from "../route";
 import { DeleteDialog, RenameDialog } from "./dialogs";
 import "./names.css";
 
-export function ListTools({ folder, size }: { folder: string; size: number }) {
+export function ListTools({ folder, listed }: { folder: string; listed: Listed[] }) {
   const [asking, setAsking] = useState<"rename" | "delete" | "go-back">();
-  const shared = { path: `/folders/${encodeURIComponent(`${folder}/`)}`, onClose: () => setAsking(undefined) };
+  const seen = useMemo(() => new Set(listed.map(({ identity }) => identity)), [asking]);
+  async function check() {
+    const isUnseen = ({ name, identity }: Listed) => name.startsWith(`${folder}/`) && !seen.has(identity);
+    if ((await ask<Listed[]>("GET", "/docs")).some(isUnseen))
+      throw new Problem("busy", "More has been put in this folder since you asked. Cancel, and look at it again.");
+  }
+  const shared = { check, path: `/folders/${encodeURIComponent(`${folder}/`)}`, onClose: () => setAsking(undefined) };
   function goTo(folder: string) {
     pollAgain();
     location.hash = folderLink(folder.replace(/\/$/, ""));
   }
   return (
     <div class="list-tools">
-      {folder && size > 0 && mayWrite.value && (
+      {folder && listed.length > 0 && mayWrite.value && (
         <>
           <button class="quiet" onClick={() => setAsking("rename")}>
             Rename folder
@@ -38,7 +46,7 @@ export function ListTools({ folder, size }: { folder: string; size: number }) {
       {asking === "rename" && <RenameDialog name={folder} onDone={goTo} {...shared} />}
       {asking === "delete" && (
         <DeleteDialog
-          name={`${folder}/ (${count(size, "document")})`}
+          name={`${folder}/ (${count(seen.size, "document")})`}
           onDone={() => goTo(splitName(folder).folder)}
           {...shared}
         />

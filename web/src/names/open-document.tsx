@@ -32,19 +32,25 @@ export function useName(session: Session): string {
 export function NameTools({ session }: { session: Session }) {
   const [Asking, setAsking] = useState<typeof RenameDialog>();
   const name = session.name.value;
-  if (session.isTrashed.value) return <RestoreButton identity={session.identity!} />;
+  const isTrashed = session.isTrashed.value;
   function onDone() {
     pollAgain();
     if (Asking === DeleteDialog) location.hash = folderLink(splitName(name).folder);
   }
   return (
     <>
-      <button class="quiet" onClick={() => setAsking(() => RenameDialog)}>
-        Rename
-      </button>
-      <button class="quiet" onClick={() => setAsking(() => DeleteDialog)}>
-        Delete
-      </button>
+      {isTrashed ? (
+        <RestoreButton identity={session.identity!} />
+      ) : (
+        <>
+          <button class="quiet" onClick={() => setAsking(() => RenameDialog)}>
+            Rename
+          </button>
+          <button class="quiet" onClick={() => setAsking(() => DeleteDialog)}>
+            Delete
+          </button>
+        </>
+      )}
       {Asking && (
         <Asking name={name} path={docPath(session.identity!)} onDone={onDone} onClose={() => setAsking(undefined)} />
       )}

@@ -16,6 +16,7 @@ import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import "./names.css";
 
+const WHOLE = "/trash";
 const LIST = "/trash?viewer=page";
 const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
 
@@ -24,8 +25,8 @@ type Filled = [folder: string, documents: number];
 interface Doomed {
   what: string;
   path: string;
-  /** If it is the whole trash: what was in it when its user asked. */
-  seen?: Trashed[];
+  /** Its documents, as they were when its user asked. */
+  seen: Trashed[];
 }
 
 export function TrashPage() {
@@ -35,7 +36,8 @@ export function TrashPage() {
   const [folders, setFolders] = useState<Filled[]>();
   useTitle("Trash");
   if (!trash) return <NoAnswer />;
-  if (trash.length === 0) return <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>;
+  if (trash.length === 0 && !doomed && !folders)
+    return <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>;
   const unedited = trash.filter(({ edited }) => !edited).length;
   const filled = filledFolders(trash);
   return (
@@ -44,7 +46,7 @@ export function TrashPage() {
         <h1>Trash</h1>
         {mayWrite.value && filled.length > 0 && <button onClick={() => setFolders(filled)}>Restore a folder</button>}
         {isOperator && unedited > 0 && (
-          <button onClick={() => setDoomed({ what: count(unedited, "document"), path: "/trash", seen: trash })}>
+          <button onClick={() => setDoomed({ what: count(unedited, "document"), path: WHOLE, seen: trash })}>
             Empty the trash
           </button>
         )}
@@ -67,7 +69,13 @@ export function TrashPage() {
                 {isOperator && (
                   <button
                     class="quiet"
-                    onClick={() => setDoomed({ what: name, path: `${trashPath(identity)}?seen=${contents ?? 0}` })}
+                    onClick={() =>
+                      setDoomed({
+                        what: name,
+                        path: `${trashPath(identity)}?seen=${contents ?? 0}`,
+                        seen: trash.filter((it) => it.identity === identity),
+                      })
+                    }
                   >
                     Delete for good
                   </button>
@@ -139,8 +147,10 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
 
 function EmptyDialog({ what, path, seen, onClose }: Doomed & { onClose: () => void }) {
   async function run() {
-    const known = new Set(seen?.map(({ identity }) => identity));
-    if (seen && (await ask<Trashed[]>("GET", LIST)).some(({ identity }) => !known.has(identity)))
+    const known = new Map(seen.map(({ identity, contents }) => [identity, contents]));
+    const isUnseen = ({ identity, contents }: Trashed) =>
+      known.has(identity) ? known.get(identity) !== contents : path === WHOLE;
+    if ((await ask<Trashed[]>("GET", LIST)).some(isUnseen))
       throw new Problem("busy", "More has been put in the trash since you asked. Cancel, and look at it again.");
     await ask("DELETE", path).then(pollAgain).then(onClose);
   }

@@ -12,13 +12,14 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
-from websockets.exceptions import WebSocketException
-from websockets.sync.client import connect
+from websockets.exceptions import ConnectionClosedOK, WebSocketException
+from websockets.sync.client import ClientConnection, connect
 
 from .connection import Connection, usual_folder
 from .errors import Error, InDoubt, NoAnswer, Refused, may_pass
 
 PAUSE_SECONDS = 0.1
+PING_SECONDS = 1
 # How long a peer can be trusted to know an edit's id, with an hour to spare.
 ID_MEMORY_SECONDS = 23 * 3600
 
@@ -93,11 +94,10 @@ class Peer:
         while True:
             try:
                 for document in self._follow(name, deadline):
-                    name, deadline = document.identity, math.inf
                     if document != last:
                         yield (last := document)
+                    name, deadline = document.identity, time.monotonic() + self.patience
             except Error as error:
-                deadline = min(deadline, time.monotonic() + self.patience)
                 _pause_or_give_up(error, deadline)
 
     def _follow(self, name: str, deadline: float) -> Iterator[Document]:
@@ -112,20 +112,21 @@ class Peer:
                     additional_headers=headers,
                     max_size=None,
                     open_timeout=peer.timeout,
-                    ping_interval=peer.timeout / 3,
-                    ping_timeout=peer.timeout,
+                    ping_interval=None,
                     close_timeout=PAUSE_SECONDS,
                 ) as live:
                     live.send(json.dumps({"type": "watch", "doc": name}))
-                    document = Document("", "", False)
-                    for message in map(json.loads, live):
-                        document = _after(document, message)
-                        # A state follows each whole text.
-                        if message["type"] in ("change", "state"):
+                    document, is_whole = Document("", "", False), False
+                    for message in _messages(live, peer.timeout):
+                        if message is not None:
+                            # A state follows each whole text.
+                            document, is_whole = _after(document, message), message["type"] != "text"
+                        if is_whole and document.identity:
                             yield document
+            except ConnectionClosedOK as error:
+                raise NoAnswer("the peer has stopped") from error
             except (OSError, WebSocketException) as error:
                 raise NoAnswer(f"the connection broke: {error}") from error
-        raise NoAnswer("the peer has stopped")
 
     def _get(self, path: str) -> Any:
         deadline = time.monotonic() + self.patience
@@ -135,6 +136,17 @@ class Peer:
                     return peer.ask("GET", path)
             except Error as error:
                 _pause_or_give_up(error, deadline)
+
+
+def _messages(live: ClientConnection, timeout: float) -> Iterator[dict[str, Any] | None]:
+    """None is a quiet peer's sign of life. It pings only while its caller waits, so a busy caller misses no answer."""
+    while True:
+        try:
+            yield json.loads(live.recv(PING_SECONDS))
+        except TimeoutError:
+            if not live.ping().wait(timeout):
+                raise NoAnswer("the peer does not answer") from None
+            yield None
 
 
 def _path(name: str) -> str:

@@ -154,3 +154,14 @@ async fn nobody_s_text_commands_the_terminal() {
     let Fleet { history, .. } = serde_json::from_str(&bo.says("members --json")).unwrap();
     assert!(history.last().unwrap().reason.ends_with("\u{9b}2J"));
 }
+
+#[tokio::test]
+async fn a_start_makes_the_token_for_metrics_and_damaged_data_private_again() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    let secrets = ["metrics-token", "data.damaged-1"].map(|name| ada.folder.path().join(name));
+    fs::create_dir(&secrets[1]).unwrap();
+    secrets.iter().for_each(|path| fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap());
+    ada.start().await;
+    assert_eq!(secrets.map(|path| is_private(&path)), [true; 2]);
+}

@@ -208,3 +208,13 @@ async fn a_peer_that_could_not_say_where_it_runs_does_so_once_it_can() {
     fs::remove_dir(obstacle).unwrap();
     until("it says where it runs", async || ada.folder.running()).await;
 }
+
+#[tokio::test]
+async fn a_lost_key_is_put_back_as_its_owners_whoever_starts_the_peer() {
+    let ada = founded_by_a_user();
+    let (_stopper, key) = (Stopper(&ada), ada.folder.path().join("key"));
+    let owner = key.metadata().unwrap().uid();
+    fs::remove_file(&key).unwrap();
+    ada.says("start");
+    assert_eq!(key.metadata().unwrap().uid(), owner);
+}

@@ -232,8 +232,12 @@ impl Folder {
 
     /// Copying a folder tends to open its secrets to other users.
     fn keep_secrets_private(&self) -> Result<()> {
-        let files = [KEY, TOKEN, CONTACTS, SETTINGS, LINK].map(String::from).into_iter().chain(spares::spares());
-        for path in files.map(|file| self.path.join(file)).chain([self.data(), self.history()]) {
+        let files = [KEY, TOKEN, METRICS_TOKEN, STOP_TOKEN, ORDERS, CONTACTS, SETTINGS, LINK]
+            .map(String::from)
+            .into_iter()
+            .chain(spares::spares());
+        let folders = [self.data(), self.history()].into_iter().chain(crate::disk::set_aside_beside(&self.data()));
+        for path in files.map(|file| self.path.join(file)).chain(folders) {
             if platform::is_open_to_others(&path) {
                 let outcome = match platform::make_private(&path) {
                     Ok(()) => "it is private from now on",
@@ -283,12 +287,17 @@ impl Folder {
 
     /// Makes or empties a private file here. It is the peer's owner's, also if root makes it.
     pub fn create_file(&self, path: &Path) -> std::io::Result<File> {
-        platform::create_for_the_owner_of(&self.path.join(KEY), path)
+        platform::create_for_the_owner_of(&self.owners_file(), path)
+    }
+
+    /// The peer is theirs who own its key, or else the spare from which a start puts that back.
+    fn owners_file(&self) -> PathBuf {
+        Some(self.path.join(KEY)).filter(|key| key.exists()).unwrap_or_else(|| self.path.join(spares::spare_of(KEY)))
     }
 
     /// Under root, this process becomes the peer's owner for good, so that all it stores stays theirs.
     pub fn become_its_owner(&self) -> Result<()> {
-        platform::become_the_owner_of(&self.path.join(KEY)).with_context(|| {
+        platform::become_the_owner_of(&self.owners_file()).with_context(|| {
             format!("cannot run as the user who owns {}; let them reach it, or `chown -R` it", self.path.display())
         })
     }

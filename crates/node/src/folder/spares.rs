@@ -154,7 +154,7 @@ pub fn spares() -> [String; FILES.len()] {
     FILES.map(spare_of)
 }
 
-fn spare_of(name: &str) -> String {
+pub(super) fn spare_of(name: &str) -> String {
     format!("{name}.spare")
 }
 

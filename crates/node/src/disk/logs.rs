@@ -100,6 +100,16 @@ impl Logs {
         Ok(())
     }
 
+    /// The next commit takes one more sync.
+    pub fn close_tally(&mut self) {
+        self.tally.close();
+    }
+
+    /// It grows with each commit.
+    pub fn last_commit(&self) -> u64 {
+        self.stamp.commit
+    }
+
     pub fn empty(&mut self, log: usize, generation: u32) -> io::Result<()> {
         self.tally.begin()?;
         let stamps = [self.stamp.next(), self.stamp.next()];

@@ -125,6 +125,14 @@ impl Tally {
         }
     }
 
+    /// Syncs its name, and says so in it. Until it begins again, no power cut can make it lag.
+    pub fn close(&mut self) {
+        if std::mem::take(&mut self.has_begun) {
+            self.name.mount = CLOSED;
+            let _or_it_passes_for_a_crash = self.rename().and_then(|()| sync_folder(folder_of(&self.data)));
+        }
+    }
+
     fn rename(&mut self) -> io::Result<()> {
         fs::rename(self.on_disk.ok_or(ErrorKind::NotFound)?.path(&self.data), self.name.path(&self.data))?;
         self.on_disk = Some(self.name);
@@ -134,10 +142,7 @@ impl Tally {
 
 impl Drop for Tally {
     fn drop(&mut self) {
-        if self.has_begun {
-            self.name.mount = CLOSED;
-            let _or_it_passes_for_a_crash = self.rename().and_then(|()| sync_folder(folder_of(&self.data)));
-        }
+        self.close();
     }
 }
 

@@ -5,7 +5,11 @@ use super::logs::Logs;
 use driftline_protocol::store::{DiskError, LogProgress};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
+
+/// After so long with no commit, a start that follows a power cut need not go by the times of files.
+const QUIET: Duration = Duration::from_secs(5);
 
 pub struct Writer {
     shared: Arc<Shared>,
@@ -53,7 +57,18 @@ impl Shared {
         result
     }
 
+    /// Closes the tally if the last commit is still the one that was `seen` a while ago.
+    fn close_if_quiet(&self, seen: &mut (u64, Instant)) {
+        let mut logs = lock(&self.logs);
+        if logs.last_commit() != seen.0 {
+            *seen = (logs.last_commit(), Instant::now());
+        } else if seen.1.elapsed() >= QUIET {
+            logs.close_tally();
+        }
+    }
+
     fn serve(&self) {
+        let mut seen = (0, Instant::now());
         loop {
             let queue = lock(&self.queue);
             if queue.is_closed || queue.failure.is_some() {
@@ -62,7 +77,8 @@ impl Shared {
             let is_idle = queue.ended == queue.begun;
             drop(queue);
             if is_idle {
-                thread::park();
+                self.close_if_quiet(&mut seen);
+                thread::park_timeout(QUIET);
             } else {
                 let _which_the_progress_shows = self.sync();
                 self.on_synced.get().inspect(|notify| notify.notify_one());

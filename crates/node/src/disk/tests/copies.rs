@@ -106,3 +106,25 @@ fn a_power_cut_that_loses_the_logs_change_times_makes_no_copy() {
     cut_power(home.path(), &tally_in(home.path()));
     assert_eq!(run(home.path()), storage_id);
 }
+
+#[test]
+fn a_chmod_beside_an_idle_peer_and_then_a_power_cut_make_no_copy() {
+    let home = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(&home.path().join("data")).unwrap();
+    let (storage_id, mut store) = (disk.storage_id(), Store::open(Box::new(disk)).unwrap());
+    store.append(Kind::Journal.slot(0), b"ice");
+    store.commit().unwrap();
+    let (open, began) = (tally_in(home.path()), std::time::Instant::now());
+    while open.exists() {
+        assert!(began.elapsed() < Duration::from_secs(120), "the tally stays open");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    for log in log_files(&home.path().join("data")) {
+        fs::set_permissions(log, fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    let at_the_cut = tally_in(home.path());
+    assert_eq!(at_the_cut.to_str().unwrap().rsplit('-').nth(1), Some("0"), "it names no mount, which a cut would end");
+    drop(store);
+    fs::rename(tally_in(home.path()), at_the_cut).unwrap();
+    assert_eq!(run(home.path()), storage_id);
+}

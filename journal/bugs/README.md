@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-578 mended, 49 partly mended, 42 open, and 6 that no program can mend.
+604 mended, 49 partly mended, 38 open, and 6 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,17 +9,14 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [A flush can empty a log whose blobs have been damaged since](flush-empties-a-log-whose-blobs-are-damaged.md) | lost | open | see its file |
 | [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | open | `known_issue_a_line_that_two_editors_type_is_no_proof` |
 | [A gap in a history goes unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | open | `known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | open | `known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict` |
-| [`bring-home` of an older folder after a newer one brings deleted text back](bring-home-in-the-wrong-order.md) | wrong | open | `known_issue_an_older_folder_after_a_newer_one_brings_deleted_text_back` |
 | [A dense storm with folders fails after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | open | see its file |
 | [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | open | `import_fills_in_a_part_of_another_form` |
-| [Putting written-off text back can undo a saved delete](put-back-undoes-a-delete.md) | wrong | open | see its file |
-| [A reader cannot finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | open | `known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | open | see its file |
 | [Versions are listed twice after damage and a failed `open`](versions-are-listed-twice-after-two-faults.md) | wrong | open | `known_issue_versions_are_listed_once_though_damage_and_a_failed_open_come_together` |
+| [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | see its file |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
 | [A member can make a peer believe that it has been reverted](member-forges-a-revert.md) | security | open | see its file |
@@ -39,8 +36,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site stays metered after its last rule is lifted, while its former gateway is shut](metered-outlives-its-rule.md) | promise | open | `known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | promise | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
-| [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | see its file |
-| [Without a peer that holds every folder, the council cannot be restored](partial-peers-cannot-restore-the-council.md) | promise | open | `known_issue_a_camp_cannot_restore_the_council_once_the_last_full_peer_is_gone` |
+| [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
 | [With everyone in contact, a whole peer takes more than four times its text](peers-outgrow-their-text.md) | promise | open | `make test` |
 | [Renaming a top-level folder empties the list of each laptop that chose it](renamed-folder-leaves-the-camps.md) | promise | open | `known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
@@ -64,9 +60,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
 | [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
-| [A correction is undone when two removed ships return to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | partly mended | `a_ship_puts_back_its_corrected_text_after_the_trash_was_emptied` |
+| [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
+| [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | partly mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
@@ -98,7 +95,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | partly mended | see its file |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
-| [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | partly mended | `neighbours.py restart_beside_a_slow_return` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
@@ -107,6 +103,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
+| [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
@@ -115,6 +112,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a write-off, backspaces were done again though the text typed in their place was lost](backspaces-were-done-again-without-their-new-text.md) | lost | mended | `nor_are_backspaces_whose_new_text_was_typed_after_them` |
 | [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
 | [The CodeMirror binding stopped saving, and said that all was saved](bound-editor-stopped-saving.md) | lost | mended | `a bound editor goes on saving after %s` |
+| [`bring-home` left out a newcomer's text, the deletes of a trashed document, and a retired laptop](bring-home-left-out-edits.md) | lost | mended | `a_newcomer_is_not_taken_for_a_revoked_peer_of_its_number_and_its_trashed_correction_comes_whole` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
 | [`git clean` took a logger's kept file, and its later lines were lost](cleaned-kept-file-lost-a-logger.md) | lost | mended | `a_logger_goes_on_though_its_kept_file_is_cleaned_away` |
 | [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
@@ -128,6 +126,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Moving text with the mouse undid a colleague's edit to it](drag-destroys-a-colleagues-edit.md) | lost | mended | `the line moves with the change` |
 | [A camp dropped the only copy of a folder beside a restored base](drop-took-the-only-copy.md) | lost | mended | `a_camp_keeps_a_folder_until_a_base_that_has_lost_its_disk_has_it_again` |
 | [A log that was emptied with its copy lost saved edits, with no report](emptied-log-passed-for-a-new-one.md) | lost | mended | `an_emptied_log_loses_nothing_and_with_its_copy_is_a_loss_until_the_next_commit` |
+| [An emptied document was not handed back to a ship that had typed straight on](emptied-text-was-not-handed-back-to-its-typist.md) | lost | mended | `so_does_one_that_wrote_it_and_typed_straight_on_at_sea` |
 | [An emptying took the whole of a document that a removed ship was using](emptying-took-a-removed-ships-manual.md) | lost | mended | `a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited` |
 | [Emptying a document by name took an edit that came after the operator had looked](emptying-took-an-edit-that-had-just-come.md) | lost | mended | `emptying_by_name_is_refused_for_an_edit_that_came_after_the_list` |
 | [Emptying a name from the trash also took an older document of that name, with a ship's edit](emptying-took-an-edited-namesake.md) | lost | mended | `emptying_by_name_spares_an_edited_namesake` |
@@ -135,6 +134,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
 | [A start that could not look a file up left a rebuilt table without its doubt](failed-look-up-skipped-a-rename.md) | lost | mended | `a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up` |
+| [A peer erased its own last readable copy of an edit](flush-empties-a-log-whose-blobs-are-damaged.md) | lost | mended | `no_flush_empties_the_log_that_has_the_last_copy_of_an_edit` |
 | [A folder can be dropped on the strength of a copy that the neighbour has not synced](folder-dropped-on-an-unsynced-copy.md) | lost | mended | `a_folder_stays_until_a_cut_has_what_another_site_wrote_there` |
 | [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
@@ -180,6 +180,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [At a write-off, a root that had lost its segments passed for the whole base](root-without-its-segments-passed-for-a-base.md) | lost | mended | `a_root_that_has_lost_its_segments_gives_way_to_a_newer_remnant` |
 | [The same fix in a stale editor, or a cherry-pick, deleted a colleague's line](same-fix-twice-deletes-a-line.md) | lost | mended | `the_same_fix_in_a_stale_editor_deletes_no_colleagues_line` |
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
+| [The second half of a gesture acted on what the first had brought up](second-click-answered-a-question.md) | lost | mended | `typing whose line is gone is listed in every tab, until its user discards it` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
 | [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
@@ -203,8 +204,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [Backspaces at a tab that is just waking delete saved text in front of its typing](woken-tab-deletes-saved-text.md) | lost | mended | `web/src/sync/tab.test.ts` |
 | [A tab that woke after a takeover could show a wrong text, and lose all later typing](woken-tab-went-on-with-shared-typing.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | mended | `and though the keys come before the other's writes` |
+| [A typed wording vanished after a rename, and an untouched one came back and took the keys](wording-was-tied-to-a-name.md) | lost | mended | `a wording that is being typed outlasts a rename of its document` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
+| [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
+| [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
+| [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
@@ -213,6 +218,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The bill and the silence go by the roster, which may not know who is aboard](bill-goes-by-the-roster.md) | wrong | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
+| [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
 | [After a change of folders, status speaks of a new name, site or address](change-of-folders-is-called-a-new-name.md) | wrong | mended | see its file |
 | [A click could settle another conflict](click-settled-another-conflict.md) | wrong | mended | `a link opens the conflict that it stands over, which is shown in its line` |
@@ -221,6 +227,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
 | [A laptop was confirmed with 1 of 21 documents](confirmed-on-a-stale-word.md) | wrong | mended | `a_gateways_word_from_before_an_outage_confirms_nobody` |
 | [A peer was `confirmed` and `fresh` without stranded text that its neighbours showed](confirmed-without-a-neighbours-stranded-text.md) | wrong | mended | `a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows` |
+| [A peer was `confirmed` without stranded text in another branch of the tree](confirmed-without-text-in-another-branch.md) | wrong | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
 | [A council of copies confirmed its text by its old roster](copies-confirmed-by-their-old-roster.md) | wrong | mended | `a_council_of_copies_does_not_confirm_itself_by_its_old_roster` |
 | [A running copy of a folder acknowledged for its original](copy-acknowledged-for-its-original.md) | wrong | mended | `a_copy_of_a_folder_does_not_acknowledge_for_its_original` |
 | [A voter and its running copy fork the ledger across a partition](copy-of-a-voter-forks-in-a-partition.md) | wrong | mended | `a_voter_and_its_running_copy_do_not_fork_across_a_partition` |
@@ -300,6 +307,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An import, or an edit on a metered link, garbled a word with no conflict](imports-and-metered-edits-passed-for-live-typing.md) | wrong | mended | `an_import_is_never_live_typing` |
 | [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
 | [Keep was overruled in silence, and a kept conflict came back](keeping-a-passage-left-no-record.md) | wrong | mended | `a_conflict_that_is_kept_does_not_come_back` |
+| [An edit that a write-off had kept became `absent` once its text was deleted](kept-edit-turned-absent.md) | wrong | mended | `an_edit_that_a_write_off_has_kept_is_neither_absent_nor_in_doubt_once_its_text_is_deleted` |
 | [A killed import's request arrived after the next import, and doubled its lines](killed-imports-request-arrived-late.md) | wrong | mended | `a_killed_imports_request_that_arrives_after_the_next_import_doubles_nothing` |
 | [`lacks` left out a run of which the peer had only a part](lacks-part-of-a-run.md) | wrong | mended | `a_run_is_lacking_until_all_of_it_has_come` |
 | [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | mended | `an_idle_council_is_not_restored_while_the_request_is_on_its_way` |
@@ -331,7 +339,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer that had lost its ledger fetched a given-up text again, and kept it for good](old-text-is-fetched-after-a-give-up.md) | wrong | mended | `old_text_that_a_peer_fetches_after_losing_its_ledger_is_given_up_again` |
 | [The editor showed old text without saying so](old-text-without-a-warning.md) | wrong | mended | `a text is not fresh while a full disk keeps its changes away` |
 | [An old voter counted itself among the voters that confirm it](old-voter-counted-itself.md) | wrong | mended | `an_old_voter_does_not_count_itself_among_those_that_confirm_it` |
+| [Two peers could differ unseen in a document that had come to rest before they met](older-documents-were-never-compared.md) | wrong | mended | `a_difference_is_found_though_other_documents_have_come_to_rest_since` |
 | [A sound peer called its order a guess, in a document that it had not shown yet](order-guessed-in-an-arriving-document.md) | wrong | mended | `changes_that_die_before_their_document_has_arrived_leave_no_guess_of_its_order` |
+| [A removal was made twice, and a revocation was dropped, by the file that keeps orders](order-was-carried-out-twice.md) | wrong | mended | `a_removal_whose_answer_a_restart_has_taken_is_not_done_again` |
 | [The page showed a provisional report as final](page-hid-provisional.md) | wrong | mended | `a provisional report is shown as such until it is settled` |
 | [The page showed an old disk's text with no warning](page-ignored-confirmed.md) | wrong | mended | `a text is not fresh on the word of a neighbour that may be as stale` |
 | [The page said “Held by everyone” on a laptop with the last copy of a log](page-left-out-the-last-copy.md) | wrong | mended | `a retired laptop with the last copy of a shipmate's log gets the warning that…` |
@@ -341,8 +351,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A large preview was out of date for 29 s, or printed blank](preview-was-stale-or-blank-on-paper.md) | wrong | mended | `paper gets the whole text while the preview is still being made, and the screen says that it is` |
 | [The times that `history` and `trash` printed did not undo a wipe](printed-time-did-not-undo-the-wipe.md) | wrong | mended | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [A line that was put back was run into a later one](put-back-ran-into-a-later-line.md) | wrong | mended | `a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it` |
+| [Putting written-off text back undid a saved delete](put-back-undoes-a-delete.md) | wrong | mended | `one_holders_corrections_stand_whichever_puts_the_text_back` |
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
+| [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
 | [After a lost disk, a saved edit's retry was refused with no word of doubt](refusal-denied-an-earlier-try.md) | wrong | mended | `a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
@@ -399,6 +411,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |
 | [Two restores of a long text stood twice](two-long-restores-stood-twice.md) | wrong | mended | `the_second_copy_of_a_long_settlement_goes` |
+| [A correction was undone when two removed ships returned to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | mended | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
 | [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
 | [The page put typing in the wrong place, if its peer came back without the text beside it](typing-beside-text-that-an-old-disk-lacks.md) | wrong | mended | `typing %s text that an old disk lacks is listed` |
 | [Typing within a run of control characters was saved backwards](typing-in-a-box-went-backwards.md) | wrong | mended | `what is typed within a run of zeros is saved in its order` |
@@ -407,6 +420,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An open tab sent its typing to another peer that had taken the address](typing-went-to-another-peer.md) | wrong | mended | `typing is not sent to another peer that has taken the address` |
 | [With no receipt, `import` guessed wrongly whether a failed import was saved](unanswered-import-is-guessed-at.md) | wrong | mended | `a_file_that_changed_after_an_unanswered_import_is_left_to_the_peer_that_has_the_receipt` |
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
+| [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [Undo put a number back beside the one that had replaced it](undo-joined-two-numbers.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
 | [Storms with folders fail in ways that are not traced](untraced-failures-with-folders.md) | wrong | mended | `rigs/lab/histories` |
@@ -427,6 +441,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [Camps stayed for good beneath a hub that had been revoked](camps-stay-with-a-revoked-hub.md) | hang | mended | `camps_leave_a_hub_that_was_revoked_while_they_were_the_majority_with_it` |
+| [`chmod -R` and a later power cut made a sound disk a copy](chmod-and-a-power-cut-made-a-copy.md) | hang | mended | `a_chmod_beside_an_idle_peer_and_then_a_power_cut_make_no_copy` |
 | [A claim that lists thousands of rivals can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md) | hang | mended | `a_claim_with_thousands_of_rivals_crosses_in_short_contacts` |
 | [A command waited for ever, or called a busy peer an impostor](command-waited-for-ever.md) | hang | mended | `a_port_that_says_nothing_is_given_up` |
 | [A document full of control characters froze the tab](control-characters-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
@@ -454,7 +469,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Newcomers were locked out of text that they held](newcomers-were-locked-out.md) | hang | mended | `two_newcomers_that_are_cut_off_together_go_on_with_what_has_come` |
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
-| [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
 | [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |
@@ -496,6 +510,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a folder had been copied, other users could read the password of a proxy](proxy-password-after-a-copy.md) | security | mended | `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` |
 | [An operator whose roster was old revoked the wrong laptop, and was told of success](revocation-by-an-old-roster.md) | security | mended | `an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked` |
 | [An accepted revocation was dropped in silence when its request ended](revocation-ended-with-its-request.md) | security | mended | `an_accepted_revocation_outlasts_its_request_and_a_restart` |
+| [A start under `sudo` took the folder if `key` was lost, and left a token readable](root-kept-a-key-that-it-put-back.md) | security | mended | `a_lost_key_is_put_back_as_its_owners_whoever_starts_the_peer` |
 | [A stranger that never acknowledged made a peer keep every packet that it was sent](stranger-fills-the-memory.md) | security | mended | `a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten` |
 | [The reason for a retirement could command the terminal of whoever read it](text-commands-the-terminal.md) | security | mended | `nobody_s_text_commands_the_terminal` |
 | [A thief escaped `revoke` by changing the name or the site of the laptop, or turned it on another](thief-escapes-by-renaming.md) | security | mended | `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` |
@@ -562,6 +577,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A give-up on a nearly full disk emptied the document, and could not put its text back](give-up-on-a-nearly-full-disk.md) | promise | mended | `a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_back` |
 | [A give-up made a sound peer doubt its receipts](give-up-passed-for-an-old-disk.md) | promise | mended | `a_give_up_of_carried_seals_is_no_sign_of_an_old_disk` |
 | [A member in good standing was re-anchored because 48 hours ran out](good-standing-reanchored.md) | promise | mended | `a_member_in_good_standing_is_not_reanchored_however_long_it_is_away` |
+| [A guest got no more edits once its ship had heard of its removal](guest-of-a-removed-crew-was-cut-off.md) | promise | mended | `the_guest_of_a_removed_crew_goes_on_reading` |
 | [The page said that an edit on one disk would survive anything](held-by-everyone-on-one-disk.md) | promise | mended | `an edit that only one laptop has is not said to be held by everyone` |
 | [History filled the disk, held up saves, or lost more than a fault had hit](history-files-after-a-failure.md) | promise | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
@@ -603,6 +619,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A newcomer to an old fleet waited minutes for its past, even beside a shipmate](newcomer-waits-for-the-past.md) | promise | mended | `a_newcomer_fetches_the_past_from_its_shipmate_if_that_runs` |
 | [Two waits of a newcomer had no true reason](newcomer-waits-with-no-true-reason.md) | promise | mended | `a_host_names_the_inviter_that_has_left_with_its_guests_ticket` |
 | [After most disks go back, nobody is confirmed above two partial peers](nobody-is-confirmed-above-two-partial-peers.md) | promise | mended | `every_kept_history_passes` |
+| [On a small phone, a notice and a conflict left no line of the text](notices-left-a-phone-no-text.md) | promise | mended | `on a small phone, a notice and a conflict leave room for the text` |
 | [Two peers in contact showed the same stranded text in different places](old-copies-keep-two-orders.md) | promise | mended | `an_old_copy_that_is_behind_takes_its_parents_order` |
 | [An old copy, and one vote sent again and again, filled the link that a voter was catching up on](old-copy-blocks-a-catch-up.md) | promise | mended | `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` |
 | [A returned laptop that could not catch up did not show the shore's edits that its shipmate brought](old-copy-that-cannot-catch-up-is-not-refreshed.md) | promise | mended | `an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore` |
@@ -617,8 +634,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [The page refused text that was dropped from elsewhere after a drag](page-refused-drops-after-a-drag.md) | promise | mended | `text from elsewhere is dropped though the end of such a drag was never announced` |
 | [The page stopped saving after the text around a selection was replaced](page-stopped-saving-after-a-replace.md) | promise | mended | `saving goes on after the text around a selection has been replaced` |
 | [The part of a repair stayed on the disk after another neighbour had mended the document](part-of-a-repair-stayed.md) | promise | mended | `the_part_of_a_repair_goes_once_another_neighbour_has_mended_the_document` |
+| [Without a peer that held every folder, the council could not be restored](partial-peers-cannot-restore-the-council.md) | promise | mended | `a_camp_restores_the_council_and_a_new_base_gets_every_folder_that_a_camp_had` |
 | [A full laptop said for ever that nothing moved from its partial shipmate](partial-shipmate-said-to-be-stuck.md) | promise | mended | `a_full_laptop_that_fills_its_disk_above_a_partial_shipmate_ends_with_no_wait` |
 | [Two peers in contact showed passages in different orders, after a revocation](passages-differ-in-order-between-neighbours.md) | promise | mended | `a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order` |
+| [A path under 576 bytes passed no long edit, while `status` showed contact](path-under-576-bytes-passed-no-paste.md) | promise | mended | `a_paste_crosses_a_path_that_is_narrower_than_any_should_be` |
 | [A pause that was taken on a full disk was gone after a restart](pause-on-a-full-disk-is-forgotten.md) | promise | mended | `a_rule_that_cannot_be_written_holds_with_a_warning_until_it_can` |
 | [The policy removed a member whose edits were on their way ashore](policy-outruns-a-hand-in.md) | promise | mended | `the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore` |
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
@@ -664,6 +683,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`status` stopped saying that a peer syncs through a tunnel](status-forgets-its-tunnel.md) | promise | mended | `a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep` |
 | [Status gave no reason for refusing reads after a move](status-gave-no-reason-for-held-reads.md) | promise | mended | `a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads` |
 | [SIGTERM ended in exit code 1 if the stop was the first to find the disk full](stop-fails-on-a-full-disk.md) | promise | mended | `a_stop_that_is_the_first_to_find_the_disk_full_is_no_failure` |
+| [A stranded edit passed newer text, though its anchor's marker was still there](stranded-edit-passed-text-before-its-marker.md) | promise | mended | `a_members_edit_beside_stranded_text_keeps_its_place_though_its_anchor_is_deleted` |
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
 | [Commands under `sudo` left root's files in the folder](sudo-locked-the-owner-out.md) | promise | mended | `whoever_runs_a_command_leaves_the_folder_its_owners` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
@@ -673,9 +693,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [The tour described a conflict that was not there](tour-told-of-a-missing-conflict.md) | promise | mended | `it tells of no conflict if the visitor has changed the pressure, and follows a restarted demo` |
 | [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | mended | see its file |
 | [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
+| [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |
 | [An `unwatch` overtook the change of the edit before it](unwatch-overtook-a-change.md) | promise | mended | `an_unwatch_does_not_overtake_the_change_of_an_edit_before_it` |
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |
+| [Python's `watch` waited twice its patience for a frozen peer](watch-outlasted-its-patience.md) | promise | mended | `test_a_running_watch_counts_a_frozen_peers_silence_against_its_patience` |
 | [A returning ship lost the history of its voyage](withdrawal-took-a-ships-history.md) | promise | mended | `restores` |
 | [A member's edit that was withdrawn alive was `unchecked`, though cleanup had waited for it](withdrawn-alive-had-no-look.md) | promise | mended | `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` |
 | [An expelled laptop showed an epoch with its reason left blank](withheld-epoch-shown-as-true.md) | promise | mended | `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` |

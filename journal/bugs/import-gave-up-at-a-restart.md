@@ -10,4 +10,4 @@
 
 **Cause.** The import heeded only `run-ended`.
 
-**Fix.** It waits for the peer (`files/import/destination.rs`). Only the tester's own case has tried that.
+**Fix.** It waits for the peer (`files/import/destination.rs`). Only the tester's own case has tried that. It held after the fix, and timed out in one later run on an overloaded machine.

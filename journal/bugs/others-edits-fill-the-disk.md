@@ -1,7 +1,7 @@
 # A disk that others' edits had filled stayed full, although cleanup would free it
 
 - Class: hang
-- State: mended
+- State: partly mended
 - Found by: not recorded
 - Cases: `others_edits_fill_the_disk`
 - Test: `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` in `rigs/lab/tests/simulated/mending.rs`
@@ -23,3 +23,5 @@ With little room [a large commit](logged-paste-could-not-be-flushed.md) goes str
 
 **Independent reading.** Real peers on volumes of 36 and 48 MiB. One full voter of two came back by itself. [Two did not](full-voters-rested-in-turn.md), nor did a peer that got [large pastes](logged-paste-could-not-be-flushed.md).
 By reading, a lone voter whose journals all belong to bases of over 1 MiB stays spent until every member has acknowledged them, or a person frees space. One try did not reach that state.
+
+**Reopened.** A peer that needs a person though its live text would fit does not carry on by itself, against F9.

@@ -8,4 +8,4 @@
 **How it showed.** As `F1/comes-back` and `F3/catches-up-first`. The newcomer had the ledger after two real seconds, but became a member only after 106, which is 35 minutes on its clock. Meanwhile it answered searches.
 
 **Cause.** Not traced. Partitions and other mishaps struck while it waited, on a machine with a load of up to 125.
-M12 lets a newcomer read before it is admitted, so [the check of its searches was wrong](../changed-checks/searches-of-a-guest.md).
+By reading the code, a peer that is not in the roster answers searches only as a guest, so its operator must have had no quorum when it invited. M12 lets a guest read, so [the check of its searches was wrong](../changed-checks/searches-of-a-guest.md).

@@ -3,7 +3,7 @@
 - Class: promise
 - State: open
 - Found by: the check from outside, seed 923911682, at 799f2bb8
-- Test: none
+- Test: `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** As `T3/no-one-order`. Nobody was removed. The only voter had been put back from a copy, and later three members each had over 60 edits stranded, through a partition.
 Two of them typed at the start of one document, neither having seen the other's text. The third showed those in one order for seven real seconds, and then in the order that all others had. It gave a true notice.

@@ -1201,8 +1201,7 @@ fn an_edit_that_follows_an_unclaimed_move_is_moved() {
 }
 
 /// Two laptops type at one place. Only the camp sees both before the council is back.
-#[test]
-fn a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides() {
+fn two_inserts_change_sides_on_a_third_peer(then: impl Fn(&mut Fleet, [usize; 2])) {
     let mut swaps = 0;
     for (first, second) in [(3, 4), (4, 3)] {
         let (mut fleet, [_, ship, mate, camp]) = a_moved_passage_waits();
@@ -1228,10 +1227,26 @@ fn a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides
             assert!(fleet.text(camp).contains(&passages.concat()));
             passages.sort();
             assert_eq!(passages, ["<mate>", "<ship>"]);
+            then(&mut fleet, [ship, mate]);
         }
         fleet.assert_promises_kept();
     }
     assert!(swaps > 0);
+}
+
+#[test]
+fn a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides() {
+    two_inserts_change_sides_on_a_third_peer(|_, _| {});
+}
+
+#[test]
+#[should_panic(expected = "neither author is told")]
+fn known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer() {
+    two_inserts_change_sides_on_a_third_peer(|fleet, authors| {
+        let told = authors.map(|author| outcomes(fleet, author)).concat();
+        let is_moved = |(text, outcome): &(String, _)| text.starts_with('<') && *outcome == Outcome::Moved;
+        assert!(told.iter().any(is_moved), "neither author is told");
+    });
 }
 
 /// The mate has the ice stranded too. The ship has issued it again, and lost contact before it could send that.

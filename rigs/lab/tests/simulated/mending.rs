@@ -842,32 +842,29 @@ fn an_exact_from_before_a_write_off_becomes_absent() {
 
 #[test]
 fn an_edit_that_a_write_off_has_kept_is_neither_absent_nor_in_doubt_once_its_text_is_deleted() {
-    let (mut fleet, [base, hut, ship, camp, bo]) = Fleet::with_text([0, 1, 2, 3, 4], "wind");
-    fleet.seat(base, &[base, hut]);
-    fleet.isolate(&[bo]);
-    let request = Request::Append { doc: Fleet::LOG.into(), id: "ice".into(), text: " Ice.".into() };
-    let saved = fleet.ask(bo, &request);
-    fleet.agree(base, Order::Remove(vec![bo]));
-    fleet.stop(ship);
-    fleet.heal();
-    fleet.settle();
-    fleet.stop(camp);
-    fleet.append(base, &crate::lost_cut::readings());
-    fleet.settle();
-    fleet.stop(bo);
-    crate::lost_cut::lose_the_cut(&mut fleet, [base, hut, ship, camp]);
-    for _ in 0..2 {
-        fleet.agree(camp, Order::RestoreCouncil);
+    let mut kept = 0;
+    for seed in 0..8 {
+        let (mut fleet, peers @ [ada, bo, _]) = with_a_ship_that_has_an_older_copy(seed);
+        fleet.append(ada, &"Day 2.".repeat(100));
         fleet.settle();
+        fleet.isolate(&[bo]);
+        let patches = vec![Splice { position: 0, deleted: 0, inserted: "Log.".into() }];
+        let request = Request::Edit { doc: Fleet::LOG.into(), id: "log".into(), base: None, patches };
+        let first = fleet.ask(bo, &request);
+        let Some(Ok(Reply::Saved { ids, .. })) = first else { panic!("it is not saved") };
+        fleet.agree(ada, Order::Remove(vec![bo]));
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| fleet.inspect(bo, |it| it.ledger().unwrap().newest().cut.covers(ids)).unwrap());
+        write_off_without_the_author(&mut fleet, peers);
+        if fleet.text(bo) == "Log.Day 1.Ice." {
+            kept += 1;
+            fleet.delete(ada, "Log.");
+            fleet.settle();
+            restart(&mut fleet, bo);
+            assert_eq!((fleet.reports(bo)[0].outcome, fleet.ask(bo, &request)), (Outcome::Exact, first), "seed {seed}");
+        }
     }
-    assert_eq!(crate::lost_cut::write_offs(&mut fleet, base), Some(1));
-    [ship, bo].into_iter().for_each(|peer| fleet.start(peer));
-    fleet.settle();
-    fleet.delete(base, " Ice.");
-    fleet.settle();
-    restart(&mut fleet, bo);
-    assert_eq!(fleet.reports(bo)[0].outcome, Outcome::Exact);
-    assert_eq!(fleet.ask(bo, &request), saved);
+    assert!(kept > 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 - Class: wrong
 - State: partly mended
 - Found by: the story `backups_of_three_days`, in every run
-- Test: `a_council_of_copies_answers_no_read_until_an_operator_restores_it` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `a_council_of_copies_answers_no_read_until_an_operator_restores_it` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** All voters were put back from backups while the ship with the newer text was away. Four minutes later they served their old text, as unconfirmed (F2).
 

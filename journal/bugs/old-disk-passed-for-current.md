@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the check from outside
 - Cases: none
-- Test: `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** In the stories `old_disk`, `lost_cut` and `lone_voter_copy`. A restored laptop and a shipmate that had been off confirmed each other, and so did
 three restored voters. With members in contact, a restored disk served its old text.

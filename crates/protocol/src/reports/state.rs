@@ -87,13 +87,12 @@ impl Reports {
             }
             let doc =
                 documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, First(report.ids)));
-            let doc = doc.filter(|_| !self.kept.has(documents, First(report.ids)));
             if self.losses.is_void(First(report.ids)) {
                 (report.outcome, report.moved_by) = (Outcome::Absent, None);
             } else if doc.is_some_and(|doc| !documents.presence(doc).has_come()) {
                 // Its folder has been dropped, so nothing here shows whether it was kept.
                 (report.outcome, report.moved_by) = (Outcome::Unchecked, None);
-            } else if let Some(doc) = doc {
+            } else if let Some(doc) = doc.filter(|_| !self.kept.has(documents, First(report.ids))) {
                 in_doubt.entry(doc).or_default().push(report);
             }
         }

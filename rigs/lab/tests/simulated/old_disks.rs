@@ -266,6 +266,21 @@ fn a_council_of_copies_answers_no_read_until_an_operator_restores_it() {
 }
 
 #[test]
+#[should_panic(expected = "it has not caught up")]
+fn known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes() {
+    let (mut fleet, [base, _, _, ship, mate]) = shore_and_ship();
+    let backup = fleet.backup(ship);
+    fleet.stop(mate);
+    fleet.append(base, " 40 kn");
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.restore_copy(ship, &backup);
+    [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(10 * A_MINUTE);
+    assert_eq!(reading(&mut fleet, ship), None, "it has not caught up");
+}
+
+#[test]
 fn copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes() {
     let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();
     let backups = [base, camp, hut].map(|voter| (voter, fleet.backup(voter)));

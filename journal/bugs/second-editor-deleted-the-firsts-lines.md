@@ -12,4 +12,4 @@
 
 **Fix.** Such a line goes only if the save has a line from the same save or a later one, rewords it, replaces what it had replaced, or is an exact undo. A file that a look has missed, and that lacks most of its base, deletes nothing. A lone writer [pays with a few conflicts](../mirror.md).
 
-**Left.** If the second editor's line has half the words of the first's, it passes for a rewording, and replaces it: `known_issue_a_second_editors_like_entry_is_not_taken_for_a_rewording`. One person who corrects that line saves the very same bytes.
+**Left.** If the second editor's line has two thirds of the first's words, or begins alike and has half, and has no other time or date, it passes for a rewording, and replaces it: `known_issue_a_second_editors_like_entry_is_not_taken_for_a_rewording`. One person who corrects that line saves the very same bytes.

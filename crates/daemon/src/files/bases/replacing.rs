@@ -61,6 +61,7 @@ impl Bases {
 
     /// Takes away a file that has no changes, and its base. Returns where it is kept, if it has some after all.
     pub fn remove_file(&self, file: &Path, base: &Base) -> io::Result<Option<PathBuf>> {
+        self.vacate(file)?;
         let kept = self.keep(file, file, Some(base))?;
         self.detach(file)?;
         self.remove_if_spent(&kept, base).map(|is_removed| (!is_removed).then_some(kept))

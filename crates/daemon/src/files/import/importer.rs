@@ -203,8 +203,9 @@ impl Importer<'_> {
                 {
                     known = Known::MayBeAppended;
                 }
-                let is_begun_anew =
-                    known != Known::Rotated && save.was_gone && !has_most_of(&base.text, &contents.text);
+                // A path that has a base, and is vacated too, has lost its file just before a kill.
+                let was_gone = save.was_gone || self.bases.is_some_and(|bases| bases.vacated(self.file).is_some());
+                let is_begun_anew = known != Known::Rotated && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
                 let Reading { text, origins, doubts, overruled: lines, versions } =
                     versions.read((&base.text, &base.origins), &contents.text, known);

@@ -66,7 +66,8 @@ impl Versions {
             for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
                 let entry = self.entries[loaded.lines[line]];
                 let is_reworded = || match text.says_something() {
-                    true => corrected.contains(&line) || is_mostly_among(&text, &words),
+                    // Or its words have been spread over other lines.
+                    true => corrected.contains(&line) || count_among(&text, &words) == word_starts(&text).count(),
                     false => file.all[new.clone()].iter().any(|it| it.words.contains(text.words.trim())),
                 };
                 let was_saved = all[line] || Some(entry.born) < last_shared_delete;
@@ -171,15 +172,20 @@ impl Versions {
     }
 }
 
-/// It has two thirds of the `old` words, or begins alike and has half, or differs in one short stretch.
+/// It has two thirds of the `old` words, or begins alike and has half, or differs in one short stretch. An entry with
+/// another time or date is another entry.
 fn is_correction(old: &Line, new: &Line) -> bool {
+    let [first, other] =
+        [old, new].map(|line| line.words.split([' ', '\t', ',', ';']).find(|it| it.contains(char::is_alphanumeric)));
+    let is_a_time = |word: &str| word.contains([':', '-', '/']) && word.matches(char::is_numeric).count() > 2;
+    if first != other && first.is_some_and(is_a_time) && other.is_some_and(is_a_time) {
+        return false;
+    }
     let (shared, all) = (count_among(old, &word_starts(new).collect()), word_starts(old).count());
     let head = old.words.bytes().zip(new.words.bytes()).take_while(|(a, b)| a == b).count();
     let [old_rest, new_rest] = [old, new].map(|line| line.words.as_bytes()[head..].iter().rev());
     let tail = old_rest.zip(new_rest).take_while(|(a, b)| a == b).count();
-    4 * (head + tail) >= 3 * old.words.len()
-        || 3 * shared >= 2 * all
-        || 2 * shared >= all && word_starts(old).next() == word_starts(new).next()
+    4 * (head + tail) >= 3 * old.words.len() || 3 * shared >= 2 * all || 2 * shared >= all && first == other
 }
 
 /// The first five letters of each word, so that one which is being typed or corrected stays the same.

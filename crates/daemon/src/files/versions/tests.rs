@@ -171,3 +171,11 @@ fn known_issue_a_list_whose_lines_come_and_go_reads_as_it_was_saved() {
 fn a_log_can_be_trimmed_to_its_last_rows() {
     Mirrored::of("").append("1\n").append("2\n3\n4\n").plain_save("3\n4\n").append("5\n").plain_save("4\n5\n");
 }
+
+#[test]
+fn a_second_editors_entry_that_only_shares_words_with_the_firsts_does_not_replace_it() {
+    for [first, second] in [["08:00 Wind 10 kn\n", "09:00 Wind 10 kn\n"], ["Ada took a drum\n", "Bo took a sledge\n"]] {
+        let mirrored = Mirrored::of("Log\n").plain_save(&format!("Log\n{first}"));
+        mirrored.save(&format!("Log\n{second}"), &format!("Log\n{first}{second}"), true);
+    }
+}

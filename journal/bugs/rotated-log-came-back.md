@@ -13,3 +13,5 @@
 **Fix.** If a log is begun anew while another file of the folder has all of its old text, its rows go. A colleague's note among them stays, as a conflict.
 
 **Cost.** Such a save reads the folder's other files. A log that is moved out of the folder, or compressed at once, still keeps its rows, since no document would have them.
+
+**Tried.** At first any other file counted, also the document's own under an older name. The random days found that: `a_new_file_under_the_name_that_a_log_is_given_is_no_rotation`.

@@ -261,7 +261,11 @@ impl Watch {
         let mut spare_tripwires = self.spare_tripwires();
         for (outcome, path, version) in exported {
             let (stamp, file) = (Stamp::of(&self.root, &path), self.files.entry(path.clone()).or_default());
-            let is_new_file = outcome.as_ref().is_ok_and(|it| !matches!(it, Outcome::Unchanged));
+            let is_new_file = match &outcome {
+                Ok(outcome) => !matches!(outcome, Outcome::Unchanged),
+                // It may have failed after the swap.
+                Err(_) => file.tripwire.as_ref().is_some_and(|it| !it.is_intact(&self.root, &path)),
+            };
             if is_new_file {
                 file.tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, &path));
             }
@@ -341,9 +345,7 @@ impl File {
             .proposed(path)
             .and_then(|it| it.map_or_else(|| bases.get(path), |it| Ok(Some(it))))
         {
-            Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => {
-                versions.has_lost_any_of(&String::from_utf8_lossy(bytes))
-            }
+            Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => versions.has_had_lines(),
             Ok(Some(base)) => !base.is_start_of(bytes),
             _ => bases.vacated(path).is_some(),
         };

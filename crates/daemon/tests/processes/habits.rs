@@ -394,3 +394,16 @@ async fn lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict() {
     ada.says("import work");
     assert!(ada.says("conflicts").contains("Took 1 drum."));
 }
+
+#[tokio::test]
+async fn a_new_file_under_the_name_that_a_log_is_given_is_no_rotation() {
+    let mut it = Stepped::of("Rows\n").await;
+    logger(&it.0).write_all(b"1\n2\n").unwrap();
+    it.shows("Rows\n1\n2\n").await;
+    it.0.says("mv log aside");
+    it.1.look(&it.0.client()).await.unwrap();
+    put_file(&it.0, "work/log", "New\n");
+    it.0.says("mv aside log");
+    let _mirror = mirror(&it.0);
+    it.0.shows("Rows\n1\n2\nNew\n").await;
+}

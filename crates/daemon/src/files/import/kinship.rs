@@ -39,15 +39,17 @@ impl Importer<'_> {
         self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
     }
 
-    /// Whether a log has been begun anew with this `text`, while another file that is imported has all of its `base`.
+    /// Whether a log has been begun anew with this `text`, while another document's file has all of its `base`.
     pub(super) fn is_rotated(&self, base: &Base, text: &str, save: &Save) -> bool {
         let old = HashSet::<_>::from_iter(base.text.lines());
         let is_begun_anew = text.ends_with('\n')
             && 2 * text.lines().filter(|line| old.contains(line)).count() <= base.text.lines().count()
             && !(save.is_unfinished && base.text.starts_with(text));
-        let Some(bases) = self.bases.filter(|_| is_begun_anew) else { return false };
+        let Some(bases) = self.bases.filter(|bases| is_begun_anew && bases.knows(self.file)) else { return false };
         let has_the_old = |file: &PathBuf| {
-            !has_a_kept_name(file) && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
+            !has_a_kept_name(file)
+                && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
+                && bases.get(file).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
         };
         Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default().files.iter().any(has_the_old)
     }

@@ -12,6 +12,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// A line's correction is looked for this many lines above and below its place.
 const REACH: usize = 16;
+/// Of a line such as "wind: 10 kn NW". A longer one is somebody's sentence.
+const MAX_WORDS_OF_A_VALUE: usize = 3;
 
 impl Versions {
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
@@ -75,7 +77,10 @@ impl Versions {
                 all[line] = match entry.source {
                     Source::Typed | Source::TypedFirst => {
                         let is_taken_back = loaded.is_undo || is_replaced_whole || text.is_blank();
-                        let is_replaced = is_replaced_again && stand_ins.contains(&loaded.lines[line]);
+                        let has_another_value =
+                            || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
+                        let is_replaced =
+                            stand_ins.contains(&loaded.lines[line]) && (is_replaced_again || has_another_value());
                         all[line] || is_taken_back || is_replaced || is_reworded()
                     }
                     Source::Moved => {
@@ -175,10 +180,8 @@ impl Versions {
 /// It has two thirds of the `old` words, or begins alike and has half, or differs in one short stretch. An entry with
 /// another time or date is another entry.
 fn is_correction(old: &Line, new: &Line) -> bool {
-    let [first, other] =
-        [old, new].map(|line| line.words.split([' ', '\t', ',', ';']).find(|it| it.contains(char::is_alphanumeric)));
-    let is_a_time = |word: &str| word.contains([':', '-', '/']) && word.matches(char::is_numeric).count() > 2;
-    if first != other && first.is_some_and(is_a_time) && other.is_some_and(is_a_time) {
+    let [first, other] = [old, new].map(first_word);
+    if first != other && is_a_time(old) && is_a_time(new) {
         return false;
     }
     let (shared, all) = (count_among(old, &word_starts(new).collect()), word_starts(old).count());
@@ -186,6 +189,30 @@ fn is_correction(old: &Line, new: &Line) -> bool {
     let [old_rest, new_rest] = [old, new].map(|line| line.words.as_bytes()[head..].iter().rev());
     let tail = old_rest.zip(new_rest).take_while(|(a, b)| a == b).count();
     4 * (head + tail) >= 3 * old.words.len() || 3 * shared >= 2 * all || 2 * shared >= all && first == other
+}
+
+fn first_word<'a>(line: &Line<'a>) -> Option<&'a str> {
+    line.words.split([' ', '\t', ',', ';']).find(|it| it.contains(char::is_alphanumeric))
+}
+
+/// Whether it begins with a time or a date.
+fn is_a_time(line: &Line) -> bool {
+    first_word(line).is_some_and(|word| {
+        word.contains([':', '-', '/'])
+            && word.matches(char::is_numeric).count() > 2 + word.matches(char::is_alphabetic).count()
+    })
+}
+
+/// Whether both give values to one name, as "pump: on", "pump=1" and a row of a table do.
+pub(super) fn is_another_value(old: &Line, new: &Line) -> bool {
+    let [old, new] = [old, new].map(|line| {
+        let cells =
+            Vec::from_iter(line.words.trim_start_matches(['|', ' ', '\t']).split([':', '=', ',', ';', '|', '\t']));
+        let are_values = cells[1..].iter().all(|it| it.split_whitespace().count() <= MAX_WORDS_OF_A_VALUE);
+        Some(cells[0])
+            .filter(|name| cells.len() > 1 && are_values && name.contains(char::is_alphabetic) && !is_a_time(line))
+    });
+    old.is_some() && old == new
 }
 
 /// The first five letters of each word, so that one which is being typed or corrected stays the same.

@@ -105,6 +105,10 @@ impl Versions {
         self.entries.iter().any(|it| it.died.is_none() && it.source == Source::Appended)
     }
 
+    pub fn has_had_lines(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     /// Whether an earlier version had a line of this `text`, which has gone since.
     pub fn has_lost_any_of(&self, text: &str) -> bool {
         let lines = HashSet::<_>::from_iter(hashes(&Lines::of([text])[0]));

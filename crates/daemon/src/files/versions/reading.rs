@@ -4,7 +4,7 @@
 //! new. What its editor has [*surely* had](super::evidence) decides which lines it may delete. Whatever else the save would
 //! undo is a [doubt](Doubts): the document keeps its text there, under a conflict whose other side is the save's.
 
-use super::evidence::rewords_all;
+use super::evidence::{is_another_value, rewords_all};
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
@@ -19,9 +19,6 @@ const MAX_COMPARED: usize = 16;
 const LONGEST_FORM: usize = 40;
 /// Stands for an earlier wording that both sides have replaced.
 const UNKNOWN_WORDING: Line = Line { words: "\u{fffc}", end: "\n" };
-
-/// Of a line such as "wind: 10 kn NW". A longer one is somebody's sentence.
-const MAX_WORDS_OF_A_VALUE: usize = 3;
 
 /// What is known of a save besides its text.
 #[derive(Clone, Copy, PartialEq)]
@@ -212,11 +209,10 @@ impl Versions {
         let changed = Vec::from_iter((0..old.count()).filter(|&line| old.all[line].words != new.all[line].words));
         let present = self.lines_of(self.last);
         let is_a_value = |&line: &usize| {
-            let (entry, name) = (self.entries[present[line]], name_of_value(&old.all[line]));
+            let entry = self.entries[present[line]];
             !entry.is_a_colleagues()
                 && entry.source != Source::Appended
-                && name.is_some()
-                && name == name_of_value(&new.all[line])
+                && is_another_value(&old.all[line], &new.all[line])
         };
         changed.iter().all(is_a_value).then_some(changed)
     }
@@ -312,11 +308,6 @@ impl Versions {
         }
         loaded.pairs.retain(|(line, _)| !parted.contains(line));
     }
-}
-
-fn name_of_value<'a>(line: &Line<'a>) -> Option<&'a str> {
-    let (name, value) = line.words.split_once([':', '='])?;
-    (name.contains(char::is_alphabetic) && value.split_whitespace().count() <= MAX_WORDS_OF_A_VALUE).then_some(name)
 }
 
 /// These `lines` as one text. Each has its place in the `base`, or else is from the `file`.

@@ -123,10 +123,11 @@ impl Judge {
         }
     }
 
-    /// What a file and its document have at present.
+    /// What a file and its document have at present. If it has none, one may yet come back from the trash.
     fn present(&self, name: &str, on_disk: &str) -> [String; 2] {
         let document = self.documents.values().find(|it| it.name.as_deref() == Some(name));
-        [on_disk.into(), document.map_or("", |it| &it.text).into()]
+        let trash = || self.documents.values().filter(|it| it.name.is_none()).map(|it| &*it.text).collect();
+        [on_disk.into(), document.map_or_else(trash, |it| it.text.clone())]
     }
 
     /// That takes back what was done in editors here since the commit, and nothing of anybody else's.
@@ -213,6 +214,10 @@ impl Judge {
     /// After files may have been imported.
     pub fn check(&mut self, identity: &str, now: &Shown) -> Result<(), String> {
         let before = self.documents.get(identity).map_or("", |it| &it.text);
+        if before.is_empty() {
+            // Wherever its editor had them from, a save has typed these.
+            now.text.lines().for_each(|line| *self.typed.entry(line.into()).or_default() += 1);
+        }
         for (gone, typed) in stretches(before, &now.text) {
             gone.into_iter().for_each(|line| self.heirs.entry(line).or_default().extend(typed.clone()));
         }

@@ -3,6 +3,7 @@
 use super::withheld::Withholding;
 use super::witness::Witness;
 use crate::change::DocId;
+use crate::naming::is_valid_identity;
 use crate::selection::Selection;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -42,7 +43,8 @@ impl Freshness {
 
     /// Keeps what bears on the `held` folders. It follows the rest of the neighbour's word.
     pub(super) fn note_withheld(&mut self, Withholding { near, anywhere }: Withholding, held: &Selection) {
-        let [near, mut anywhere] = [near, anywhere].map(|it| it.only(|identity| held.covers(identity)));
+        let [near, mut anywhere] =
+            [near, anywhere].map(|it| it.only(|identity| is_valid_identity(identity) && held.covers(identity)));
         if self.is_being_paid() {
             // The word that changes have been issued again overtakes them.
             anywhere = anywhere.with(&self.withheld.anywhere);

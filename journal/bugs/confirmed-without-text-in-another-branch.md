@@ -17,3 +17,5 @@ and confirms each of those documents once it is withheld no longer and has come.
 **Cost.** The names of up to 16 documents cross every link when a return strands edits, and again as they come home. With more than 16, a peer that starts meanwhile confirms no document until fewer are left.
 
 **Not chosen.** To use the wider word for `fresh` too would need no second field. But a large return would then have left no document fresh on any peer.
+
+**Wrong guess.** That a neighbour's word would always end the wait. A peer whose only neighbour was retired waited for good: `rigs/lab/histories/left-alone-without-stranded-text.txt`.

@@ -16,3 +16,5 @@
 
 **Not chosen.** The leader could publish what it has kept. It knows that only after the decision, and the list can be as long as the edits were many.
 So a retry whose receipt went with a disk can still be in doubt, and a peer that was removed at the time has no proof for text that was deleted and purged before its return.
+
+**Wrong guesses.** The fuzzer found two, kept as `kept-edit-*` in `rigs/lab/histories`. A document's base can come before the checkpoint is held, and its report was `absent` meanwhile. And the proof overrode the `unchecked` of a dropped folder.

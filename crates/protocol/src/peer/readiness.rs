@@ -93,9 +93,9 @@ impl Readiness {
     }
 
     /// Notes which of the documents that it lacks have come.
-    pub fn follow_withheld(&mut self, links: &Replication, network: &Network) {
+    pub fn follow_withheld(&mut self, is_alone: bool, links: &Replication, network: &Network) {
         // A peer that has lost its parent hears of nothing that is withheld.
-        if self.lacks.touches(None) && links.freshness(network).is_some_and(|word| word.behind() == 0) {
+        if self.lacks.touches(None) && (is_alone || links.freshness(network).is_some_and(|word| word.behind() == 0)) {
             self.lacks = links.withheld_anywhere(network).still_of(&self.lacks);
         }
     }

@@ -6,7 +6,7 @@
 
 use super::log::ReportLog;
 use super::losses::Losses;
-use crate::change::Index;
+use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::first::First;
@@ -36,6 +36,12 @@ impl Kept {
         self.characters.touches(ids) && !later.iter().any(|it| it.ids.touches(documents.renumberings.current(ids)))
     }
 
+    /// What the next look will find in a document that has passed a write-off ahead of the others.
+    pub(super) fn ahead(&self, env: &mut Env, documents: &mut Documents, doc: DocId) -> First<Version> {
+        let is_ahead = !documents.progress.write_offs(self.through, documents.shown(doc).index).is_empty();
+        if is_ahead { characters_of(env, documents, doc) } else { First::default() }
+    }
+
     /// It loads only the documents in which a report or a retry would otherwise be in doubt.
     pub(super) fn look(&mut self, env: &mut Env, documents: &mut Documents, log: &mut ReportLog, losses: &Losses) {
         let passed = documents.progress.write_offs(self.through, documents.progress.held().index);
@@ -48,11 +54,15 @@ impl Kept {
 
         let mut characters = self.characters.without(&first);
         for doc in docs {
-            if let Some(copy) = documents.presence(doc).has_come().then(|| documents.fleet_copy(env, doc)).flatten() {
-                characters.merge(&documents.renumberings.all_first(copy.rivals(|_| true).present.intersection(&own)));
-            }
+            characters.merge(&First(characters_of(env, documents, doc).0.intersection(&first.0)));
         }
         *self = Kept { through, characters };
         env.store.save(SLOT, self);
     }
+}
+
+/// Live or deleted.
+fn characters_of(env: &mut Env, documents: &mut Documents, doc: DocId) -> First<Version> {
+    let copy = documents.presence(doc).has_come().then(|| documents.fleet_copy(env, doc)).flatten();
+    documents.renumberings.all_first(copy.map(|copy| copy.rivals(|_| true).present).unwrap_or_default())
 }

@@ -97,8 +97,9 @@ impl Reports {
             }
         }
         for (doc, reports) in in_doubt {
+            let kept = self.kept.ahead(env, documents, doc);
             with_visible(env, documents, doc, |documents, copy| {
-                for report in reports {
+                for report in reports.into_iter().filter(|it| !kept.touches(First(it.ids))) {
                     if is_undone(documents, copy, First(report.ids), !report.text.is_empty(), &report.targets) {
                         (report.outcome, report.moved_by) = (Outcome::Absent, None);
                     }

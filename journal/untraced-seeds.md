@@ -11,4 +11,4 @@ A change to the protocol gives each seed a new history. So these replay only on 
 | Shortly before 4d5fa6cd | 319912398, with `--folders` | A lone voter that held only some folders could not restore the council. |
 | Shortly before bfdb181a | 790500, with `--folders` | Two trees never met. |
 
-Also untraced: the story `lost_cut`, seed 794120964, broke F2. Of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.
+Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.

@@ -136,7 +136,9 @@ class Laptop:
         try:
             local.connection.request(method or ("GET" if body is None else "POST"), where, data, local.headers)
             reply = local.connection.getresponse()
-            answer, local.process = reply.read(), process if self.keeps_connections else None
+            # The token may have been read just before the peer mended its file.
+            is_kept = self.keeps_connections and reply.status not in (http.client.BAD_REQUEST, http.client.UNAUTHORIZED)
+            answer, local.process = reply.read(), process if is_kept else None
             return reply.status, answer
         finally:
             if not local.process:

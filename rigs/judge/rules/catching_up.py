@@ -12,6 +12,12 @@ def confirmed_alone(facts: Facts, verdict: Verdict) -> None:
             verdict.check("F3", not view.body["confirmed"], "confirmed-alone", view)
 
 
+def is_destroyed(facts: Facts, character: str, time: float) -> bool:
+    """Every disk that had shown it was lost by then, and the fleet came to rest without it."""
+    are_lost = all(facts.record.lost_disk(*holder, time) for holder in facts.first_shown[character].items())
+    return are_lost and facts.has_rested and character not in facts.last_text
+
+
 def lost_disks(facts: Facts, verdict: Verdict) -> None:
     """With anyone in reach, such a peer gives out no text without what it and another had shown before the loss."""
     record = facts.record
@@ -30,11 +36,9 @@ def lost_disks(facts: Facts, verdict: Verdict) -> None:
             if not loss["t"] < start < min(until, view.t0):
                 continue
             lacks = [it for it in had.difference(view.text) if facts.origin[it].doc == view.doc]
-            lacks = [it for it in lacks if not facts.is_deleted(it, view.t)]
+            lacks = [it for it in lacks if not facts.is_deleted(it, view.t) and not is_destroyed(facts, it, view.t)]
             status = record.last("status", peer, view.t0)
             has_contact = status and status["t0"] > start and status["body"]["in_contact"] > 1
             tag = "confirmed-without-what-it-had" if view.body["confirmed"] else "old-answer-though-in-contact"
-            if all(record.lost_disk(*holder) for it in lacks for holder in facts.first_shown[it].items()):
-                tag = "only-lost-disks-had-it"  # No program can bring that back. It must not hide what one could.
             holds = not lacks or not (has_contact or view.body["confirmed"])
             verdict.check("F2", holds, tag, view, "on a disk that was", loss["how"], "lacks", facts.describe(lacks))

@@ -58,7 +58,10 @@ class Outcomes:
                 is_undone = facts.last_text.isdisjoint(edit.ins) or not facts.last_text.isdisjoint(edit.dels)
                 return facts.roster.has_write_off and (is_undone or edit.last_report.get("outcome") != "absent")
             case "refused":
-                return edit.peer in facts.roster.out and facts.last_text.isdisjoint(edit.ins)
+                is_given_up = report["cause"] == "give-up" and any(
+                    it["args"] == ["give-up", edit.doc] and it["rc"] == 0 for it in facts.record.of("cli")
+                )
+                return (edit.peer in facts.roster.out or is_given_up) and facts.last_text.isdisjoint(edit.ins)
         return bool(report["outcome"] == "exact")
 
     def is_needed(self, edit: Edit, report: Json) -> bool:

@@ -90,6 +90,10 @@ class Story:
         breaches = judge(self.events)["breaches"]
         assert {f"{it['promise']}/{it['tag']}" for it in breaches} == set(promises), breaches
 
+    def strictly_breaks(self, promise):
+        strict = [self.events[0] | {"strict": True}, *self.events[1:]]
+        return any(it["promise"] == promise for it in judge(strict)["breaches"])
+
 
 FOUNDED = Story().then("run", scale=20, strict=False)
 for name, site in SITES.items():

@@ -98,3 +98,9 @@ class Absences(TestCase):
     def test_a_lone_voter_on_a_copy_records_no_checkpoint(self):
         ABC.has_read("a", 4).has_read("a", 4).then("undecided", "a", t0=0).breaks()
         ABC.has_read("a", 4).has_read("a", 5).then("undecided", "a", t0=0).breaks("F4/a-copy-decided")
+
+    def test_an_empty_disk_owes_only_what_some_disk_still_has(self):
+        both = ABC.shows("ab", "abc").loses_disk("a")
+        assert not both.loses_disk("b").shows("a", "").settles().shows("ab", "").strictly_breaks("F2")
+        assert both.shows("a", "").loses_disk("b").settles().shows("ab", "").strictly_breaks("F2")
+        assert both.loses_disk("b").shows("a", "").settles().shows("ab", "abc").strictly_breaks("F2")

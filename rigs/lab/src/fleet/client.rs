@@ -371,6 +371,7 @@ impl Fleet {
         all.retain(|Sent { doc, saved_as, may_be_forgotten, .. }| {
             saved_as.is_some() && !may_be_forgotten || !self.has_given_up(peer, doc)
         });
+        all.retain(|sent| sent.saved_as.is_none() || self.now - sent.at < RETRIES_LAST);
         let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
         all.retain(|sent| sent.may_be_forgotten || sent.saved_as.is_none() || Some(sent.number) == last_saved);
         all.retain_mut(|sent| {

@@ -139,8 +139,8 @@ class Facts:
             peer, time = look["peer"], look["t"]
             for report in look["body"]["new"]:
                 if edit := self.reported_edit(look, report):
-                    state = {"outcome": report["outcome"], "provisional": report["provisional"], "cause": report.get("cause")}
-                    state["by"] = (report.get("moved") or {}).get("by")
+                    state = {"outcome": report["outcome"], "provisional": report["provisional"]}
+                    state["by"], state["cause"] = (report.get("moved") or {}).get("by"), report.get("cause")
                     last = edit.reports[-1] if edit.reports else {}
                     if not state.items() <= last.items() or self.record.lost_disk(peer, last["t"], time):
                         edit.reports.append({**state, "t": time})

@@ -166,3 +166,28 @@ test("the question for a name stays open while a colleague deletes the document,
   await page.getByRole("button", { name: "Rename" }).waitFor();
   expect(await page.getByRole("dialog").count()).toBe(0);
 });
+
+test("a restore says what the document is called, if its name has been used again", async () => {
+  const peer = await lonePeer();
+  await peer.create("route.md", "Old.");
+  await peer.command("rm", "route.md");
+  await peer.create("route.md", "New.");
+  const page = await visit(peer, "#/trash");
+  await press(page, "Restore");
+  await comesToSay(page, "Restored as route (2).md");
+});
+
+test("a name that ends in a slash moves into that folder, and one of spaces moves nothing", async () => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "Wind");
+  const page = await openDoc(peer, "log.md");
+  await press(page, "Rename");
+  await renameTo(page, "archive/");
+  await peer.comesToShow("archive/log.md", "Wind");
+  const folder = await visit(peer, folderLink("archive"));
+  await press(folder, "Rename folder");
+  await renameTo(folder, "  ");
+  await comesToSay(folder, "Write a name");
+  await renameTo(folder, "2026/");
+  await peer.comesToShow("2026/archive/log.md", "Wind");
+});

@@ -1,6 +1,9 @@
 """Small records, each with one thing wrong. `rigs/promises/planted/catch` does the same with real bugs."""
 
 from .. import judge
+from ..facts import Facts
+from ..record import Record
+from ..verdict import Verdict
 
 SITES = {"a": "north", "b": "north", "c": "south", "d": "ship"}
 LOST = "S1/own-edit-vanished"
@@ -90,9 +93,10 @@ class Story:
         breaches = judge(self.events)["breaches"]
         assert {f"{it['promise']}/{it['tag']}" for it in breaches} == set(promises), breaches
 
-    def strictly_breaks(self, promise):
-        strict = [self.events[0] | {"strict": True}, *self.events[1:]]
-        return any(it["promise"] == promise for it in judge(strict)["breaches"])
+    def is_broken_by(self, rule):
+        verdict = Verdict(True)
+        rule(Facts(Record(self.events), Verdict(True)), verdict)
+        return bool(verdict.breaches)
 
 
 FOUNDED = Story().then("run", scale=20, strict=False)

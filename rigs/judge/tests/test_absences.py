@@ -2,6 +2,7 @@
 
 from unittest import TestCase
 
+from ..rules.catching_up import lost_disks
 from .story import ABC, FOUNDED, report
 
 FALSE_EXACT = "R4/false-exact"
@@ -100,7 +101,7 @@ class Absences(TestCase):
         ABC.has_read("a", 4).has_read("a", 5).then("undecided", "a", t0=0).breaks("F4/a-copy-decided")
 
     def test_an_empty_disk_owes_only_what_some_disk_still_has(self):
-        both = ABC.shows("ab", "abc").loses_disk("a")
-        assert not both.loses_disk("b").shows("a", "").settles().shows("ab", "").strictly_breaks("F2")
-        assert both.shows("a", "").loses_disk("b").settles().shows("ab", "").strictly_breaks("F2")
-        assert both.loses_disk("b").shows("a", "").settles().shows("ab", "abc").strictly_breaks("F2")
+        both = ABC.then("start", "a").then("start", "b").shows("ab", "abc").loses_disk("a")
+        assert not both.loses_disk("b").shows("a", "").settles().shows("ab", "").is_broken_by(lost_disks)
+        assert both.shows("a", "").loses_disk("b").settles().shows("ab", "").is_broken_by(lost_disks)
+        assert both.loses_disk("b").shows("a", "").settles().shows("ab", "abc").is_broken_by(lost_disks)

@@ -1,8 +1,9 @@
 // Renaming and deleting, of a document or of a folder.
 
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { splitName } from "../format";
 import { Dialog } from "../parts/dialog";
-import { ask, freshId } from "../peer/api";
+import { ask, freshId, Problem } from "../peer/api";
 
 interface Props {
   name: string;
@@ -23,7 +24,9 @@ export function RenameDialog({ name, path, check, onDone, onClose }: Props) {
     input.current!.setSelectionRange(start, dot > start ? dot : name.length);
   }, []);
   async function run(form: FormData) {
-    const to = String(form.get("to")).trim().normalize();
+    const typed = String(form.get("to")).trim().normalize();
+    if (!typed) throw new Problem("malformed", "Write a name. To move it out of all folders, write /.");
+    const to = typed.endsWith("/") ? `${typed}${splitName(name).file}`.replace(/^\//, "") : typed;
     await check?.();
     await ask("POST", `${path}/rename`, { id, to });
     onClose();

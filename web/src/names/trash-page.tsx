@@ -11,7 +11,7 @@ import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
 import { mayWrite, status } from "../peer/status";
-import type { Trashed } from "../peer/types";
+import type { Filed, Refiled, Trashed } from "../peer/types";
 import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import "./names.css";
@@ -34,10 +34,21 @@ export function TrashPage() {
   const isOperator = useComputed(() => status.value!.operator).value;
   const [doomed, setDoomed] = useState<Doomed>();
   const [folders, setFolders] = useState<Filled[]>();
+  const [restored, setRestored] = useState<Filed>();
+  const news = restored && (
+    <p class="notice long-name" role="status">
+      Restored as <a href={docLink(restored.identity)}>{restored.name}</a>
+    </p>
+  );
   useTitle("Trash");
   if (!trash) return <NoAnswer />;
   if (trash.length === 0 && !doomed && !folders)
-    return <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>;
+    return (
+      <>
+        {news}
+        <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>
+      </>
+    );
   const unedited = trash.filter(({ edited }) => !edited).length;
   const filled = filledFolders(trash);
   return (
@@ -54,6 +65,7 @@ export function TrashPage() {
       <p class="faint">
         A document stays for 30 days. One that was edited after it was deleted stays until someone decides.
       </p>
+      {news}
       <Some name="trash" of={trash} first={50}>
         {(shown) => (
           <ul class="filed card">
@@ -80,7 +92,7 @@ export function TrashPage() {
                     Delete for good
                   </button>
                 )}
-                <RestoreButton identity={identity} />
+                <RestoreButton identity={identity} onDone={(now) => now.name !== name && setRestored(now)} />
               </li>
             ))}
           </ul>
@@ -121,19 +133,31 @@ function RestoreFolderDialog({ folders, onClose }: { folders: Filled[]; onClose:
   );
 }
 
-export function RestoreButton({ identity }: { identity: string }) {
-  return <FilingButton label="Restore" path={`${trashPath(identity)}/restore`} />;
+export function RestoreButton({ identity, onDone }: { identity: string; onDone?: (doc: Filed) => void }) {
+  return <FilingButton label="Restore" path={`${trashPath(identity)}/restore`} onDone={onDone} />;
 }
 
 /** Makes one change to the names, or says why it cannot. */
-export function FilingButton({ label, path, to }: { label: string; path: string; to?: string }) {
+export function FilingButton({
+  label,
+  path,
+  to,
+  onDone,
+}: {
+  label: string;
+  path: string;
+  to?: string;
+  onDone?: (doc: Filed) => void;
+}) {
   const action = useAction();
+  async function file() {
+    const { docs } = await ask<Refiled>("POST", path, { id: freshId(), to });
+    pollAgain();
+    if (docs[0]) onDone?.(docs[0]);
+  }
   return (
     <>
-      <button
-        hidden={!mayWrite.value}
-        onClick={() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain))}
-      >
+      <button hidden={!mayWrite.value} onClick={() => action.run(file)}>
         {label}
       </button>
       {action.error && (

@@ -96,7 +96,7 @@ class Story:
     def is_broken_by(self, rule):
         verdict = Verdict(True)
         rule(Facts(Record(self.events), Verdict(True)), verdict)
-        return bool(verdict.breaches)
+        return bool(verdict.breaches())
 
 
 FOUNDED = Story().then("run", scale=20, strict=False)

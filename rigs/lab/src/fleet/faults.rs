@@ -124,7 +124,10 @@ impl Fleet {
         if self.is_awake(peer) {
             self.say(format_args!("{peer} stops"));
             let mut heard = Heard::default();
-            self.machines[peer].host.close(self.now, &mut heard);
+            let host = &mut self.machines[peer].host;
+            if let Some(have) = host.close(self.now, &mut heard) {
+                host.record.holds(self.now, &have);
+            }
             self.hear(peer, heard);
             self.machines[peer].client.disconnect();
         }

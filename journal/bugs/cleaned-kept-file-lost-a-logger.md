@@ -11,3 +11,5 @@
 **Cause.** The kept file had no other name.
 
 **Fix.** It has a hard link among the bases, from which it comes back for as long as it is open. A volume without hard links cannot do that.
+
+**Tried.** At first it also came back if it was closed or only moved, and then doubled rows: `a_kept_file_that_is_moved_or_closed_does_not_come_back`. An independent tester found that.

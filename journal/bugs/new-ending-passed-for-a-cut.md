@@ -10,4 +10,6 @@
 
 **Cause.** Any open new line in the place of several was taken for a full disk's work.
 
-**Fix.** It is so only if it ends a sector, begins like a line that it replaces, or lacks more than three lines after it. The advice names `--force` first.
+**Fix.** A whole sentence goes in, unless it ends a sector, begins like a line that it replaces, or lacks more than three lines after it. The advice names `--force` first.
+
+**Tried.** To take any such line let "Wait ten mi" delete three steps, as an independent tester showed. Without its full stop it is refused, as before.

@@ -15,3 +15,4 @@
 **Cost.** Such a save reads the folder's other files. A log that is moved out of the folder, or compressed at once, still keeps its rows, since no document would have them.
 
 **Tried.** At first any other file counted, also the document's own under an older name. The random days found that: `a_new_file_under_the_name_that_a_log_is_given_is_no_rotation`.
+A tester then showed a stale save beside a copy: `a_stale_save_beside_a_copy_is_no_rotation`. So the old file must have been moved, which only Linux tells, or a program must have the new one open.

@@ -185,9 +185,10 @@ impl Watch {
                 file.was_gone &= !file.is_imported || file.stamp.is_none();
                 if !file.is_imported {
                     saves.push((path, file, tripwire));
-                } else if file.tripwire.is_none() || has_writer(&self.root, path) != Some(true) {
-                    // Otherwise a save may have paused just where the old text ended.
-                    file.tripwire = tripwire;
+                } else if file.may_have_paused(&self.root, path, self.patience) {
+                    file.is_imported = false;
+                } else {
+                    (file.tripwire, file.unfinished_since) = (tripwire, None);
                 }
             }
         }
@@ -335,6 +336,7 @@ impl File {
         let root = &bases.root;
         let mut save = Save { is_new_work: !self.was_found, was_gone: self.was_gone, ..Save::read(root, path)? };
         save.is_appended = self.tripwire.as_ref().is_some_and(|it| it.is_intact(root, path));
+        save.former_file = self.tripwire.as_ref().map(Tripwire::file_number);
         save.may_be_appended = self.tripwire.is_none() && (takes_a_tripwire || save.is_unfinished);
         if self.restless == 0 && Stamp::of(root, path) != self.stamp {
             return Ok(None);
@@ -364,6 +366,13 @@ impl File {
         *is_whole = self.restless == 0 && end == save.bytes.len();
         save.bytes.truncate(end);
         Ok((!may_finish || !is_rewritten(&save.bytes)).then_some(Save { is_unfinished: true, ..save }))
+    }
+
+    /// Whether a save may have paused just where the old text ended.
+    fn may_have_paused(&mut self, root: &Dir, path: &Path, patience: Duration) -> bool {
+        self.tripwire.as_ref().is_some_and(|it| !it.is_intact(root, path))
+            && has_writer(root, path) == Some(true)
+            && self.unfinished_since.get_or_insert_with(Instant::now).elapsed() < patience
     }
 
     fn may_be_tried(&self) -> bool {

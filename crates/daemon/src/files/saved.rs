@@ -30,6 +30,8 @@ pub struct Save {
     pub(super) is_new_work: bool,
     /// Its path has been empty since its base, so its writer may have begun with nothing.
     pub(super) was_gone: bool,
+    /// The number of the file that its path had at its base.
+    pub(super) former_file: Option<u64>,
 }
 
 impl Save {
@@ -91,12 +93,13 @@ pub fn require_whole([base, at_stake]: [&str; 2], file: &str, save: &Save) -> Re
     let is_in_an_old_line =
         new.is_open() && added > 0 && base.all[lacked.clone()].iter().any(|it| it.words.starts_with(last));
     let is_in_a_new_line = new.is_open() && !at_stake.is_open() && (1..new.count()).contains(&typed);
-    // Many editors end no last line. One that is cut short begins like a line that it was to replace, or ends a sector.
+    // Many editors end no last line. A whole sentence that ends no sector, and begins like no old line, is not cut.
     let begins_alike = |it: &Line| it.words.split_whitespace().next() == last.split_whitespace().next();
     let is_in_a_new_line = is_in_a_new_line
         && (save.bytes.len().is_multiple_of(SECTOR_BYTES)
             || deleted.len() > typed + LINES_OF_AN_ENDING
-            || !last.ends_with(['.', '!', '?']) && at_stake.all[deleted.clone()].iter().any(begins_alike));
+            || !last.ends_with(['.', '!', '?'])
+            || at_stake.all[deleted.clone()].iter().any(begins_alike));
     let (lacked, deleted) = (count(&base, lacked), count(&at_stake, deleted));
     let is_shorter = lacked > added || lacked > 0 && new.is_open() && (is_in_an_old_line || !base.is_open());
     // As when a logger begins a file whose document a colleague has begun too.
@@ -157,6 +160,6 @@ mod tests {
     #[test]
     fn a_new_ending_needs_no_line_end() {
         let base = "Pump\nReplace the seal\nOpen the valve\n";
-        assert!(is_accepted(base, "Pump\nCall the engineer") && !is_accepted(base, "Pump\nReplace the gas"));
+        assert!(is_accepted(base, "Pump\nCall the engineer.") && !is_accepted(base, "Pump\nWait ten mi"));
     }
 }

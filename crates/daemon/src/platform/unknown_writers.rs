@@ -26,6 +26,10 @@ impl Tripwire {
         None
     }
 
+    pub fn file_number(&self) -> u64 {
+        match *self {}
+    }
+
     pub fn is_intact(&self, _: &Dir, _: &Path) -> bool {
         match *self {}
     }

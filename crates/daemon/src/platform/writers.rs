@@ -53,6 +53,10 @@ impl Tripwire {
         own_memory().and_then(|memory| memory.write_all_at(&mark, wire.address as u64)).ok().map(|()| wire)
     }
 
+    pub fn file_number(&self) -> u64 {
+        self.inode
+    }
+
     /// Whether `file` has been neither replaced nor emptied since.
     pub fn is_intact(&self, root: &Dir, file: &Path) -> bool {
         let mut found = [0; 16];

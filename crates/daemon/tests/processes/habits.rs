@@ -294,10 +294,19 @@ impl Stepped {
         it
     }
 
-    async fn shows(&mut self, text: &str) {
+    async fn look(&mut self) {
         for _ in 0..4 {
             self.1.look(&self.0.client()).await.unwrap();
         }
+    }
+
+    fn kept_file(&self) -> std::path::PathBuf {
+        let mut all = fs::read_dir(self.0.path("work")).unwrap().map(|it| it.unwrap().path());
+        all.find(|it| it.to_string_lossy().contains("saved-during-export")).unwrap()
+    }
+
+    async fn shows(&mut self, text: &str) {
+        self.look().await;
         assert_eq!(self.0.read("log").await.unwrap().text, text);
         assert!(self.0.says("conflicts").contains("no conflicts"));
     }
@@ -340,8 +349,7 @@ async fn a_logger_goes_on_though_its_kept_file_is_cleaned_away() {
     let mut logger = logger(&it.0);
     write(&it.0, "log", "Iced\n").await;
     it.shows("Log\nIced\n").await;
-    let mut files = fs::read_dir(it.0.path("work")).unwrap().map(|it| it.unwrap().path());
-    let kept = files.find(|it| it.to_string_lossy().contains("saved-during-export")).unwrap();
+    let kept = it.kept_file();
     fs::remove_file(&kept).unwrap();
     logger.write_all(b"-20\n").unwrap();
     it.shows("Log\nIced\n-20\n").await;
@@ -406,4 +414,44 @@ async fn a_new_file_under_the_name_that_a_log_is_given_is_no_rotation() {
     it.0.says("mv aside log");
     let _mirror = mirror(&it.0);
     it.0.shows("Rows\n1\n2\nNew\n").await;
+}
+
+#[tokio::test]
+async fn one_export_after_a_mirror_lets_no_stale_save_delete_a_colleagues_line() {
+    let mut it = Stepped::of("Pump\n").await;
+    write(&it.0, "log", "All well\nFUEL LEAK\n").await;
+    it.shows("Pump\nAll well\nFUEL LEAK\n").await;
+    drop(it.1);
+    it.0.says("export work");
+    put_file(&it.0, "work/log", "Pump\nAll well\n");
+    it.0.says("import work");
+    assert_documents(&it.0, &[("log", "Pump\nAll well\nFUEL LEAK\n")]).await;
+}
+
+#[tokio::test]
+async fn a_stale_save_beside_a_copy_is_no_rotation() {
+    let mut it = Stepped::of("Jobs\n").await;
+    logger(&it.0).write_all(b"Dig\nCook\n").unwrap();
+    it.shows("Jobs\nDig\nCook\n").await;
+    fs::copy(it.0.path("work/log"), it.0.path("work/copy")).unwrap();
+    put_file(&it.0, "work/log", "Jobs\nWash\n");
+    it.look().await;
+    assert_eq!(it.0.read("log").await.unwrap().text, "Jobs\nDig\nCook\nWash\n");
+}
+
+#[tokio::test]
+async fn a_kept_file_that_is_moved_or_closed_does_not_come_back() {
+    for is_moved in [true, false] {
+        let mut it = Stepped::of("Log\n").await;
+        let mut logger = logger(&it.0);
+        it.0.says("rm log");
+        it.look().await;
+        let kept = it.kept_file();
+        logger.write_all(b"Refused\n").unwrap();
+        let _open = is_moved.then_some(logger);
+        it.look().await;
+        if is_moved { fs::rename(&kept, it.0.path("work/new")) } else { fs::remove_file(&kept) }.unwrap();
+        it.look().await;
+        assert!(!kept.exists());
+    }
 }

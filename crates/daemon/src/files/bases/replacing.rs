@@ -69,9 +69,7 @@ impl Bases {
 
     /// Removes a file that was kept, if all of it is imported and nothing more can come. Returns whether it has.
     pub fn remove_if_spent(&self, kept: &Path, base: &Base) -> io::Result<bool> {
-        if self.is_linked(kept) && has_writer(&self.root, kept) == Some(false) {
-            self.dir.remove_file(link_of(kept))?;
-        } else if self.dir.exists(link_of(kept)) {
+        if self.dir.exists(link_of(kept)) && self.bring_back(kept)? {
             return Ok(false);
         }
         // In this order, since a writer may add its last bytes and then close.
@@ -82,29 +80,33 @@ impl Bases {
         self.forget(&self.key(kept, "")).map(|()| true)
     }
 
-    fn is_linked(&self, kept: &Path) -> bool {
-        file_number(&self.dir, &link_of(kept)).is_some_and(|it| Some(it) == file_number(&self.root, kept))
-    }
-
     /// Those that were removed while a program had them open.
     pub fn bring_back_kept_files(&self) {
         for name in self.dir.read_dir(OPEN).into_iter().flatten().flatten().map(|entry| entry.file_name()) {
             let (link, name) = (Path::new(OPEN).join(&name), name.to_string_lossy());
             let Some((stem, name)) = name.split_once('.') else { continue };
-            let _or_it_is_there = match self.read(&format!("{stem}.base")).map(|base| base?.place) {
-                Ok(Some(place)) => {
-                    let kept = Path::new(&place).with_file_name(name);
-                    // As when git has put an earlier state of it there.
-                    let is_its_start = |bytes: Vec<u8>| self.dir.read(&link).is_ok_and(|all| all.starts_with(&bytes));
-                    if !self.is_linked(&kept) && self.root.read(&kept).is_ok_and(is_its_start) {
-                        let _or_it_is_tried_again = self.root.remove_file(&kept);
-                    }
-                    self.root.create_dir_all(folder_of(&kept)).and_then(|()| self.dir.hard_link(link, &self.root, kept))
-                }
+            let _or_it_is_tried_again = match self.read(&format!("{stem}.base")).map(|base| base?.place) {
+                Ok(Some(place)) => self.bring_back(&Path::new(&place).with_file_name(name)).map(drop),
                 Ok(None) => self.dir.remove_file(link),
                 Err(error) => Err(error),
             };
         }
+    }
+
+    /// Returns whether its link is still needed. It is not once the file is closed, or its user has moved it.
+    fn bring_back(&self, kept: &Path) -> io::Result<bool> {
+        let link = link_of(kept);
+        if !has_other_names(&self.dir.metadata(&link)?) {
+            // As when git has put an earlier state of it there.
+            if self.root.exists(kept) && self.dir.read(&link)?.starts_with(&self.root.read(kept)?) {
+                self.root.remove_file(kept)?;
+            }
+            self.root.create_dir_all(folder_of(kept))?;
+            self.dir.hard_link(&link, &self.root, kept)?;
+        }
+        let is_needed = file_number(&self.dir, &link) == file_number(&self.root, kept)
+            && has_writer(&self.dir, &link) == Some(true);
+        if is_needed { Ok(true) } else { self.dir.remove_file(link).map(|()| false) }
     }
 
     /// Gives a file the name of one that is kept, and no base, so that it stays until its user removes it.
@@ -220,7 +222,8 @@ impl Bases {
     fn abandon(&self, new: &str) -> io::Result<()> {
         let exported = new.replace(".new", ".exported");
         let had_no_file = self.dir.read(&exported).is_ok_and(|it| it.iter().zip(digest("")).all(|(a, b)| *a == b));
-        if had_no_file && self.dir.exists(new) && !self.dir.exists(new.replace(".new", ".base")) {
+        let is_a_mirrors = matches!(self.read(new), Ok(Some(base)) if base.is_mirrored);
+        if (had_no_file || is_a_mirrors) && self.dir.exists(new) && !self.dir.exists(new.replace(".new", ".base")) {
             self.remove(&exported)?;
         }
         self.remove(new)
@@ -249,6 +252,9 @@ impl Bases {
         if base.is_some() && has_writer(&self.root, &kept) == Some(true) {
             let _or_it_is_there = create_private_folder(&self.dir, OPEN.as_ref());
             let _if_the_volume_has_links = self.root.hard_link(&kept, &self.dir, link_of(&kept));
+            if !self.root.metadata(&kept).is_ok_and(|it| has_other_names(&it)) {
+                let _since_this_system_counts_no_links = self.dir.remove_file(link_of(&kept));
+            }
         }
         sync_folder(&self.root, &folder_of(place)).map(|()| kept)
     }

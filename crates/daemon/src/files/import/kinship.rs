@@ -6,6 +6,7 @@ use crate::files::bases::{has_a_kept_name, is_kept};
 use crate::files::names::{composed, document_of};
 use crate::files::{Save, warn};
 use crate::http::documents::Compared;
+use crate::platform::file_number;
 use anyhow::{Result, bail};
 use driftline_protocol::naming::{parts_of, pinned};
 use std::collections::{HashMap, HashSet};
@@ -47,7 +48,9 @@ impl Importer<'_> {
             && !(save.is_unfinished && base.text.starts_with(text));
         let Some(bases) = self.bases.filter(|bases| is_begun_anew && bases.knows(self.file)) else { return false };
         let has_the_old = |file: &PathBuf| {
-            !has_a_kept_name(file)
+            // An editor's save beside a copy has the same bytes, but it moves no file and leaves none open.
+            (save.is_unfinished || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
+                && !has_a_kept_name(file)
                 && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
                 && bases.get(file).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
         };

@@ -37,6 +37,7 @@ impl Versions {
         &self,
         loaded: &Comparison,
         surely_had: u32,
+        is_exported: bool,
         present: impl Fn(usize) -> Option<Line<'a>>,
         file: &Lines,
     ) -> Vec<bool> {
@@ -87,6 +88,7 @@ impl Versions {
                         all[line] && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line)
                     }
                     _ if entry.born == 0 => all[line],
+                    _ if is_exported && corrected.contains(&line) => true,
                     _ => is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)),
                 };
             }

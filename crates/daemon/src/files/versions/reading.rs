@@ -109,10 +109,10 @@ impl Versions {
         if is_of_the_last {
             loaded = versions.compare(versions.last, &saved);
         }
-        let surely_had = if known == Known::Exported { loaded.version } else { versions.surely_had(&loaded, &new) };
+        let surely_had = versions.surely_had(&loaded, &new);
         let present = versions.lines_of(versions.last);
         let text_of = |line: usize| Some(old.all[present.binary_search(&loaded.lines[line]).ok()?]);
-        let mut is_sure = versions.may_be_deleted(&loaded, surely_had, text_of, &new);
+        let mut is_sure = versions.may_be_deleted(&loaded, surely_had, known == Known::Exported, text_of, &new);
         let mut marked = Vec::new();
         if known == Known::Rotated {
             is_sure = Vec::from_iter(present.iter().map(|&at| !versions.entries[at].is_a_colleagues()));

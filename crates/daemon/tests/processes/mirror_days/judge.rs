@@ -192,6 +192,10 @@ impl Judge {
             }
             gone.into_iter().for_each(|line| self.heirs.entry(line).or_default().extend(typed.clone()));
         }
+        // A line that was appended, and loaded before its import, is imported as a part of this save.
+        for &line in is.iter().filter(|&&line| self.awaited.contains(line)) {
+            self.typed.entry(line.into()).or_insert(usize::from(was.contains(line)));
+        }
         for &line in was.union(&is) {
             *self.deleted.entry(line.into()).or_default() += count(old, line).saturating_sub(count(new, line));
             for _ in count(old, line)..count(new, line) {

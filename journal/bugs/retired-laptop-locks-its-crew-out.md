@@ -1,7 +1,7 @@
 # A retired laptop keeps its removed shipmates from returning
 
 - Class: hang
-- State: partly mended
+- State: mended
 - Found by: the audits of 0d7b917
 - Cases: `retired_laptop_locks_its_crew_out`
 - Test: `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` in `rigs/lab/tests/simulated/retiring.rs`
@@ -15,3 +15,4 @@
 **Cost.** None.
 
 **Reopened.** The fix relies on the retired laptop to leave. With a changed program it keeps its link, and so its crew's turn, against X3. That is known only from reading.
+The host now ends a turn itself, once it no longer trusts that key (`Turn::lasts`). No changed program has been run against that.

@@ -22,6 +22,9 @@ const UNINVITED_GAP: Duration = Duration::from_millis(20);
 /// A new link is given this long, beyond its round trips, to show whether it has a transfer to make.
 const SHORTEST_TURN: Duration = Duration::from_secs(3);
 
+/// How long an expelled key has to ask for the ledger, once it is read no further.
+const FAREWELL: Duration = Duration::from_secs(60);
+
 /// The link of the removed peer that last came from a site.
 struct Turn {
     site: [u8; 8],
@@ -34,6 +37,7 @@ struct Turn {
 impl Turn {
     fn lasts(&self, now: Time, neighbours: &Neighbours) -> bool {
         let link = neighbours.links.get(self.link).filter(|link| link.is_guest() && !link.session.is_stalled());
+        let link = link.filter(|link| neighbours.topology.trusts(&link.key));
         let is_sending = |link: &Link| link.session.queued_bytes() > 0 || !link.session.time_in_transfer().is_zero();
         link.is_some_and(|link| now < self.earliest_end || is_sending(link))
     }
@@ -57,6 +61,8 @@ pub struct Guests {
     /// No guest that is neither trusted nor invited gets a place before this.
     next_uninvited_at: Time,
     turns: Vec<Turn>,
+    /// The links of expelled keys, each with when it is next looked at.
+    farewells: Vec<(LinkId, Time)>,
 }
 
 impl Guests {
@@ -104,6 +110,23 @@ impl Guests {
 
     pub fn begin_turn(&mut self, now: Time, site: [u8; 8], link: LinkId, rtt: Duration) {
         self.turns.push(Turn { site, link, earliest_end: now + (2 * rtt + SHORTEST_TURN), waiting: BTreeSet::new() });
+    }
+
+    /// Ends the spent links of expelled keys, and returns when to call again. A key that is expelled on a link has long used up
+    /// what is read of such a key. If it must ask for something before it can read the ledger, it needs a new link.
+    pub fn end_spent_links(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
+        let earlier = std::mem::take(&mut self.farewells);
+        let mut spent = Vec::new();
+        for link in neighbours.links.iter().filter(|link| link.is_guest()) {
+            if self.kind_of(&neighbours.topology, &link.key, None) == Kind::Expelled {
+                let due = earlier.iter().find(|it| it.0 == link.id).map_or(now + FAREWELL, |it| it.1);
+                let is_spent = now >= due && link.session.has_discarded() && link.session.queued_bytes() == 0;
+                spent.extend(is_spent.then_some(link.id));
+                self.farewells.push((link.id, if now < due { due } else { now + FAREWELL }));
+            }
+        }
+        spent.into_iter().for_each(|id| neighbours.end_link(id));
+        self.farewells.iter().map(|it| it.1).min().unwrap_or(Time::NEVER)
     }
 
     /// Whether this guest can have a link. One of its kind that has fallen silent gives way.

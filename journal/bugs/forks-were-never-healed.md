@@ -3,7 +3,7 @@
 - Class: wrong
 - State: partly mended
 - Found by: a reading of the limits
-- Test: `the_edits_of_a_forks_abandoned_side_come_home_once` in `crates/daemon/tests/processes/forks.rs`
+- Test: `the_edits_of_a_forks_abandoned_side_come_home_once` and `known_issue_a_rename_on_the_abandoned_side_is_only_named` in `crates/daemon/tests/processes/forks.rs`
 
 **How it showed.** After any fork, the manual had people export one side, and copy its differences by hand.
 

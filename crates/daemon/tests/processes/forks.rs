@@ -43,6 +43,17 @@ async fn forked() -> [Station; 3] {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the rename has not come home")]
+async fn known_issue_a_rename_on_the_abandoned_side_is_only_named() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    bo.says("mv log diary");
+    [&mut bo, &mut cy].into_iter().for_each(Station::stop);
+    ada.start().await;
+    assert!(ada.says(&bring_home(&bo)).contains("diary"));
+    assert!(ada.read("diary").await.is_ok(), "the rename has not come home");
+}
+
+#[tokio::test]
 async fn an_older_folder_after_a_newer_one_brings_no_deleted_text_back() {
     let [mut ada, mut bo, mut cy] = forked().await;
     replace(&bo, "End.", "End. Open the bypass.").await;

@@ -11,6 +11,6 @@ And an order to revoke was closed as refused, because its operator had been remo
 
 **Cause.** An order that was taken up again became a new motion, with nothing to tell it from the first. Any refusal counted as a decision.
 
-**Fix.** An order records the epoch in which it was accepted. A later try first has an empty motion decided, and then looks in the history for its own removal. "Not a member" ends an order only if its request hears that, or the peer is out for good.
+**Fix.** An order records the epoch in which it was accepted. A later try first has an empty motion decided, and then leaves out each peer that the history shows it to have removed. At first any one of them ended the whole order, and a tester lost a removal to that. "Not a member" ends an order only if its request hears that, or the peer is out for good.
 
 **Cost.** One more entry in the ledger for an order by key that is tried again.

@@ -265,16 +265,6 @@ async fn is_out_for_good(app: &App) -> bool {
     matches!(look.await, Ok(PeerState::Retired | PeerState::Revoked))
 }
 
-/// What an earlier try has done, if that was a removal.
-async fn earlier_removal(app: &App, order: Order) -> Result<Option<Expelled>, Problem> {
-    let look = app.engine.inspect(move |node| {
-        let ledger = node.ledger()?;
-        let done = || Expelled { obstacle: None, ..foresee(node, ledger, &order.peers) };
-        Ok(order.has_removed(ledger, node.peer.me()).then(done))
-    });
-    look.await
-}
-
 async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Expelled, Problem> {
     let Order { whom, peers, with_invited, reason, .. } = order.clone();
     let event = whom.event;
@@ -282,9 +272,7 @@ async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Exp
     if was_tried || !whom.are_all_keys() {
         app.engine.submit(no_change()).await?;
     }
-    if was_tried && let Some(done) = earlier_removal(app, order.clone()).await? {
-        return Ok(done);
-    }
+    let tried = was_tried.then(|| order.clone());
     let look = app.engine.inspect(move |node| {
         let ledger = node.ledger()?;
         // An earlier try may have been agreed, after which the words mean nobody, or an heir.
@@ -292,10 +280,11 @@ async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Exp
             whom.find(ledger.roster(), Some(&peers))?;
         }
         let peers = whom::widened(ledger, node.peer.me(), &peers, with_invited);
-        Ok((foresee(node, ledger, &peers), peers))
+        let is_due = |&peer: &PeerId| !tried.as_ref().is_some_and(|it| it.has_removed(ledger, node.peer.me(), peer));
+        Ok((foresee(node, ledger, &peers), Vec::from_iter(peers.iter().copied().filter(is_due)), peers))
     });
-    let (expelled, peers) = look.await?;
-    let motion = match (event, peers.clone()) {
+    let (expelled, due, peers) = look.await?;
+    let motion = match (event, due) {
         (EpochKind::Revoked, peers) => Motion::Revoke { peers, reason },
         (EpochKind::Retired, peers) => Motion::Retire { peers, reason },
         (_, peers) => Motion::Remove { peers, reason },

@@ -104,11 +104,11 @@ impl Orders {
 }
 
 impl Order {
-    /// Whether operator `me` has had this removal agreed since it accepted the order. The peers may have returned meanwhile.
-    pub fn has_removed(&self, ledger: &Ledger, me: Option<PeerId>) -> bool {
+    /// Whether operator `me` has had `peer` removed, for this reason, since it accepted the order. That may have returned meanwhile.
+    pub fn has_removed(&self, ledger: &Ledger, me: Option<PeerId>, peer: PeerId) -> bool {
         let since = ledger.history().iter().filter(|it| self.epoch.is_some_and(|epoch| it.number > epoch));
         let mut removals = since.filter(|it| it.event == EpochKind::Removed && it.by == me && it.reason == self.reason);
-        self.whom.event == EpochKind::Removed && removals.any(|it| it.peers.iter().any(|it| self.peers.contains(it)))
+        self.whom.event == EpochKind::Removed && removals.any(|it| it.peers.contains(&peer))
     }
 
     fn is_like(&self, other: &Order) -> bool {

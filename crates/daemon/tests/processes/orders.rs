@@ -45,7 +45,7 @@ async fn are_decided(operator: &Station) {
 
 #[tokio::test]
 async fn a_removal_whose_answer_a_restart_has_taken_is_not_done_again() {
-    let [mut ada, mut bo, cy] = fleet(["ada", "bo", "cy"], "one").await;
+    let [mut ada, mut bo, cy, mut di] = fleet(["ada", "bo", "cy", "di"], "one").await;
     ada.says("voters bo");
     hears_of(&ada, &["bo"]).await;
     let before = ada.status().await.epoch;
@@ -59,6 +59,14 @@ async fn a_removal_whose_answer_a_restart_has_taken_is_not_done_again() {
     ada.start().await;
     are_decided(&ada).await;
     assert_eq!(ada.status().await.epoch, before + 2);
+
+    // As if a wider order had been given just after the first.
+    [&mut ada, &mut di].into_iter().for_each(Station::stop);
+    ada.folder.save_orders(&undecided.replace(r#"["cy"]"#, r#"["cy","di"]"#).replace("[2]", "[2,3]")).unwrap();
+    ada.start().await;
+    are_decided(&ada).await;
+    assert_eq!(ada.status().await.epoch, before + 3);
+    assert!(ada.says("members").lines().any(|line| line.starts_with("di") && line.contains("removed")));
 }
 
 #[tokio::test]

@@ -1,20 +1,22 @@
-# A few random days in a mirrored folder still go wrong
+# A few random days in a mirrored folder went wrong
 
 - Class: lost
-- State: open
+- State: partly mended
 - Found by: the random days of a mirrored folder
 - Cases: none
-- Test: `known_issue_a_line_that_two_editors_type_is_no_proof` in `crates/daemon/src/files/versions/tests.rs`
+- Test: `days_that_once_went_wrong_go_well` in `crates/daemon/tests/processes/mirror_days/mod.rs`
 
-**How it showed.** Of 20,000 fresh seeds, 24 failed. After two more fixes, and with no checkouts of blank files drawn, 13 of those still do: 300551, 301696, 302235, 302848, 307860, 308585, 308660, 308984, 308995, 313982, 314429, 316554, 317755. Those that were read are of these kinds:
+**How it showed.** About one fresh seed in a thousand lost, doubled or brought back a line. With [narrower excuses](../changed-checks/random-days-excuse-less.md), more did.
 
-- Two editors in one folder type the same line. The second then seems to follow the first, and deletes the first's other new lines.
-- A checkout, or a second editor, takes out lines that a stale save had carried into another document.
-- A colleague adds a twin of a line, the file is removed and comes back, and a stale save deletes the twin.
-- An editor adds to the end of a file at the very moment of an update, and its next save doubles that.
-- A save pauses over an empty file of a reused name, and brings another document's lines in with no conflict.
-- A stale save that pauses moves a line which a colleague has deleted, and that is back with no conflict.
+| Cause | Fix |
+|---|---|
+| Three equal first letters passed for an equal word. | Five must be. |
+| A colleague's line that an editor had moved counted as typed here, so a checkout took it. | It stays theirs. |
+| A line in a replaced stretch went, though the save only corrected its neighbour. | All of the stretch must be replaced. |
+| The rest of a paused save passed for an append. | A file that was emptied waits while it is open, and no tripwire is laid on it. |
+| A save that only added, at the moment of an update, went to a kept file and was doubled by the next. | It is swapped back. |
+| A kill or a full disk left half a base, a base with no file, a mark of an export with no base, or a second file. | Each step is whole, or is noticed by the next look. |
+| A path that was vacated after a stopped import forgot that save. | It keeps the proposed versions. |
 
-**Cause.** In the first two, one person could have saved the same bytes on purpose. The others were not traced to the end.
-
-**Tried.** An equal line is no proof if the save also has several lines from before it. That mended only some.
+**Left.** If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: `known_issue_a_line_that_two_editors_type_is_no_proof`.
+One person who types two lines, saves, and deletes one, saves the very same bytes. The random days excuse that.

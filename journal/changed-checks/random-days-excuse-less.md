@@ -11,3 +11,6 @@
 | A change was never repeated on an older text. | That is drawn. It shifts what each seed does. |
 
 One excuse is new: a line that was imported in the place of one that an editor deleted may go when a save types something else there. The wider ones above had covered it.
+
+The count of typed lines was completed after failures. It takes in the lines of a save that begins a document, those that a checkout or a stale save brings back, and an appended line that an editor saves before its import.
+A checkout of a blank file is still not drawn: the mirror refuses an empty file on purpose, and the check at rest knows no such refusal.

@@ -47,6 +47,8 @@ pub struct Watch {
     /// The folder had no bases at the start, and has not been filled yet.
     is_new: bool,
     has_looked: bool,
+    /// One has got a base that the last layout did not know of.
+    has_a_stray_file: bool,
     /// Tells `export` that a mirror runs.
     announcement: Option<std::fs::File>,
     /// [`TIME_TO_FINISH`], but in tests.
@@ -93,6 +95,7 @@ impl Watch {
             troubles: (troubles, Instant::now()),
             is_new,
             has_looked,
+            has_a_stray_file: false,
             announcement: None,
             patience: TIME_TO_FINISH,
         })
@@ -195,6 +198,11 @@ impl Watch {
         if saves.is_empty() {
             return Ok(());
         }
+        // Its first import may have been stopped, and its document been given another file since.
+        let given = HashSet::<_>::from_iter(self.documents.values().filter_map(|(_, path)| path.as_ref()));
+        self.has_a_stray_file |= saves.iter().any(|(path, ..)| {
+            !given.contains(path) && !has_a_kept_name(path) && bases.proposed(path).is_ok_and(|it| it.is_some())
+        });
         let destination = &Destination::take_turn(&self.folder, peer).await?;
         let (options, bases) = (&self.options, &Bases::open(&self.root)?);
         let import = async |(path, file, tripwire): (&PathBuf, &mut File, Option<Tripwire>)| {
@@ -240,7 +248,8 @@ impl Watch {
             self.documents.get(&it.identity).is_some_and(|(name, _)| *name == it.name)
                 && self.file_if_due(it).is_none_or(|path| self.files.get(path).is_some_and(|file| file.stamp.is_some()))
         };
-        let needs_layout = all.len() != self.documents.len()
+        let needs_layout = self.has_a_stray_file
+            || all.len() != self.documents.len()
             || !all.iter().all(has_its_file)
             || !self.troubles.0.is_empty() && self.troubles.1.elapsed() >= TIME_TO_RETRY;
         if !needs_layout && all.iter().all(|document| self.file_if_due(document).is_none()) {
@@ -252,6 +261,7 @@ impl Watch {
         let exporter = &Exporter { purpose, with_half_a_line, ..Exporter::open(peer, &path).await? };
         if needs_layout {
             self.give_out_files(exporter, &all).await?;
+            self.has_a_stray_file = false;
         }
         let export = async |(Listed { name, identity, version, .. }, path): (&Listed, PathBuf)| {
             let outcome = exporter.export(name, identity, &path).await;

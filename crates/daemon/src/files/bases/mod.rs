@@ -216,7 +216,9 @@ impl Bases {
     }
 
     fn vacate_entries(&self, stem: &str) -> io::Result<()> {
-        let Some(base) = self.read(&format!("{stem}base")).ok().flatten().filter(|it| it.is_mirrored) else {
+        // The base of an import that was stopped has a version more.
+        let base = ["next", "base"].into_iter().find_map(|kind| self.read(&format!("{stem}{kind}")).ok()?);
+        let Some(base) = base.filter(|it| it.is_mirrored) else {
             return Ok(());
         };
         let versions = base.all_versions();

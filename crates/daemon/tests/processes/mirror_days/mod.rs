@@ -55,6 +55,16 @@ fn no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch() {
     for_each_seed(120, async |day| day.live().await);
 }
 
+/// Each of these has found a fault that takes a kill, a full disk or a pause at one very moment.
+#[tokio::test]
+async fn days_that_once_went_wrong_go_well() {
+    let [ada] = fleet(["ada"], "-").await;
+    for seed in [1010284, 1025381, 2000624, 2001238, 2007757, 2011626, 2015437, 3000433] {
+        let mut day = Day::begin(&ada, seed).await;
+        assert_eq!(day.live().await, Ok(()), "seed {seed}:\n{}", day.story());
+    }
+}
+
 /// Nobody's buffer is ever stale here, so every conflict is needless.
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {

@@ -14,7 +14,7 @@
 
 **Cost.** One more try for each 128 starts or so of other voters that a voter has missed, if the ledger has not told it of them.
 
-**Tried.** A liar that sends 262,144 such messages still gets there, and a [forged ledger](ledger-is-not-signed.md) stops the council with one. Status cannot name the liar, since a routed message has its sender by its own word.
+**Tried.** A voter that sends 262,144 such messages still gets there, and status does not name it. A member with no seat [no longer can](ledger-is-not-signed.md): `a_member_with_no_seat_uses_up_no_terms`.
 
 The clock is as it was. An insert needs a clock above all that it has seen, and three cures were worked through on paper:
 

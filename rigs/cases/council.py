@@ -529,8 +529,9 @@ FORGERIES = 6  # See `forged` in council-liar.patch.
 
 
 @contextmanager
-def with_liar():
-    with fleet(*SHORE, "ship", "liar", voters=SHORE, programs={"liar": LIAR}) as peers:
+def with_liar(is_operator=False):
+    """Only an operator's forged ledgers are believed, so the cases of what follows one need that."""
+    with fleet(*SHORE, "ship", "liar", voters=SHORE, operators=("liar",) * is_operator, programs={"liar": LIAR}) as peers:
         clean_up(*peers)
         yield peers
 
@@ -635,9 +636,9 @@ def member_stops_the_council(lies=True):
 
 
 @contextmanager
-def seized(lies):
+def seized(lies, is_operator=False):
     """One forged ledger has made the liar the only voter. It then decides nothing."""
-    with with_liar() as (*others, liar):
+    with with_liar(is_operator) as (*others, liar):
         if lies:
             lie(liar, "ledger,seize")
             voters = lambda peer: [it["name"] for it in peer.call("/v1/fleet")["members"] if it["voter"]]
@@ -653,7 +654,7 @@ def member_seizes_the_council(lies=True):
 
 def operator_takes_back_a_seized_council(lies=True):
     """As operating.md says."""
-    with seized(lies) as (a, b, c, ship):
+    with seized(lies, is_operator=True) as (a, b, c, ship):
         ship.write("log", "Soundings.\n")
         if lies:
             a.cli("restore-council", "--reason", "theft", "--yes")
@@ -720,7 +721,7 @@ def revoked_key_returns_after_a_restart(backdates=True):
 
 def liar_destroys_the_ledger(backdates=True):
     """It seizes the council, and dates an old line back to zero. The operator does as operating.md says."""
-    with fleet("a", "old", "liar", voters=("a",), programs={"liar": LIAR}) as peers:
+    with fleet("a", "old", "liar", voters=("a",), operators=("liar",), programs={"liar": LIAR}) as peers:
         a, old, liar = peers
         stop(old)
         a.cli("revoke", "old")
@@ -757,7 +758,7 @@ def liar_bloats_the_ledger(bloats=True):
 
 def thief_seats_an_absent_ship(lies=True):
     """The operator does as status and restore-council advise."""
-    with with_liar() as (a, b, c, ship, liar):
+    with with_liar(is_operator=True) as (a, b, c, ship, liar):
         stop(ship)
         if lies:
             until("it lies", lambda: lie(liar, "ledger,seat-ship,0") or True)
@@ -773,7 +774,7 @@ def thief_seats_an_absent_ship(lies=True):
 
 def thief_keeps_writing(goes_on=True):
     """It is the only voter, and cannot be cut off. The operator restores the council off the network, and the others fork."""
-    with with_liar() as (a, b, c, ship, liar):
+    with with_liar(is_operator=True) as (a, b, c, ship, liar):
         lie(liar, "ledger,pin")
         until("it is the council", lambda: all(it.voters() == ["liar"] for it in (a, b, c, ship)))
         stop(a)

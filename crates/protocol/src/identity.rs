@@ -1,6 +1,8 @@
 //! Who a peer is: to the transport, to the ledger, and to people.
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use driftline_text::StreamId;
+use ring::digest::{SHA512, digest};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -35,6 +37,14 @@ impl Secret {
     pub(crate) fn sign(&self, message: &[u8]) -> Signature {
         let signature = self.pair().sign(message);
         Signature(signature.as_ref().as_chunks().0.try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    /// A key that the holder of `other` can work out too, and nobody else: X25519 on the two Ed25519 keys.
+    /// None if `other` is no true key.
+    pub(crate) fn shared_with(&self, other: &Key) -> Option<[u8; 32]> {
+        let scalar = *digest(&SHA512, &self.0).as_ref().first_chunk()?;
+        let point = CompressedEdwardsY(other.0).decompress().filter(|point| !point.is_small_order())?;
+        Some(blake3::derive_key("driftline mail", point.to_montgomery().mul_clamped(scalar).as_bytes()))
     }
 
     fn pair(&self) -> Ed25519KeyPair {

@@ -35,6 +35,14 @@ pub enum Rule {
     CrewAgrees,
     /// After a start, a voter votes only once the others have confirmed that its disk is not old.
     VoterConfirms,
+    /// A row counts only if its member has signed it.
+    SignedRows,
+    /// A voter takes terms, entries and polls only from other voters.
+    OnlyVotersSpeak,
+    /// A peer takes a state of the ledger only if two members have signed it, or one that may decide alone.
+    TwoSignatures,
+    /// A voter signs for an entry only if what the leader says in it is borne out.
+    Evidence,
     /// A neighbour is told that it holds a checkpoint only by a peer that holds all of its folders.
     HoldsWithinFolders,
     /// A peer sends nothing of a folder that it does not hold, not even that a document there is empty.

@@ -40,6 +40,7 @@ pub struct Figures {
     pub dearest_metered_bytes_per_day: Option<f64>,
     pub most_documents_behind: Option<u64>,
     pub stability_bytes_per_s: Option<f64>,
+    pub signature_bytes_per_s: Option<f64>,
 }
 
 impl Figures {
@@ -157,6 +158,7 @@ impl fmt::Display for Report {
             ("dearest_metered_bytes_per_day", megabytes(figures.dearest_metered_bytes_per_day)),
             ("most_documents_behind", figures.most_documents_behind.and_then(count)),
             ("stability_bytes_per_s", number(figures.stability_bytes_per_s)),
+            ("signature_bytes_per_s", number(figures.signature_bytes_per_s)),
             ("memory_multiple", number(figures.memory_multiple)),
             ("peak_memory", mebibytes(figures.peak_memory)),
             ("peak_disk", mebibytes(figures.peak_disk)),

@@ -12,7 +12,7 @@ use super::waiting::Waiting;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
-use crate::ledger::{Ledger, Record, Row};
+use crate::ledger::{Evidence, Ledger, Record, SignedRow};
 use crate::time::Time;
 use driftline_rules::Rule;
 use driftline_text::{Id, Span, Version};
@@ -86,7 +86,7 @@ struct PollRound {
 pub(super) struct Checkpoints {
     /// For each member, the oldest and the newest row that the table lacks. With only the newest, a member whose edits
     /// always lag behind its rows would never be counted.
-    rows: BTreeMap<PeerId, [Row; 2]>,
+    rows: BTreeMap<PeerId, [SignedRow; 2]>,
     last: Option<Time>,
     /// Since when someone has held edits that no cut covers.
     uncut_since: Option<Time>,
@@ -96,12 +96,12 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn take_row(&mut self, row: Row) {
-        let held = self.rows.entry(row.member).or_insert_with(|| [row.clone(), row.clone()]);
-        held[0].merge_owed(&row);
-        held[1].merge_owed(&row);
-        if row.acknowledged > held[1].acknowledged {
-            held[1] = row;
+    pub fn take_row(&mut self, ledger: &Ledger, signed: SignedRow) {
+        let held = self.rows.entry(signed.row.member).or_insert_with(|| [signed.clone(), signed.clone()]);
+        let released = held.iter_mut().filter(|held| signed.row.releases(&held.row, &ledger.newest().cut));
+        released.for_each(|held| held.clone_from(&signed));
+        if signed.row.acknowledged > held[1].row.acknowledged {
+            held[1] = signed;
         }
     }
 
@@ -131,11 +131,11 @@ impl Checkpoints {
     }
 
     /// The next checkpoint, if it is time for one.
-    pub fn advance(&mut self, turn: &mut Turn, waiting: &Waiting) -> Option<Record> {
+    pub fn advance(&mut self, turn: &mut Turn, waiting: &Waiting) -> Option<(Record, Evidence)> {
         self.forget_counted(turn.ledger);
         let cut = turn.ledger.newest().cut.clone();
         if self.uncut_since.is_none() {
-            let is_owed = self.rows.values().any(|[_, newest]| !cut.includes(&newest.owed));
+            let is_owed = self.rows.values().any(|[_, newest]| !newest.row.is_paid_by(&cut, turn.ledger.roster()));
             if is_owed || turn.holds_uncut() {
                 self.expect_news(turn.now);
             }
@@ -207,27 +207,45 @@ impl Checkpoints {
     }
 
     /// A checkpoint with this cut, unless it would tell nobody anything.
-    fn record(&self, turn: &mut Turn, waiting: &Waiting, cut: &Version, read: Option<Index>) -> Option<Record> {
+    fn record(
+        &self,
+        turn: &mut Turn,
+        waiting: &Waiting,
+        cut: &Version,
+        read: Option<Index>,
+    ) -> Option<(Record, Evidence)> {
         let ledger = &*turn.ledger;
         let rows = self.table(ledger, cut);
-        let stable = waiting.newest_within(ledger.silence().stable_limit(&rows));
+        let stable = waiting.newest_within(turn.cx.store, ledger, ledger.silence().stable_limit(&rows));
         let catches_up = rows.iter().zip(ledger.rows()).any(|(&new, old)| old < new.min(ledger.news()));
         let has_news = *cut != *ledger.newest().cut || ledger.epoch_is_new();
         if !(has_news || catches_up || stable.is_some() || ledger.silence().hides_blockers(turn.age)) {
             return None;
         }
         turn.counts.bump("checkpoint");
-        let stable = stable.and_then(|index| waiting.load(turn.cx.store, ledger, index));
+        let (stable, attestation) = stable.unzip();
         let (read, stable) = (read.unwrap_or(ledger.index()), stable.as_ref().unwrap_or(ledger.stable()));
-        Some(Record::Checkpoint(ledger.propose(cut, read, &rows, stable)))
+        let is_counted = |SignedRow { row, .. }: &&SignedRow| {
+            row.acknowledged == rows[usize::from(row.member.0)]
+                && row.acknowledged > ledger.row(row.member)
+                && row.is_paid_by(cut, ledger.roster())
+        };
+        let counted = self.rows.values().filter_map(|held| held.iter().find(is_counted)).cloned().collect();
+        Some((
+            Record::Checkpoint(ledger.propose(cut, read, &rows, stable)),
+            Evidence::Rows(counted, attestation.flatten()),
+        ))
     }
 
     /// Everyone's row. One counts only once `cut` covers what it owes, so that stability kills none of those edits.
     fn table(&self, ledger: &Ledger, cut: &Version) -> Vec<Index> {
         let mut table = ledger.rows();
-        for row in self.rows.values().flatten() {
+        for SignedRow { row, .. } in self.rows.values().flatten() {
             let counted = &mut table[usize::from(row.member.0)];
-            if row.acknowledged > *counted && row.acknowledged <= ledger.newest().index && cut.includes(&row.owed) {
+            if row.acknowledged > *counted
+                && row.acknowledged <= ledger.newest().index
+                && row.is_paid_by(cut, ledger.roster())
+            {
                 *counted = row.acknowledged;
             }
         }
@@ -236,10 +254,10 @@ impl Checkpoints {
 
     fn forget_counted(&mut self, ledger: &Ledger) {
         self.rows.retain(|_, [oldest, newest]| {
-            if !ledger.lacks(oldest) {
+            if !ledger.lacks(&oldest.row) {
                 oldest.clone_from(newest);
             }
-            ledger.lacks(newest)
+            ledger.lacks(&newest.row)
         });
     }
 }

@@ -77,6 +77,7 @@ impl Confirmation {
                 false => self.has_enough(turn, &respondents),
             };
             has_enough.inspect_err(|_| self.repeat(turn, &respondents))?;
+            self.answers.retain(|from, _| respondents.contains(from));
             let answers = std::mem::take(&mut self.answers).into_values();
             if let Some(fence) = self.ask.fence {
                 return Ok((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));

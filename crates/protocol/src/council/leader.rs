@@ -7,11 +7,12 @@ use super::election::LOOK;
 use super::lost_cut::LostCut;
 use super::presence::Presence;
 use super::reconfiguration::Reconfiguration;
+use super::seconding::Seconding;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Age, MotionBatch, Record};
+use crate::ledger::{Age, Evidence, MotionBatch, Record};
 use crate::time::Time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -49,6 +50,7 @@ enum Subject {
 
 pub(super) struct Leader {
     pub checkpoints: Checkpoints,
+    pub seconding: Option<Seconding>,
     /// The members that have said so, until that is proposed.
     pub catching_up: BTreeSet<PeerId>,
     /// Where the ledger stood when an operator last listened for a sign of life.
@@ -72,6 +74,7 @@ impl Leader {
     pub fn new(turn: &mut Turn, consensus: &mut Consensus, predecessor: Option<PeerId>) -> Leader {
         let mut leader = Leader {
             checkpoints: Checkpoints::default(),
+            seconding: None,
             catching_up: BTreeSet::new(),
             doubted_at: None,
             answers_at: turn.now,
@@ -136,7 +139,7 @@ impl Leader {
         // to be removed, its successor might hand that back.
         overdue.retain(|&peer| peer != turn.me);
         let has_just_answered = self.roll_call.take() == Some(turn.ledger.index());
-        if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
+        if let Some((voters, evidence)) = self.next_voters(turn, consensus, presence, &overdue) {
             // A voter that is to be left alone may have been put back since it last said which folder it runs on.
             let may_have_moved = voters.len() == 1 && voters != [turn.me] && !has_just_answered;
             if self.undecided.is_empty() && may_have_moved {
@@ -144,7 +147,7 @@ impl Leader {
                 self.roll_call = Some(consensus.log().last().index);
             } else if self.undecided.is_empty() {
                 turn.counts.bump("voters-changed");
-                self.propose(turn, consensus, Subject::Exclusive, Record::Voters(voters));
+                self.propose_with(turn, consensus, Subject::Exclusive, (Record::Voters(voters), evidence));
             }
             return;
         }
@@ -153,14 +156,31 @@ impl Leader {
         let removes = overdue.iter().any(|peer| !turn.ledger.voters().contains(peer));
         let warns = judges && !turn.ledger.silence().to_warn(turn.age).is_empty();
         // The table lacks the rows that wait for a poll, and a poll can be stuck for long if voters only seem present.
-        if (removes || warns) && !self.awaits(Subject::Review) && !self.checkpoints.is_polling() {
+        if (removes || warns)
+            && !self.awaits(Subject::Review)
+            && !self.checkpoints.is_polling()
+            && self.seconding.is_none()
+        {
             turn.counts.bump(if removes { "policy-removal" } else { "policy-warning" });
             self.propose(turn, consensus, Subject::Review, Record::Review);
         }
         if !self.awaits(Subject::Checkpoint)
-            && let Some(checkpoint) = self.checkpoints.advance(turn, waiting)
+            && self.seconding.is_none()
+            && let Some((checkpoint, evidence)) = self.checkpoints.advance(turn, waiting)
         {
-            self.propose(turn, consensus, Subject::Checkpoint, checkpoint);
+            self.seconding = Some(Seconding::begin(turn, checkpoint, evidence));
+        }
+        if let Some(seconding) = self.seconding.take_if(|seconding| seconding.is_over(turn)) {
+            // An undecided entry may revoke a key on which the evidence rests. No follower would then get past this one.
+            let (checkpoint, evidence) = seconding.finish(turn);
+            let foreseen = consensus.log().foresee(turn.ledger, consensus.log().last().index.0);
+            if turn.other_voters().is_empty()
+                || evidence.bears_out(foreseen.as_ref().unwrap_or(turn.ledger), &checkpoint)
+            {
+                self.propose_with(turn, consensus, Subject::Checkpoint, (checkpoint, evidence));
+            } else {
+                turn.counts.bump("evidence overtaken");
+            }
         }
         let is_held_up = turn.ledger.stable().index < turn.ledger.news();
         let is_age_stale = is_held_up && turn.age.since(turn.ledger.age()) >= TICK;
@@ -201,7 +221,17 @@ impl Leader {
     }
 
     fn propose(&mut self, turn: &mut Turn, consensus: &mut Consensus, subject: Subject, record: Record) {
-        self.undecided.push((consensus.propose(turn, record), subject));
+        self.propose_with(turn, consensus, subject, (record, Evidence::None));
+    }
+
+    fn propose_with(
+        &mut self,
+        turn: &mut Turn,
+        consensus: &mut Consensus,
+        subject: Subject,
+        entry: (Record, Evidence),
+    ) {
+        self.undecided.push((consensus.propose(turn, entry), subject));
         self.resend(turn, consensus);
     }
 
@@ -222,7 +252,7 @@ impl Leader {
         consensus: &Consensus,
         presence: &Presence,
         overdue: &[PeerId],
-    ) -> Option<Vec<PeerId>> {
+    ) -> Option<(Vec<PeerId>, Evidence)> {
         let established = *self.established.get_or_insert(turn.now);
         let is_settled = turn.is_due(established + turn.patience(SETTLE));
         let mut leaving = overdue.to_vec();
@@ -240,7 +270,17 @@ impl Leader {
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
         let knows_attendance = turn.now - established >= turn.patience(TIME_TO_INTRODUCE);
-        Reconfiguration { turn, presence, leaving, able, is_settled, knows_attendance, may_lack_a_motion }.next()
+        let evidence_for = |voters: &[PeerId]| {
+            let orders = self.batches.values().map(|(batch, _)| Evidence::Order(batch.clone()));
+            [Evidence::None]
+                .into_iter()
+                .chain(orders)
+                .find(|it| it.bears_out(turn.ledger, &Record::Voters(voters.into())))
+        };
+        let reconfiguration =
+            Reconfiguration { turn, presence, leaving, able, is_settled, knows_attendance, may_lack_a_motion };
+        let voters = reconfiguration.next(|voters| evidence_for(voters).is_some())?;
+        evidence_for(&voters).map(|evidence| (voters, evidence))
     }
 
     fn propose_batches(&mut self, turn: &mut Turn, consensus: &mut Consensus) {

@@ -7,13 +7,13 @@ use super::fences::Fences;
 use super::slots::LOG_SLOT;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Ledger, Position};
+use crate::ledger::{self, Ledger, Position, Record};
 use crate::store::Store;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-/// An entry's term and bytes.
+/// An entry's term and bytes. Its evidence follows it in those.
 pub(super) type RawEntry = (u64, Vec<u8>);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,8 +106,26 @@ impl RaftLog {
         Position { term, index: Index(self.base.index.0 + self.lines.len() as u64) }
     }
 
-    pub fn undecided(&self) -> impl Iterator<Item = &[u8]> {
-        self.lines.iter().map(|line| &line.1[..])
+    /// What the ledger will be if the undecided entries up to `index` are committed. None if there is no such entry.
+    pub fn foresee(&self, ledger: &Ledger, index: u64) -> Option<Ledger> {
+        assert_eq!(self.base, ledger.position(), "the log follows the ledger");
+        let lines = self.lines.get(..=usize::try_from(index.checked_sub(self.base.index.0 + 1)?).ok()?)?;
+        let mut state = ledger.clone();
+        lines.iter().for_each(|line| apply(&mut state, line.0, &line.1));
+        Some(state)
+    }
+
+    /// Those of each undecided entry that would change them.
+    pub fn proposed_voters(&self) -> impl Iterator<Item = Vec<PeerId>> {
+        self.lines.iter().filter_map(|line| match postcard::from_bytes(&line.1) {
+            Ok(ledger::Entry { record: Record::Voters(voters), .. }) => Some(voters),
+            _ => None,
+        })
+    }
+
+    /// Whether that peer is a voter, or is about to be.
+    pub fn seats(&self, peer: PeerId) -> bool {
+        self.voters.contains(&peer) || self.proposed_voters().any(|voters| voters.contains(&peer))
     }
 
     pub fn voters(&self) -> &[PeerId] {
@@ -125,6 +143,11 @@ impl RaftLog {
             offset => Some(self.lines.get(offset as usize - 1)?.0),
         }
     }
+}
+
+/// Reads the next entry of the log.
+pub(super) fn apply(ledger: &mut Ledger, term: u64, bytes: &[u8]) {
+    ledger.apply(Position { term, index: Index(ledger.index().0 + 1) }, postcard::from_bytes(bytes).ok());
 }
 
 /// Raft reserves zero.

@@ -3,19 +3,22 @@
 use super::fences::Fences;
 use super::log::RawEntry;
 use crate::change::Index;
-use crate::identity::{Instance, PeerId};
-use crate::ledger::{MotionBatch, Position, Row, Uptime};
+use crate::identity::{Instance, PeerId, Signature};
+use crate::ledger::{
+    Attestation, Certificate, Entry, Evidence, MotionBatch, Position, Record, SignedRow, Signer, Uptime,
+};
 use crate::store::encode;
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 /// Messages beyond this many in one turn are dropped. Everything is repeated until it has had its effect.
 const MAX_UNREAD: usize = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    Rows(Vec<Row>),
+    Rows(Vec<SignedRow>),
     MotionBatch(MotionBatch),
     /// With the folder that it comes from, and the fences that its sender knows.
     Raft(RaftMessage, Instance, Fences),
@@ -57,6 +60,9 @@ pub(super) enum Message {
     /// From a starved voter, if some member lacks folders. One answers once its parent has all that it can give. See `lost_cut`.
     AskIfDrained,
     Drained,
+    /// From the leader to one voter. See `seconding`.
+    AskToSecond(Box<(Record, Evidence)>),
+    Seconded(Signer),
 }
 
 /// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.
@@ -74,7 +80,41 @@ pub(crate) fn can_wait(bytes: &[u8]) -> bool {
     matches!(postcard::take_from_bytes::<Index>(bytes), Ok((_, [0, ..])))
 }
 
+/// How much of what a [`Mailbox`] has sent is there only to stop a liar.
+pub(crate) fn signature_bytes(bytes: &[u8]) -> usize {
+    let evidence = |line: &RawEntry| postcard::take_from_bytes::<Entry>(&line.1).map_or(0, |(_, rest)| rest.len());
+    match postcard::from_bytes::<(Index, Message)>(bytes).map(|(_, message)| message) {
+        Ok(Message::Rows(rows)) => rows.len() * size_of::<Signature>(),
+        Ok(Message::Raft(RaftMessage { body, .. }, ..)) => match body {
+            RaftBody::Append { lines, proof, .. } => lines.iter().map(evidence).sum::<usize>() + encode(&proof).len(),
+            RaftBody::Heartbeat { proof, .. } => encode(&proof).len(),
+            RaftBody::Appended { signature, .. } => encode(&signature).len(),
+            _ => 0,
+        },
+        Ok(Message::WaitingCut { kept: Some(kept), .. }) => encode(&kept.attestation).len(),
+        Ok(Message::AskToSecond(_) | Message::Seconded(_)) => bytes.len(),
+        _ => 0,
+    }
+}
+
 impl Message {
+    /// Whether a peer that has no seat has any reason to send it.
+    pub fn needs_no_seat(&self) -> bool {
+        match self {
+            Message::Raft(..)
+            | Message::ConfirmRequest(_)
+            | Message::Superseded(_)
+            | Message::Leading { .. }
+            | Message::Poll(_)
+            | Message::Vote(_)
+            | Message::AskToSecond(_)
+            | Message::Seconded(_)
+            | Message::WaitingCut { .. } => false,
+            Message::ConfirmReply(_, fences) => *fences == Fences::default(),
+            _ => true,
+        }
+    }
+
     /// The term that it could take its receiver to.
     pub fn term(&self) -> Option<u64> {
         match self {
@@ -100,9 +140,12 @@ pub(super) enum RaftBody {
         after: Position,
         lines: Vec<RawEntry>,
         commit: u64,
+        proof: Option<CommitProof>,
     },
     Appended {
         index: u64,
+        /// Under the state at `index`, unless its sender's ledger has read so far.
+        signature: Option<Signature>,
     },
     Refused {
         index: u64,
@@ -110,6 +153,7 @@ pub(super) enum RaftBody {
     },
     Heartbeat {
         commit: u64,
+        proof: Option<CommitProof>,
     },
     HeartbeatReply {
         commit: u64,
@@ -124,6 +168,10 @@ pub(super) enum RaftBody {
         granted: bool,
     },
 }
+
+/// The certificate of the state at the leader's commit, unless that is from before states were signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct CommitProof(pub Option<Arc<Certificate>>);
 
 /// A voter that has started asks this of the others. See `confirmation`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +230,7 @@ pub(super) struct WaitingCut {
     /// The stable checkpoint, against whose cut this one's is coded.
     pub stable: Index,
     pub cut: Vec<u8>,
+    pub attestation: Box<Attestation>,
 }
 
 /// Each message says where its sender's council was last restored, and means nothing to any other council.

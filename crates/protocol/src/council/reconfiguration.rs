@@ -35,8 +35,8 @@ pub(super) struct Reconfiguration<'a> {
 }
 
 impl Reconfiguration<'_> {
-    /// The voters after the next change, if one is due and safe.
-    pub fn next(&self) -> Option<Vec<PeerId>> {
+    /// The voters after the next change, if one is due and safe, and the others would agree to it.
+    pub fn next(&self, is_justified: impl Fn(&[PeerId]) -> bool) -> Option<Vec<PeerId>> {
         let (voters, candidates) = (self.turn.ledger.voters(), self.candidates());
         let wanted = self.wanted(&candidates);
         let incoming = wanted.iter().copied().find(|&peer| candidates.contains(peer));
@@ -51,8 +51,10 @@ impl Reconfiguration<'_> {
         }
 
         let mut next = voters.to_vec();
-        if let Some(voter) = outgoing.into_iter().find(|&voter| self.may_drop(voter, wanted.len(), incoming)) {
-            next.retain(|&other| other != voter);
+        let spare = outgoing.into_iter().filter(|&voter| self.may_drop(voter, wanted.len(), incoming));
+        let mut smaller = spare.map(|voter| Vec::from_iter(voters.iter().copied().filter(|&other| other != voter)));
+        if let Some(smaller) = smaller.find(|smaller| is_justified(smaller)) {
+            next = smaller;
         } else if is_full {
             return None;
         } else {

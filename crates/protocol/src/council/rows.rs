@@ -8,8 +8,8 @@ use super::message::Message;
 use super::slots::ROWS_SLOT;
 use super::turn::Turn;
 use crate::change::Index;
-use crate::identity::PeerId;
-use crate::ledger::{Ledger, Row};
+use crate::identity::{PeerId, Secret};
+use crate::ledger::{Ledger, Row, SignedRow};
 use crate::store::Store;
 use crate::time::Time;
 use std::collections::BTreeMap;
@@ -40,7 +40,7 @@ enum Route {
 
 pub(super) struct Rows {
     /// Each with whether it has been sent by the present route.
-    held: BTreeMap<PeerId, (Row, bool)>,
+    held: BTreeMap<PeerId, (SignedRow, bool)>,
     /// With the council's term: a new leader starts with no rows.
     route: (Route, u64),
     read: Index,
@@ -53,10 +53,10 @@ pub(super) struct Rows {
 
 impl Rows {
     pub fn open(store: &mut Store) -> Rows {
-        let rows: Vec<Row> = store.load(ROWS_SLOT).unwrap_or_default();
+        let rows: Vec<SignedRow> = store.load(ROWS_SLOT).unwrap_or_default();
         Rows {
             is_on_disk: !rows.is_empty(),
-            held: rows.into_iter().map(|row| (row.member, (row, false))).collect(),
+            held: rows.into_iter().map(|signed| (signed.row.member, (signed, false))).collect(),
             route: (Route::Unknown, 0),
             read: Index(0),
             relays: false,
@@ -66,40 +66,53 @@ impl Rows {
         }
     }
 
-    pub fn receive(&mut self, ledger: &Ledger, rows: Vec<Row>) {
+    pub fn receive(&mut self, turn: &mut Turn, rows: Vec<SignedRow>) {
         self.relays = true;
-        for row in rows {
-            self.merge(ledger, row);
+        for signed in rows {
+            if !self.is_news(turn.ledger, &signed.row) {
+                continue;
+            } else if !signed.is_genuine(turn.ledger) {
+                return turn.counts.bump("forged row");
+            } else if signed.row.member == turn.me {
+                self.acknowledge(turn.ledger, turn.secret, signed.row);
+            } else {
+                self.keep(signed);
+            }
         }
     }
 
-    /// Whether there is now something to send.
-    pub fn merge(&mut self, ledger: &Ledger, mut row: Row) -> bool {
-        if !ledger.lacks(&row) {
+    /// Signs this peer's own row, and says whether there is now something to send. Of two rows for one checkpoint, only
+    /// what both owe is still owed.
+    pub fn acknowledge(&mut self, ledger: &Ledger, secret: &Secret, mut row: Row) -> bool {
+        if !self.is_news(ledger, &row) {
             return false;
         }
-        if ledger.roster().is_reader(row.member) {
-            // No cut will ever have an edit that a reader says it has made.
-            row.owed = row.owed.spans().filter(|ids| PeerId::author_of(ids.start.stream) != row.member).collect();
+        if let Some(held) = self.row_of(row.member).filter(|held| held.acknowledged == row.acknowledged) {
+            row.owed = row.owed.intersection(&held.owed);
         }
-        match self.held.get_mut(&row.member) {
-            Some((held, sent)) if held.acknowledged >= row.acknowledged => {
-                // Edits that the member has withdrawn or lost will never be cut, and its row must not wait for them.
-                let released = held.merge_owed(&row);
-                *sent &= ledger.newest().cut.includes(&released);
-                !*sent
-            }
-            _ => {
-                self.held.insert(row.member, (row, false));
-                self.repeats = 0;
-                true
-            }
+        self.keep(SignedRow::new(row, secret, ledger));
+        true
+    }
+
+    fn row_of(&self, member: PeerId) -> Option<&Row> {
+        self.held.get(&member).map(|(signed, _)| &signed.row)
+    }
+
+    fn is_news(&self, ledger: &Ledger, row: &Row) -> bool {
+        let replaces = |held: &Row| held.acknowledged < row.acknowledged || row.releases(held, &ledger.newest().cut);
+        ledger.lacks(row) && self.row_of(row.member).is_none_or(replaces)
+    }
+
+    fn keep(&mut self, signed: SignedRow) {
+        if self.row_of(signed.row.member).is_none_or(|held| held.acknowledged < signed.row.acknowledged) {
+            self.repeats = 0;
         }
+        self.held.insert(signed.row.member, (signed, false));
     }
 
     pub fn advance(&mut self, turn: &mut Turn, leader: Option<&mut Checkpoints>) {
         if std::mem::replace(&mut self.read, turn.ledger.index()) != self.read {
-            self.held.retain(|_, (row, _)| turn.ledger.lacks(row));
+            self.held.retain(|_, (signed, _)| turn.ledger.lacks(&signed.row));
         }
         if self.held.is_empty() {
             (self.send_at, self.repeat_at) = (None, Time::NEVER);
@@ -132,7 +145,7 @@ impl Rows {
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.held.iter().all(|(member, (row, _))| row.member == *member), "rows are filed by member");
+        assert!(self.held.iter().all(|(member, (it, _))| it.row.member == *member), "rows are filed by member");
     }
 
     fn send(&mut self, turn: &mut Turn, leader: Option<&mut Checkpoints>) {
@@ -142,9 +155,9 @@ impl Rows {
             self.is_on_disk = true;
         }
         let unsent = self.held.values_mut().filter_map(|(row, sent)| (!std::mem::replace(sent, true)).then_some(&*row));
-        let rows: Vec<Row> = unsent.cloned().collect();
+        let rows: Vec<SignedRow> = unsent.cloned().collect();
         let recipients = match (self.route.0, leader) {
-            (Route::Here, Some(leader)) => return rows.into_iter().for_each(|row| leader.take_row(row)),
+            (Route::Here, Some(leader)) => return rows.into_iter().for_each(|row| leader.take_row(turn.ledger, row)),
             (Route::To(next), _) => vec![next],
             _ if turn.cx.contact.len() > MAX_SHARING_GROUP => Vec::new(),
             _ => turn.cx.contact.iter().filter(|&peer| peer != turn.me).collect(),

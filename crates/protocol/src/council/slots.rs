@@ -12,3 +12,8 @@ pub(super) const HOME_SLOT: Slot = Kind::Council.slot(3);
 pub(super) fn cut_slot(index: Index) -> Slot {
     Kind::Council.slot(index.0 as u32 | 1 << 31)
 }
+
+/// For what proves that cut.
+pub(super) fn attestation_slot(index: Index) -> Slot {
+    Kind::Council.slot(index.0 as u32 % (1 << 30) + (1 << 30))
+}

@@ -14,12 +14,13 @@ use super::lost_cut::LostCut;
 use super::message::{ConfirmReply, ConfirmRequest, Memory, Message, Poll, RaftBody, RaftMessage};
 use super::presence::Presence;
 use super::quorum_probe::Listeners;
+use super::seconding;
 use super::slots::LOG_SLOT;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Entry, Ledger, Position, Record};
+use crate::ledger::{Evidence, Ledger, Position, Record};
 use crate::store::Store;
 use crate::wait::{Cause, Reason, Remedy};
 use driftline_rules::Rule;
@@ -53,6 +54,8 @@ pub(super) struct Voter {
     leader: Option<Leader>,
     /// The leader's poll, until this voter has read enough to answer it.
     poll: Option<(PeerId, Poll)>,
+    /// The same for a checkpoint that it is asked to second.
+    to_second: Option<(PeerId, Box<(Record, Evidence)>)>,
     presence: Presence,
     listeners: Listeners,
     waiting: Waiting,
@@ -85,6 +88,7 @@ impl Voter {
             election: Election::default(),
             leader: None,
             poll: None,
+            to_second: None,
             presence: Presence::new(turn),
             listeners: Listeners::default(),
             seen: Position::default(),
@@ -143,7 +147,12 @@ impl Voter {
 
     pub fn handle(&mut self, turn: &mut Turn, from: PeerId, message: Message) {
         let term = self.consensus.log().term;
-        if message.term() > Some(term + LONGEST_STRIDE) {
+        let is_out_of_reach = message.term() > Some(term + LONGEST_STRIDE);
+        let has_a_seat = self.consensus.log().seats(from) || !Rule::OnlyVotersSpeak.holds();
+        if !has_a_seat && (is_out_of_reach || !message.needs_no_seat()) {
+            // If it has been given one, the ledger will bring the news.
+            return turn.counts.bump("message from no voter");
+        } else if is_out_of_reach {
             // An honest sender says it again.
             self.consensus.rewrite(|log| log.enter(term + LONGEST_STRIDE));
             self.note_role(turn);
@@ -174,6 +183,8 @@ impl Voter {
                 self.step(turn, from, packet)
             }
             (Message::Poll(poll), ..) => self.poll = Some((from, poll)),
+            (Message::AskToSecond(checkpoint), ..) => self.to_second = Some((from, checkpoint)),
+            (Message::Seconded(by), _, Some(Leader { seconding: Some(seconding), .. })) => seconding.hear(turn, by),
             (Message::Leading { term: theirs }, ..) if theirs == term as u8 => {
                 self.election.hear_from(turn.now, from, term)
             }
@@ -186,7 +197,10 @@ impl Voter {
             }
             (Message::MotionBatch(batch), _, Some(leader)) if batch.from == from => leader.hold(turn, batch),
             (Message::CatchingUp, _, Some(leader)) => _ = leader.catching_up.insert(from),
-            (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),
+            (Message::Vote(vote), _, Some(leader)) => {
+                self.consensus.witnesses.note_read(from, vote.read);
+                leader.checkpoints.count(turn, from, vote)
+            }
             (Message::MotionBatch(_), ..) => self.election.expect_work(turn.now),
             _ => {}
         }
@@ -213,6 +227,7 @@ impl Voter {
                 leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting, lost_cut);
             }
             self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
+            self.to_second.take_if(|(leader, checkpoint)| seconding::answer(turn, *leader, checkpoint));
             // It may just have given up its floor.
             if self.is_confirmed() && self.consensus.log().last() >= self.floor {
                 self.consensus.mark_caught_up(turn.storage_id);
@@ -322,9 +337,8 @@ impl Voter {
             Some(fence) => self.note_fences(turn, &Fences::one(from, fence)),
         }
         let log = self.consensus.log();
-        let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
         let memory = match self.is_confirmed() {
-            true if log.last() >= self.floor && !log.undecided().any(changes_voters) => Memory::Sure,
+            true if log.last() >= self.floor && log.proposed_voters().next().is_none() => Memory::Sure,
             _ => memory_of(turn, log),
         };
         let (term, last, voters) = (log.term.max(log.highest_pre_vote), log.last(), turn.ledger.voters_index());

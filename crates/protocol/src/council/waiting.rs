@@ -1,16 +1,17 @@
 //! The checkpoints between stable and the newest, which only voters keep.
 //!
 //! Stable advances to the newest of these that every member has acknowledged. Rounding down is always safe, so this is
-//! only a cache: it may be thinned, and need not be the same on every voter.
+//! only a cache: it may be thinned, and need not be the same on every voter. The ledger no longer has their cuts, so each
+//! is kept with the signatures of a state that had.
 
 use super::message::{Message, WaitingCut};
-use super::slots::{WAITING_SLOT, cut_slot};
+use super::slots::{WAITING_SLOT, attestation_slot, cut_slot};
 use super::turn::Turn;
 use crate::archive::StoredCut;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
-use crate::ledger::{Checkpoint, Ledger};
+use crate::ledger::{Attestation, Checkpoint, Ledger, attestation, attests};
 use crate::store::Store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -28,16 +29,19 @@ pub(super) struct Waiting {
     kept: Vec<Index>,
     /// How far a new voter has got in fetching those from before its time, and when it asks next.
     fetch: Option<(Index, Time)>,
+    /// The last whose attestation was taken from the ledger.
+    attested: Index,
 }
 
 impl Waiting {
     pub fn open(store: &mut Store) -> Waiting {
         let kept: Vec<Index> = store.load(WAITING_SLOT).unwrap_or_default();
-        Waiting { fetch: kept.is_empty().then(Default::default), kept }
+        Waiting { fetch: kept.is_empty().then(Default::default), kept, attested: Index(0) }
     }
 
     pub fn clear(self, store: &mut Store) {
-        self.kept.into_iter().map(cut_slot).chain([WAITING_SLOT]).for_each(|slot| store.delete(slot));
+        self.kept.into_iter().for_each(|index| forget(store, index));
+        store.delete(WAITING_SLOT);
     }
 
     pub fn follow(&mut self, turn: &mut Turn) {
@@ -45,18 +49,26 @@ impl Waiting {
         // acknowledge them.
         let (news, cut) = (turn.ledger.news(), turn.ledger.newest().cut.clone());
         self.keep(turn, news, &cut);
-    }
-
-    pub fn newest_within(&self, limit: Index) -> Option<Index> {
-        self.kept.iter().copied().rfind(|&index| index <= limit)
-    }
-
-    pub fn load(&self, store: &mut Store, ledger: &Ledger, index: Index) -> Option<Checkpoint> {
-        if index == ledger.news() {
-            return Some(Checkpoint { index, cut: ledger.newest().cut.clone() });
+        if self.attested != news
+            && self.kept.contains(&news)
+            && let Some(attestation) = attestation(turn.ledger)
+        {
+            turn.cx.store.save(attestation_slot(news), &attestation);
+            self.attested = news;
         }
-        let cut = store.load::<StoredCut>(cut_slot(index))?.load(store).ok()?;
-        Some(Checkpoint { index, cut: cut.into() })
+    }
+
+    /// The newest up to `limit` that the other voters would take for stable, with what they need for that.
+    pub fn newest_within(
+        &self,
+        store: &mut Store,
+        ledger: &Ledger,
+        limit: Index,
+    ) -> Option<(Checkpoint, Option<Box<Attestation>>)> {
+        self.kept.iter().rev().filter(|&&index| index <= limit).find_map(|&index| match index {
+            _ if index == ledger.news() || ledger.voters().len() == 1 => Some((load(store, ledger, index)?, None)),
+            _ => load_attested(store, ledger, index).map(|(checkpoint, attestation)| (checkpoint, Some(attestation))),
+        })
     }
 
     pub fn fetch(&mut self, turn: &mut Turn, leader: Option<PeerId>) {
@@ -72,12 +84,12 @@ impl Waiting {
     }
 
     pub fn answer(&self, turn: &mut Turn, from: PeerId, above: Index) {
-        let next = self.kept.iter().find(|&&index| index > above);
-        let kept =
-            next.and_then(|&index| self.load(turn.cx.store, turn.ledger, index)).map(|Checkpoint { index, cut }| {
-                let stable = turn.ledger.stable();
-                WaitingCut { index, stable: stable.index, cut: encode_version(&cut, &stable.cut) }
-            });
+        let mut later = self.kept.iter().filter(|&&index| index > above);
+        let next = later.find_map(|&index| load_attested(turn.cx.store, turn.ledger, index));
+        let kept = next.map(|(Checkpoint { index, cut }, attestation)| {
+            let stable = turn.ledger.stable();
+            WaitingCut { index, stable: stable.index, cut: encode_version(&cut, &stable.cut), attestation }
+        });
         turn.send(from, Message::WaitingCut { above, kept });
     }
 
@@ -88,11 +100,13 @@ impl Waiting {
         let Some(kept) = kept.filter(|kept| kept.index > above && kept.index < turn.ledger.news()) else {
             return self.fetch = None;
         };
-        let (stable, newest) = (turn.ledger.stable(), turn.ledger.newest());
+        let stable = turn.ledger.stable();
         if kept.stable == stable.index
             && let Ok(cut) = decode_version(&kept.cut, &stable.cut)
-            && newest.cut.includes(&cut)
+            && attests(turn.ledger, &kept.attestation, kept.index, &cut)
+            && kept.index > stable.index
         {
+            turn.cx.store.save(attestation_slot(kept.index), &kept.attestation);
             self.keep(turn, kept.index, &cut);
             self.fetch = Some((kept.index, turn.now));
             turn.counts.bump("checkpoint-recalled");
@@ -115,15 +129,33 @@ impl Waiting {
             store.save(cut_slot(index), &stored);
         }
         let passed = self.kept.partition_point(|&index| index <= stable);
-        self.kept.drain(..passed).for_each(|index| store.delete(cut_slot(index)));
+        self.kept.drain(..passed).for_each(|index| forget(store, index));
         if self.kept.len() > MAX_KEPT {
-            store.delete(cut_slot(self.kept.remove(least_useful(&self.kept, &turn.ledger.rows()))));
+            forget(store, self.kept.remove(least_useful(&self.kept, &turn.ledger.rows())));
             turn.counts.bump("checkpoint-thinned");
         }
         if self.kept != before {
             store.save(WAITING_SLOT, &self.kept);
         }
     }
+}
+
+fn load(store: &mut Store, ledger: &Ledger, index: Index) -> Option<Checkpoint> {
+    if index == ledger.news() {
+        return Some(Checkpoint { index, cut: ledger.newest().cut.clone() });
+    }
+    let cut = store.load::<StoredCut>(cut_slot(index))?.load(store).ok()?;
+    Some(Checkpoint { index, cut: cut.into() })
+}
+
+fn load_attested(store: &mut Store, ledger: &Ledger, index: Index) -> Option<(Checkpoint, Box<Attestation>)> {
+    let (attestation, checkpoint) =
+        (store.load::<Box<Attestation>>(attestation_slot(index))?, load(store, ledger, index)?);
+    attests(ledger, &attestation, index, &checkpoint.cut).then_some((checkpoint, attestation))
+}
+
+fn forget(store: &mut Store, index: Index) {
+    [cut_slot(index), attestation_slot(index)].into_iter().for_each(|slot| store.delete(slot));
 }
 
 /// The one whose loss leaves the smallest gap for its age, so that the gaps grow in proportion to age.

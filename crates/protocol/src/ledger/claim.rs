@@ -111,6 +111,10 @@ impl Claimed {
         ids
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        &self.claim.0
+    }
+
     pub fn unpack(&self) -> Claim {
         self.claim.clone().into()
     }

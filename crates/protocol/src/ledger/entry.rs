@@ -59,7 +59,7 @@ pub(crate) enum Record {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointProposal {
     /// The checkpoint that it follows, against whose cut its own is coded.
-    pub(super) after: Index,
+    pub after: Index,
     pub(super) cut: Vec<u8>,
     /// The least that any voter behind the cut had read of the ledger.
     pub(super) read: Index,

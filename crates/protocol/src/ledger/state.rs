@@ -1,6 +1,7 @@
 //! The ledger's state, and the questions that can be answered by looking at it.
 
-use super::checkpoint::{Checkpoint, Row};
+use super::certificate::Certificate;
+use super::checkpoint::Checkpoint;
 use super::claim::{Claim, Claimed};
 use super::epoch::{Epoch, EpochKind, Extent, WriteOff};
 use super::marks::Mark;
@@ -8,6 +9,7 @@ use super::motion::{Decision, Denial, Motion};
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::{Roster, Standing};
+use super::row::Row;
 use super::table::AckTable;
 use super::ticket::{TicketProof, Tickets};
 use super::trail::Trail;
@@ -97,6 +99,8 @@ pub struct Ledger {
     pub(super) settings: Dated<Settings>,
     /// The answer to each peer's last batch.
     pub(super) decisions: Dated<BTreeMap<PeerId, Decision>>,
+    /// Of this very state. See `signing`.
+    pub(super) certificate: Option<Arc<Certificate>>,
     /// The least row of any member. Derived.
     pub(super) least_row: Index,
     /// Where the council was last restored. Derived.
@@ -189,6 +193,7 @@ impl Ledger {
 
     /// Moves on to `position`, and returns the index that it had.
     pub(super) fn move_to(&mut self, position: Position) -> Index {
+        self.certificate = None;
         let before = std::mem::replace(&mut self.head.position, position);
         if before.term != position.term {
             Arc::make_mut(&mut self.term_ends).push(before);

@@ -48,6 +48,11 @@ impl AckTable {
         listed.chain(std::iter::repeat(UNLISTED))
     }
 
+    /// Whether no peer from that number on has acknowledged anything.
+    pub fn is_blank_from(&self, number: usize) -> bool {
+        self.runs.iter().all(|&(end, ack)| end as usize <= number || self.acks[ack as usize].acknowledged == Index(0))
+    }
+
     /// The newest checkpoint that it names.
     pub fn latest(&self) -> Index {
         self.acks.first().map_or(self.news, |ack| ack.acknowledged.max(self.news))

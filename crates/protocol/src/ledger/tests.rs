@@ -1,5 +1,6 @@
 mod forgeries;
 mod frozen;
+mod signatures;
 
 use super::*;
 use crate::change::Index;
@@ -565,14 +566,6 @@ fn voters_that_a_revoked_key_planted_on_a_ship_go_with_the_news() {
         assert_eq!([heard, ship.hear(&home.update_since(ship.index()), passage(0, 8))], [Ok(true); 2]);
         assert_eq!(ship.voters(), home.voters());
     }
-}
-
-#[test]
-#[should_panic(expected = "the forged name stays")]
-fn known_issue_a_profile_that_a_revoked_key_planted_on_a_ship_outlasts_the_news() {
-    let (mut ship, _, home) = doctored(|it, at| it.roster.change(PeerId(7), at).profile.name = "forged".into());
-    ship.hear(&home.update_since(ship.index()), passage(0, 8)).unwrap();
-    assert!(ship.roster().by_name("forged").is_none(), "the forged name stays");
 }
 
 #[test]

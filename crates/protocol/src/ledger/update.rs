@@ -9,6 +9,7 @@ use super::marks::{MOST_KEPT, Mark, extended, last_marks, mark_at};
 use super::motion::Decision;
 use super::position::Position;
 use super::roster::{Member, Standing};
+use super::signing::{Unproven, proven};
 use super::state::{Dated, Head, Ledger, Settings, is_council, may_honour, warrants_of};
 use super::succession::{Passage, Succession};
 use super::table::AckTable;
@@ -16,6 +17,7 @@ use super::trail::{ends_from, rules_out};
 use crate::change::Index;
 use crate::identity::{Key, PeerId};
 use crate::store::encode;
+use driftline_rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -26,7 +28,7 @@ pub struct Update {
     pub newest: Checkpoint,
     /// See [`Ledger::stable`].
     pub stable: Checkpoint,
-    /// All else that has changed, encoded. Between neighbours, a digest of what has not may follow.
+    /// All else that has changed, encoded, and then the certificate. If there is none, a digest of what has not changed may follow.
     pub rest: Vec<u8>,
 }
 
@@ -45,7 +47,7 @@ pub enum BadUpdate {
     /// Neither ledger is a past state of the other.
     #[error("the two ledgers have forked: one of them went on under a council that the other has given up")]
     Fork,
-    /// Its roster does not follow from its epochs, or those from each other, or one lacks its warrant.
+    /// Its roster does not follow from its epochs, or those from each other, or one lacks its warrant. Or a signature is false.
     #[error("no council could have made the ledger update")]
     Forged,
     /// Whoever has that key now may have made up all that follows its expulsion.
@@ -114,7 +116,12 @@ impl Ledger {
 
     /// The same for one that has a `passage` behind it, and so may be made up.
     pub(crate) fn hear(&mut self, update: &Update, passage: Option<Passage>) -> Result<bool, BadUpdate> {
-        let (mut rest, digest) = postcard::take_from_bytes::<Rest>(&update.rest).map_err(|_| BadUpdate::Malformed)?;
+        let (mut rest, end) = postcard::take_from_bytes::<Rest>(&update.rest).map_err(|_| BadUpdate::Malformed)?;
+        let (certificate, digest) = match end {
+            // As it was saved before folder format 11.
+            [] => (None, end),
+            _ => postcard::take_from_bytes(end).map_err(|_| BadUpdate::Malformed)?,
+        };
         if rest.fleet != self.fleet && !self.history.is_empty() {
             return Err(BadUpdate::OtherFleet);
         }
@@ -134,7 +141,7 @@ impl Ledger {
         if !is_sound(self, update, &rest) {
             return Err(BadUpdate::Malformed);
         }
-        match passage.map(|passage| (passage, succession(self, &rest))) {
+        let sender = match passage.map(|passage| (passage, succession(self, &rest))) {
             Some((Passage { to, .. }, succession)) if !succession.is_lawful(&to) => return Err(BadUpdate::Forged),
             Some((Passage { from, .. }, succession)) if succession.expels(&from) => {
                 return Err(BadUpdate::SenderExpelled);
@@ -147,9 +154,23 @@ impl Ledger {
             Some((_, succession)) if !succession.is_within_reach() => return Err(BadUpdate::Malformed),
             // Or taken a ticket out of this ledger.
             Some((_, succession)) if revives_an_order(&succession, &rest) => return Err(BadUpdate::Fork),
-            _ => {}
-        }
-        absorb(self, update, rest);
+            // An expelled reader is not given all that was signed. But then it passes nothing on.
+            Some((Passage { from, to, .. }, succession)) if !succession.expels(&to) && Rule::TwoSignatures.holds() => {
+                from
+            }
+            _ => {
+                absorb(self, update, rest);
+                self.certificate = certificate;
+                return Ok(true);
+            }
+        };
+        let mut state = self.clone();
+        absorb(&mut state, update, rest);
+        *self = proven(self, state, certificate).map_err(|why| match why {
+            Unproven::Forged => BadUpdate::Forged,
+            Unproven::Unbacked(by) if self.roster.by_key(&sender).is_some_and(|it| it.id == by) => BadUpdate::Forged,
+            Unproven::Unbacked(_) | Unproven::Unsigned => BadUpdate::Fork,
+        })?;
         Ok(true)
     }
 }
@@ -174,17 +195,22 @@ pub(crate) fn has_only_checkpoints_since(ledger: &Ledger, since: Index) -> bool 
 }
 
 fn update_with(ledger: &Ledger, rest: &Rest) -> Update {
-    Update { newest: ledger.newest.clone(), stable: ledger.stable.clone(), rest: encode(rest) }
+    Update { newest: ledger.newest.clone(), stable: ledger.stable.clone(), rest: encode(&(rest, &ledger.certificate)) }
 }
 
 /// If the marks no longer reach back to `since`, a digest shows whether the reader's ledger is a past state of this one.
+/// A certificate shows that too.
 ///
 /// News of an expulsion has none. It must also reach a ship for which that key has made things up.
 fn with_digest(ledger: &Ledger, since: Index) -> Update {
     let rest = rest_since(ledger, since);
     let mut update = update_with(ledger, &rest);
     let expels = rest.epochs.iter().any(|epoch| epoch.event.standing().is_some_and(Standing::is_final));
-    if since > Index(0) && mark_at(&ledger.marks, ledger.index(), since).is_none() && !expels {
+    if ledger.certificate.is_none()
+        && since > Index(0)
+        && mark_at(&ledger.marks, ledger.index(), since).is_none()
+        && !expels
+    {
         update.rest.extend(digest_of_omitted(ledger, &rest));
     }
     update

@@ -560,3 +560,8 @@ pub(crate) fn seek_shipmates(network: &mut Network, now: Time, mates: Vec<Profil
 pub fn named_shipmates(network: &Network) -> &[Profile] {
     &network.upkeep.shipmates.profiles
 }
+
+/// From now on, counts that part of each routed message that leaves the site.
+pub(crate) fn count_signatures(network: &mut Network, measure: fn(&[u8]) -> usize) {
+    network.neighbours.signature_bytes = Some(measure);
+}

@@ -50,6 +50,8 @@ pub struct Neighbours {
     pub is_behind: bool,
     /// Nothing is sent to another site, or taken from one.
     pub is_silent: bool,
+    /// Of a routed message. They are counted only in an observed run, since a relay must decode each for that.
+    pub signature_bytes: Option<fn(&[u8]) -> usize>,
     /// Keys that have turned up at this site during the silence, though the roster does not have them here. The newest is first.
     pub visitors: VecDeque<Key>,
     parent: Option<LinkId>,
@@ -84,6 +86,7 @@ impl Neighbours {
             unanswered: Unanswered::default(),
             is_behind: false,
             is_silent: config.is_silent,
+            signature_bytes: None,
             visitors: VecDeque::new(),
             parent: None,
             is_reshaped: true,

@@ -85,6 +85,7 @@ pub struct Peer {
     env: Env,
     replica: Replica,
     council: Council,
+    mail: mail::Mail,
     network: Network,
     links: Replication,
     filling: Filling,

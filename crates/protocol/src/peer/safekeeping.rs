@@ -4,7 +4,7 @@
 //! and then the copy that is to be dropped may be the last.
 
 use super::Peer;
-use super::mail::{self, Addressee};
+use super::mail::Addressee;
 use crate::change::{DocId, Index};
 use crate::identity::PeerId;
 use crate::store;
@@ -67,7 +67,7 @@ pub(super) fn is_assured(peer: &mut Peer, doomed: &[DocId]) -> bool {
 }
 
 fn send(peer: &mut Peer, to: PeerId, message: Message) {
-    mail::send(&mut peer.network, to, Addressee::Safekeeping, store::encode(&message));
+    peer.mail.send(&mut peer.network, peer.council.ledger(), to, Addressee::Safekeeping, store::encode(&message));
 }
 
 pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {

@@ -4,7 +4,7 @@
 //! and is asked for again whenever the ledger changes. So there is nothing that a newcomer could keep, and show elsewhere.
 
 use super::Peer;
-use super::mail::{self, Addressee};
+use super::mail::Addressee;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Profile};
 use crate::ledger::{Denial, Motion, TicketProof};
@@ -58,7 +58,7 @@ fn send(peer: &mut Peer, to: PeerId, message: Message) {
         // The network routes nothing for a removed peer, not even to itself.
         return hear(peer, to, &store::encode(&message));
     }
-    mail::send(&mut peer.network, to, Addressee::Vouching, store::encode(&message));
+    peer.mail.send(&mut peer.network, peer.council.ledger(), to, Addressee::Vouching, store::encode(&message));
 }
 
 pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {

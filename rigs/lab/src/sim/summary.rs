@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// The count in which a peer adds up the bytes of ledger updates that it sends to other sites.
 const STABILITY_BYTES: &str = "stability-bytes";
+const SIGNATURE_BYTES: &str = "signature-bytes";
 
 /// A peer that is removed sooner than this after falling silent need not be named as a blocker yet.
 const SILENCE_TO_BE_NAMED: Duration = Duration::from_secs(300);
@@ -91,7 +92,10 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     // Rows, votes and all else that the council sends or is sent.
     let routed = by_purpose.get("routed").copied().unwrap_or_default();
     let stability = counts.get(STABILITY_BYTES).filter(|_| links > 0.0);
-    figures.stability_bytes_per_s = stability.map(|&bytes| (bytes + routed) as f64 / links / run_seconds);
+    let signatures = counts.get(SIGNATURE_BYTES).copied().unwrap_or_default() as f64;
+    figures.stability_bytes_per_s =
+        stability.map(|&bytes| ((bytes + routed) as f64 - signatures) / links / run_seconds);
+    figures.signature_bytes_per_s = stability.map(|_| signatures / links / run_seconds);
     report.note("packets_that_met_a_full_queue", overflows);
     report.note("packets_between_sites", packets);
     report.note("bytes_by_purpose_since_each_start", by_purpose);

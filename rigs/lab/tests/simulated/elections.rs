@@ -146,7 +146,8 @@ fn a_restarted_voter_gets_to_hear_an_entry_that_takes_minutes_to_cross() {
     let leads = |it: &mut Inspector| it.council().status().leader == it.me();
     let [leader, follower] = if fleet.inspect(base, leads) == Some(true) { [base, camp] } else { [camp, base] };
     let queued = |it: &mut Inspector| it.network().links(Time::NEVER).iter().map(|link| link.queued_bytes).max();
-    assert!(fleet.run_until(|fleet| fleet.inspect(leader, queued).flatten() > Some(10_000)));
+    assert!(fleet.run_until(|fleet| fleet.inspect(leader, queued).flatten() > Some(5_000)));
+    assert_eq!(fleet.state(sledge), Some(State::Rejoining));
     fleet.stop(follower);
     fleet.start(follower);
     fleet.append(follower, ", ice");

@@ -254,7 +254,7 @@ fn a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_add
         ]
         documents = { count = 300, median = 2000 }
         load = { rate = 200 }
-        expect = { delay_p99 = { max = 4 }, stability_bytes_per_s = { max = 30 } }
+        expect = { delay_p99 = { max = 4 }, stability_bytes_per_s = { max = 30 }, signature_bytes_per_s = { max = 50 } }
     "#;
     let report = run(scenario, 2);
     assert!(report.passed, "{report}");

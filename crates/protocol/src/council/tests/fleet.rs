@@ -44,10 +44,14 @@ pub struct Fleet {
 impl Fleet {
     /// The number of peers at each site. Everyone is an operator.
     pub fn found(seed: u64, sites: &[usize]) -> Fleet {
+        Fleet::found_with(seed, sites, |_| true)
+    }
+
+    pub fn found_with(seed: u64, sites: &[usize], is_operator: impl Fn(usize) -> bool) -> Fleet {
         let sites = sites.iter().enumerate().flat_map(|(site, &peers)| std::iter::repeat_n(site, peers));
         let members: Vec<_> = sites
             .enumerate()
-            .map(|(number, site)| Founder { profile: profile(number, site), operator: true })
+            .map(|(number, site)| Founder { profile: profile(number, site), operator: is_operator(number) })
             .collect();
         let ledger = Ledger::found(7, members.clone(), Policy::default(), Version::default(), Wall::default());
         let disk = MemoryDisk::new();

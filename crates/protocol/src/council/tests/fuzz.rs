@@ -49,9 +49,14 @@ fn is_confirmed(fleet: &Fleet, peer: usize) -> bool {
 }
 
 fn run(seed: u64) -> Fleet {
+    run_with(seed, false)
+}
+
+/// `has_lone_voters` trades old disks for councils of one or two, most of whom are no operators and so cannot just sign alone.
+fn run_with(seed: u64, has_lone_voters: bool) -> Fleet {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let sites: Vec<usize> = (0..rng.random_range(1..5)).map(|_| rng.random_range(1..4)).collect();
-    let mut fleet = Fleet::found(seed, &sites);
+    let mut fleet = Fleet::found_with(seed, &sites, |peer| peer == 0 || !has_lone_voters);
     fleet.loss = [0.0, 0.05, 0.3][rng.random_range(0..3)];
     let peers = fleet.peers.len();
     let mut backups: Vec<_> = (0..peers).map(|peer| fleet.back_up(peer)).collect();
@@ -61,7 +66,8 @@ fn run(seed: u64) -> Fleet {
         let (peer, other) = (rng.random_range(0..peers), rng.random_range(0..peers));
         // One disk is lost at a time. `docs/council.md` says what is and is not promised beyond that.
         forgetful.take_if(|&mut peer| is_confirmed(&fleet, peer));
-        let may_forget = forgetful.is_none_or(|who| who == peer) && has_spare_copies(&fleet, peer);
+        let operator = if has_lone_voters { 0 } else { peer };
+        let may_forget = !has_lone_voters && forgetful.is_none_or(|who| who == peer) && has_spare_copies(&fleet, peer);
         match rng.random_range(0..100 + calm) {
             0..5 => fleet.stop(peer),
             5..20 => fleet.start(peer),
@@ -76,11 +82,15 @@ fn run(seed: u64) -> Fleet {
             }
             31..36 => fleet.cut_off(&(0..peers).filter(|_| rng.random_bool(0.4)).collect::<Vec<_>>()),
             36..44 => fleet.cut_off(&[]),
-            44..48 if peers > 2 && other > 1 => _ = fleet.submit(peer, peer, remove(&[other])),
+            44..48 if peers > 2 && other > 1 => _ = fleet.submit(operator, operator, remove(&[other])),
             48..56 => _ = fleet.submit(peer, other, Motion::Return { epoch: u64::MAX }),
             56..58 => {
                 let voters: Vec<_> = (0..peers.min(7)).filter(|_| rng.random_bool(0.5)).map(id).collect();
-                fleet.submit(peer, peer, Motion::SetVoters(if voters.len() < 3 { Vec::new() } else { voters }));
+                fleet.submit(
+                    operator,
+                    operator,
+                    Motion::SetVoters(if voters.len() < 3 && !has_lone_voters { Vec::new() } else { voters }),
+                );
             }
             58..70 => fleet.peers[peer].busy_until = fleet.now + SECOND * rng.random_range(0..60),
             70..72 => fleet.unobservant ^= true,
@@ -133,11 +143,21 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
+fn every_state_is_believed_while_the_council_shrinks_to_one_and_grows_again() {
+    (0..60).for_each(|seed| drop(run_with(seed, true)));
+}
+
+#[test]
 #[ignore = "takes minutes; SEEDS=first..end chooses them"]
 fn many_random_faults_break_no_promise() {
     let seeds = std::env::var("SEEDS").unwrap_or("200..20000".into());
     let (first, end) = seeds.split_once("..").expect("first..end");
-    println!("{:#?}", run_all(first.parse().unwrap()..end.parse().unwrap()));
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    println!("{:#?}", run_all(seeds.clone()));
+    for seed in seeds {
+        println!("seed {seed}, with lone voters");
+        run_with(seed, true);
+    }
 }
 
 #[test]

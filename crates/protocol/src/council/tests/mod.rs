@@ -4,6 +4,7 @@ mod cleanup;
 mod fleet;
 mod fuzz;
 mod habits;
+mod liars;
 mod membership;
 mod oracle;
 mod peer;

@@ -312,7 +312,7 @@ fn no_one_message_takes_the_voters_to_the_last_term() {
         let message = match seed % 2 {
             0 => Message::ConfirmRequest(ConfirmRequest { nonce: 7, fence: Some(term) }),
             _ => Message::Raft(
-                RaftMessage { term, body: RaftBody::Heartbeat { commit: 0 } },
+                RaftMessage { term, body: RaftBody::Heartbeat { commit: 0, proof: None } },
                 Default::default(),
                 Default::default(),
             ),

@@ -22,7 +22,11 @@ A **rule** is in `crates/rules`, and its test fails when that rule is dropped. A
 | Stranded changes and their old copy | `recovery/reissue.rs` | The journal has them again in the same commit, or their text is reported. | | `only_a_release_or_a_give_up_lets_go_of_stranded_changes` |
 | A text that differs from a neighbour's | `Replica::install` | None: nobody can know which is right. It is reported whole. | | `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss` |
 | A reverted peer's changes | `recovery/revert.rs` | The fleet has the same text under the same ids, and no stub speaks against it. Two lives that write the same line pass for one. | | `a_revert_that_leaves_no_sign_keeps_both_texts` |
-| One of two equal settlements | `seals` | See [conflicts](../docs/conflicts.md). | | `people_who_settle_differently_have_a_conflict_again` |
+| One of two equal settlements or restores | `seals/copies.rs` | Their seals show that neither author had the other, and the other stands untouched. A person who deletes that one has the spare typed anew. | | `a_restore_deletes_no_typing_that_reads_like_its_own`, `one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other` |
+| Part of a text that another has put back | `repair/survivor.rs` | This peer's copy had deleted the very characters that it stands for. | | `one_holders_corrections_stand_whichever_puts_the_text_back` |
+| Stranded text that came home to the wrong place | `repair/survivor.rs` | This peer has won its claim, and types it again in the same commit. | | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
+| Text that a fork's abandoned side had deleted | `abandoned.rs` | An operator asked. That side had those ids and does not show them, and neither an emptying nor a restore explains that. | | `neither_a_retyped_passage_nor_a_blank_document_undoes_work_on_this_side` |
+| The original of text that was brought home | `recovery/unfinished.rs` | This peer has typed those very characters again. | | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | Markers | `cleanup` | Every member has acknowledged the delete, and this peer holds that cut. | `HoldBeforePurge`, `DeferPurge` | `hold_before_purge`, `defer_purge` |
 
 ## This peer's disk
@@ -48,8 +52,8 @@ A **rule** is in `crates/rules`, and its test fails when that rule is dropped. A
 
 | Loss | Whether a fix is possible |
 |---|---|
-| Two damaged sectors cost more than they held, and one damaged segment the later ones ([parity](parity-and-copies.md)). | The destroyed bytes cannot be had. The rest could be salvaged, which has not been tried. |
-| Damage to both copies of the last commit looks like a torn write. | One disk cannot tell the two apart: their bytes can be the same. A neighbour that has the commit sends it again. |
+| Two damaged sectors cost more than they held ([parity](parity-and-copies.md)). | The destroyed bytes cannot be had, nor what was compressed with them. The older log and [later segments](bugs/sound-segments-went-with-a-damaged-one.md) are salvaged. |
+| Damage to both copies of the last commit looks like a torn write. | One disk cannot tell the two apart: their bytes can be the same. A neighbour that has the edit sends it again. At sea an edit is called saved with no neighbour to witness it. |
 | Two lives of a reverted machine write the same line at one place. | None without a sign of the revert: both lives make the same bytes. Fresh randomness from the system in each change would be such a sign, and has not been tried. |
 | After a lost disk, a new edit repeats the id and the text of an earlier one. | None. The request is the same as a retry, byte for byte, and a retry must not take effect. |
-| Every member's copy of a retired author's delete is destroyed. | Only by taking edits from a retired key, which retiring exists to prevent. |
+| Every member's copy of a retired author's delete is destroyed. | An operator can `bring-home` its folder. To take edits from a retired key unasked is what retiring exists to prevent. |

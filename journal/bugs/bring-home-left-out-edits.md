@@ -9,7 +9,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A newcomer's deletes came home and its text did not, with exit 0. | Both sides had given out its number, and this side had revoked its own bearer of that. | Authors are compared by their keys. |
-| "45" that the other side had corrected, and then put in its trash, read "5545". | No delete was taken from a trashed document, or from one with stranded edits. | Only an emptying rules deletes out. Those of an old copy are its stranded deletes, and what the fleet's copy lacks too. |
+| "45" that the other side had corrected, and then put in its trash, read "5545". | No delete was taken from a trashed document, or from one with stranded edits. | They come home. Those of an old copy are its stranded deletes, and what the fleet's copy lacks too. |
 | A laptop that was shut before its side forked was refused, since its edits would "come by syncing". It had been retired. | Only its ledger was looked at. | A retired peer's folder is taken, unless it has text that another author may yet bring. |
 
-**Cost.** If a member that is away carries that retired laptop's edits, they stand twice once it returns.
+**Cost.** None.

@@ -36,4 +36,6 @@ By reading alone, the list also leaves out text that an earlier write-off had pu
 `a_retired_authors_delete_outlasts_a_rival_that_its_claim_knew_nothing_of`. Their old tests went further, and destroyed every member's copy of both deletes. They now demand the reported losses.
 
 **Reopened.** If damage destroys every member's copy of both deletes, and the author is retired, the text comes back, against S5, though the retired laptop still has its delete.
-`a_destroyed_delete_that_needed_no_claim_is_reported_lost_with_its_rival` demands only the report. Taking that laptop's word has not been tried.
+`a_destroyed_delete_that_needed_no_claim_is_reported_lost_with_its_rival` demands only the report. 
+An operator can now take that laptop's word, by `bring-home`: `a_destroyed_delete_comes_home_from_its_retired_authors_folder`. No peer may do so unasked, since retiring promises that the key changes nothing more.
+`known_issue_a_destroyed_delete_of_a_retired_author_is_not_made_again_unasked` shows that.

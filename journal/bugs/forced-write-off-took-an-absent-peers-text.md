@@ -15,3 +15,6 @@ The same went for a laptop that reached only a shipmate with fewer folders.
 
 **What is left.** The text is still only reported by a reader, by a retired peer and by one whose own copy is damaged. So it is by a removed peer that cleanup has passed, if the leader
 kept some of the ids and nothing shows which: to put that back could undo somebody's delete.
+
+A reader may make no edit, and its written-off ids can never be issued again: `known_issue_a_reader_only_reports_the_written_off_text_that_it_alone_has`. To pass its text to a writer would take a new message, which has not been tried.
+`bring-home` takes a retired peer's folder.

@@ -11,6 +11,7 @@
 
 **Why it is hard.** The ship cannot tell the two cases apart when it creates the document, so one of them needs a repair afterwards. Nor does anything but the clocks tell this history
 from one in which both began the log, and the shore then renamed it, where the ship's text is meant to follow.
+`a_rename_leaves_the_same_edits_whether_a_ship_began_its_document_before_or_after_it` plays both, and each peer holds the same ids and texts. So whatever a peer does is wrong in one of them, unless it trusts two laptops' clocks.
 
 **What was considered, and not built.** A rename could name the first texts that it has seen, and the author of any other could move its text to a new document. But edits that shipmates
 made to that text meanwhile, its history and its receipts would stay behind, and the move deletes text by itself. No fix has been tried.

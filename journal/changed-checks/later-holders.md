@@ -7,3 +7,4 @@
   Those holders now also correct words while they are away.
 - Two tests demanded that an edit is lost with the store's head: `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author` and `a_peer_that_runs_on_without_its_head_keeps_the_stranded_edit_that_is_hit_next`. They now demand that it is kept.
 - The test of two ships and an emptied document demands the exact text in all orders. The first ship's loss may now end with its shipmate's note, since they also return together.
+- The checker demanded the text of a document that had lost its name under a running peer, even if that wrote the name again. It now demands it only if the next start finds no name.

@@ -15,9 +15,11 @@ use crate::ledger::{Ledger, Standing};
 use crate::recovery::Recovery;
 use crate::retyped::Retyped;
 use driftline_text::{Document, Span, Splice, Version};
+use rustc_hash::FxHashSet;
 
 /// Longer text is made in several changes, each of which any peer takes.
 const MOST_CHARS: u64 = 1 << 16;
+const FEWEST_RETYPED_WORDS: usize = 2;
 
 /// One change that is to be made.
 struct Step {
@@ -57,7 +59,7 @@ fn inserts(ours: &Document, known: &Version, runs: &[Span], text: &str) -> Vec<S
         }
         while !is_known && ids.len > 0 {
             if room == 0 {
-                let what = Brought { inserted: String::new(), deleted: String::new(), is_moved };
+                let what = Brought { is_moved, ..Brought::default() };
                 steps.push(Step { position, old_ids: Vec::new(), what });
                 room = MOST_CHARS;
             }
@@ -78,9 +80,32 @@ fn deletes(ours: &Document, had: &Version, runs: &[Span]) -> Vec<Step> {
     stretches.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
     let step = |stretch: std::ops::Range<usize>| {
         let (position, deleted) = (stretch.start, ours.slice(stretch).expect("it was found there"));
-        Step { position, old_ids: Vec::new(), what: Brought { inserted: String::new(), deleted, is_moved: false } }
+        Step { position, old_ids: Vec::new(), what: Brought { deleted, ..Brought::default() } }
     };
     stretches.into_iter().map(step).collect()
+}
+
+/// Whether the `inserted` text has most of the `deleted` words, and several.
+fn is_retyped(deleted: &str, inserted: &str) -> bool {
+    let words = FxHashSet::from_iter(inserted.split_whitespace());
+    let (kept, gone): (Vec<_>, Vec<_>) = deleted.split_whitespace().partition(|word| words.contains(word));
+    kept.len() >= FEWEST_RETYPED_WORDS.max(gone.len())
+}
+
+/// Ids cannot tell a person's delete from an emptying, nor new text from what a restore has typed again. So this holds back the
+/// `steps` that may be either, and would undo work on this side. `runs` are the other side's.
+fn hold_back(steps: &mut [Step], ours: &Document, runs: &[Span], copy: &AbandonedCopy, is_changed_here: bool) {
+    let mut shared = Vec::from_iter(runs.iter().flat_map(|&ids| ours.stretches_of(ids)).map(|it| it.start));
+    shared.sort_unstable();
+    let gap_of = |step: &Step| shared.partition_point(|&start| start < step.position);
+    for gap in steps.chunk_by_mut(|one, next| gap_of(one) == gap_of(next)) {
+        let deleted = Vec::from_iter(gap.iter().map(|it| &*it.what.deleted)).join(" ");
+        let is_retyped = is_retyped(&deleted, &String::from_iter(gap.iter().map(|it| &*it.what.inserted)));
+        for Step { what, .. } in gap {
+            let may_be_an_emptying = shared.is_empty() && copy.was_filed && what.inserted.is_empty();
+            what.is_held_back = if is_retyped { is_changed_here } else { may_be_an_emptying };
+        }
+    }
 }
 
 /// The edits of `copy` that `doc` lacks.
@@ -100,11 +125,17 @@ fn plan(
     let theirs = copy.had.without(&known);
     known.merge(&retyped.settled());
     known.merge(&copy.text_by(ledger, |standing| standing == Standing::Revoked));
+    let meta = &documents.catalog[doc];
+    let is_changed_here =
+        !ledger.trail().shares(meta.base.changed, &copy.term_ends) || meta.journal.goes_beyond(|id| had.contains(id));
     let ours = &documents.view(env, doc)?.document;
     known.merge(&ours.runs(0..ours.len()).into());
     let (mut steps, deletes) = (inserts(ours, &known, &runs, &copy.text), deletes(ours, &had, &runs));
     steps.extend(deletes);
     steps.sort_by_key(|step| step.position);
+    hold_back(&mut steps, ours, &runs, copy, is_changed_here);
+    // This side's trash stands, and the answer says so.
+    steps.retain(|step| !(step.what.is_held_back && copy.is_trashed && copy.text.is_empty()));
     Ok(Plan { steps, retyped, theirs })
 }
 
@@ -130,13 +161,17 @@ pub fn bring_home(
 ) -> Result<Vec<Brought>, Rejection> {
     let Plan { steps, mut retyped, theirs } = plan(env, documents, [doc, notes], copy, ledger)?;
     // From the right, so that no change shifts the next.
-    let result = steps.iter().rev().try_for_each(|Step { position, old_ids, what }| {
-        let (deleted, inserted) = (what.deleted.chars().count(), what.inserted.as_str().into());
-        let splices = vec![Splice { position: *position, deleted, inserted }];
-        retyped.note_arrival(old_ids, recovery.issue(env, documents, doc, splices.into(), None)?.1.start);
-        Ok(())
-    });
-    if result.is_ok() {
+    let result =
+        steps.iter().rev().filter(|step| !step.what.is_held_back).try_for_each(|Step { position, old_ids, what }| {
+            let (deleted, inserted) = (what.deleted.chars().count(), what.inserted.as_str().into());
+            let splices = vec![Splice { position: *position, deleted, inserted }];
+            retyped.note_arrival(old_ids, recovery.issue(env, documents, doc, splices.into(), None)?.1.start);
+            // A member that is away may carry the same text under its old ids.
+            recovery.delete_on_arrival(documents, doc, old_ids);
+            Ok(())
+        });
+    recovery.save_deletes(&mut env.store);
+    if result.is_ok() && steps.iter().all(|step| !step.what.is_held_back) {
         retyped.note_done(&theirs);
     }
     retyped.save(env, documents, recovery)?;

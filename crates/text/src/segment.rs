@@ -100,9 +100,9 @@ impl Segment {
         Vec::from_iter(self.outline.pieces.iter().filter(Piece::is_live).map(|piece| piece.span)).into()
     }
 
-    /// What these segments inserted and none of them deleted, once, in the order of its ids. It needs no document.
-    pub fn text_of_all(segments: impl Iterator<Item = Segment>) -> String {
-        let (mut characters, mut deleted) = (BTreeMap::new(), Vec::new());
+    /// What these segments inserted and none of them deleted, once, in the order of its ids, but for what is `left_out`. It needs no document.
+    pub fn text_of_all(segments: impl Iterator<Item = Segment>, left_out: Version) -> String {
+        let (mut characters, mut deleted) = (BTreeMap::new(), Vec::from(left_out));
         for Segment { outline, .. } in segments {
             let mut text = outline.text.chars();
             for piece in outline.pieces.iter() {

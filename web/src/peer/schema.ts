@@ -181,6 +181,7 @@ export interface Blocker {
 
 export interface BroughtEdit {
   deleted: string;
+  held_back: boolean;
   inserted: string;
   moved: boolean;
 }

@@ -45,7 +45,8 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
                 }
                 match send(peer, &copy).await {
                     Ok(home) => {
-                        edits += home.edits.len();
+                        edits += home.edits.iter().filter(|it| !it.held_back).count();
+                        faults += usize::from(home.edits.iter().any(|it| it.held_back));
                         in_words(&copy, &home).try_for_each(|line| say(harmless(&line)))?;
                         continue;
                     }
@@ -85,7 +86,13 @@ fn in_words(copy: &AbandonedCopy, BroughtHome { name, trashed, edits }: &Brought
         (false, false) if *name != copy.name => Some(format!("{name}: that side called it {}.", copy.name)),
         _ => None,
     };
-    filing.into_iter().chain(edits.iter().map(move |BroughtEdit { inserted, deleted, moved }| match moved {
+    filing.into_iter().chain(edits.iter().map(move |BroughtEdit { inserted, deleted, moved, held_back }| match moved {
+        _ if *held_back && inserted.is_empty() => {
+            format!("{name}: kept {deleted:?}, which that side has emptied or typed anew")
+        }
+        _ if *held_back => {
+            format!("{name}: both sides have changed a passage, so compare it by hand. There it reads {inserted:?}")
+        }
         _ if inserted.is_empty() => format!("{name}: deleted {deleted:?}"),
         true => format!("{name}: added {inserted:?}, moved since the text before it is deleted"),
         false => format!("{name}: added {inserted:?}"),

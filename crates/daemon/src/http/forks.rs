@@ -37,6 +37,8 @@ pub struct BroughtEdit {
     pub deleted: String,
     /// The text that it followed is deleted on this side.
     pub moved: bool,
+    /// It was not made, since it may undo work on this side.
+    pub held_back: bool,
 }
 
 /// Make anew the edits to one document that only a fork's abandoned side has
@@ -50,7 +52,12 @@ pub(super) async fn bring_home(State(app): State<App>, Body(it): Body<Abandoned>
     }
     match app.engine.request(Request::BringHome(Arc::unwrap_or_clone(copy).into())).await? {
         Reply::BroughtHome(doc, edits) => {
-            let edit = |Brought { inserted, deleted, is_moved }| BroughtEdit { inserted, deleted, moved: is_moved };
+            let edit = |Brought { inserted, deleted, is_moved, is_held_back }| BroughtEdit {
+                inserted,
+                deleted,
+                moved: is_moved,
+                held_back: is_held_back,
+            };
             let edits = edits.into_iter().map(edit).collect();
             Ok(Json(BroughtHome { name: doc.name.to_string(), trashed: doc.is_trashed, edits }))
         }

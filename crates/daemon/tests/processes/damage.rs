@@ -96,6 +96,19 @@ async fn edits_that_damage_takes_from_the_table_come_back_from_the_older_log() {
     shore.shows(&[FIRST, ASHORE, AT_SEA[0].1, AT_SEA[1].1, "Calm."].concat()).await;
 }
 
+#[tokio::test]
+async fn settings_that_were_edited_while_the_peer_ran_come_back_from_their_spare() {
+    let [mut hut] = fleet(["hut"], FIRST).await;
+    let path = hut.folder.path().join("config.toml");
+    let edited = fs::read_to_string(&path).unwrap() + "# Checked in May.\n";
+    fs::write(&path, &edited).unwrap();
+    hut.stop();
+    fs::write(&path, [0; 512]).unwrap();
+    hut.launch_with(|_| {});
+    let found = until("it is put back", async || fs::read_to_string(&path).ok().filter(|it| !it.contains('\0'))).await;
+    assert_eq!(found, edited);
+}
+
 /// Starts it with these bytes of its table unreadable, until the returned file is removed.
 #[cfg(target_os = "linux")]
 fn launch_without(ship: &mut Station, bytes: std::ops::Range<u64>) -> std::path::PathBuf {

@@ -134,6 +134,45 @@ async fn the_edits_of_a_retired_laptop_come_home_though_it_never_forked() {
 }
 
 #[tokio::test]
+async fn neither_a_retyped_passage_nor_a_blank_document_undoes_work_on_this_side() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    let whole = "Wind 40. Ice thin. Fuel low. End.";
+    replace(&bo, whole, "").await;
+    bo.says("mv log kept");
+    until("it has the name", async || cy.read("kept").await.ok().filter(|it| it.text.is_empty())).await;
+    cy.stop();
+    write(&bo, "kept", whole).await;
+    bo.stop();
+    ada.start().await;
+    for folder in [&cy, &bo, &bo] {
+        ada.refuses(&bring_home(folder), "keep that folder");
+        assert_eq!(ada.read("log").await.unwrap().text, "Wind 40. Fuel low. End.");
+    }
+    assert!(String::from_utf8_lossy(&ada.output(&bring_home(&bo), "").stdout).contains(whole));
+}
+
+#[tokio::test]
+async fn text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too() {
+    let [mut ada, mut ship, mut tender, mut hut] = fleet(["ada", "ship", "tender", "hut"], "Wind 40.").await;
+    ada.says("voters ada");
+    for peer in [&ship, &tender, &hut] {
+        crate::council::hears_of(peer, &["ada"]).await;
+    }
+    [&mut ada, &mut hut].into_iter().for_each(Station::stop);
+    replace(&ship, "40", "55").await;
+    tender.shows("Wind 55.").await;
+    ship.stop();
+    tender.append("ice", " Ice.").await.unwrap();
+    tender.stop();
+    ada.start().await;
+    hut.start().await;
+    ada.says("retire ship");
+    ada.says(&bring_home(&ship));
+    tender.start().await;
+    ada.shows("Wind 55. Ice.").await;
+}
+
+#[tokio::test]
 async fn a_silent_site_does_not_restore_a_council_that_it_has_not_asked() {
     let [ada, _bo] = fleet(["ada", "bo"], "wind").await;
     ada.says("pause");

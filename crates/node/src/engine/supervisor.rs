@@ -257,6 +257,7 @@ impl Supervisor {
 
     /// Stops cleanly.
     pub fn close(&mut self) -> Result<(), DiskError> {
+        self.folder.renew_spares();
         let error = DiskError::Failed("it is closed".into());
         match std::mem::replace(&mut self.mode, Mode::Troubled { error, retry: self.opened, stand_in: None }) {
             Mode::Working(peer) => match peer.close(&mut self.last_outputs) {

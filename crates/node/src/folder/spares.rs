@@ -48,6 +48,12 @@ impl Folder {
                 self.stand_ins().insert(name, text);
             }
         }
+        self.renew_spares();
+        Ok(())
+    }
+
+    /// Of the files that are sound. A person may have edited one since the start.
+    pub(crate) fn renew_spares(&self) {
         let is_sound = |name| !self.stand_ins().contains_key(name);
         for name in
             FILES.into_iter().filter(|&name| is_sound(name) && self.damage_to(name).is_none() && self.makes_sense(name))
@@ -55,7 +61,6 @@ impl Folder {
             // A full disk must not keep the peer from starting.
             self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
-        Ok(())
     }
 
     /// The settings that the next start will run with, which are the spare's if the file is damaged.

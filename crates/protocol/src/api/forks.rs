@@ -1,7 +1,7 @@
 //! What passes between a client and a peer when a fork is healed.
 
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Bookmark, Ledger, Standing};
+use crate::ledger::{Bookmark, Ledger, Position, Standing};
 use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ pub struct AbandonedCopy {
     pub(crate) fleet: u64,
     /// Where that disk's ledger ends.
     pub(crate) read: Bookmark,
+    pub(crate) term_ends: Vec<Position>,
     /// Whose disk it is, if that is known.
     pub owner: Option<Key>,
     /// Who the authors of the text are on that side. The other may have given their numbers to other peers.
@@ -22,6 +23,8 @@ pub struct AbandonedCopy {
     pub name: String,
     /// Whether it is in the trash there.
     pub is_trashed: bool,
+    /// It has been renamed, trashed or restored there, and so may have been emptied.
+    pub(crate) was_filed: bool,
     pub(crate) text: String,
     /// The ids of that text.
     pub(crate) runs: Vec<Span>,
@@ -83,7 +86,7 @@ impl AbandonedCopy {
 }
 
 /// An insert or a delete of a fork's abandoned side, which has been made anew.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Brought {
     /// Empty for a delete.
     pub inserted: String,
@@ -91,4 +94,6 @@ pub struct Brought {
     pub deleted: String,
     /// The character that it followed is deleted on this side, so it follows the nearest that is left.
     pub is_moved: bool,
+    /// It has not been made after all, since it may undo this side's work.
+    pub is_held_back: bool,
 }

@@ -171,6 +171,14 @@ pub fn readable_base(store: &mut Store, doc: DocId) -> Document {
     if base.is_thin() { base.into_whole() } else { base }
 }
 
+/// The text of the sound segments that [`readable_base`] cannot place, since the root or an earlier one is damaged.
+pub fn text_beyond_damage(store: &mut Store, doc: DocId) -> Option<String> {
+    let (Segments { manifest, .. }, placed) = (Segments::load(store, doc).ok()?, readable_base(store, doc));
+    let placed = Version::from(placed.runs(0..placed.len()));
+    let sound = (0..manifest.count()).filter_map(|place| manifest.decode(store, place).ok());
+    Some(Segment::text_of_all(sound, placed)).filter(|text| !text.is_empty())
+}
+
 /// Deletes the segments and summaries that no base lists: those of one that was replaced, before a crash or just now.
 /// While a list is damaged it leaves them all to the next start, which may find that list's spare.
 pub(super) fn delete_unlisted(store: &mut Store) {
@@ -208,7 +216,7 @@ impl Unlisted {
             let bytes = store.try_read(slot).ok()??;
             Segment::from_bytes(&postcard::from_bytes::<StoredSegment>(&bytes).ok()?.bytes).ok()
         });
-        Some(Segment::text_of_all(segments)).filter(|text| !text.is_empty())
+        Some(Segment::text_of_all(segments, Version::default())).filter(|text| !text.is_empty())
     }
 
     /// It is not logged.

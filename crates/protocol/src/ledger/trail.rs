@@ -47,6 +47,16 @@ impl Trail {
         ends_from(&self.term_ends, index).first().unwrap_or(&self.last).term
     }
 
+    /// The last entry of each term.
+    pub fn ends(&self) -> Vec<Position> {
+        self.term_ends.iter().copied().chain([self.last]).collect()
+    }
+
+    /// Whether the entry at `index` is also that of a ledger with those [`ends`](Self::ends).
+    pub fn shares(&self, index: Index, ends: &[Position]) -> bool {
+        ends_from(ends, index).first().is_some_and(|end| end.term == self.term_at(index))
+    }
+
     /// Whether this ledger is at `bookmark`, or once was.
     pub fn has_passed(&self, bookmark: Bookmark) -> bool {
         bookmark.position.index <= self.last.index && !self.rules_out(bookmark)

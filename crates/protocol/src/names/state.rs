@@ -183,11 +183,6 @@ impl Names {
         self.state(identity) == State::Emptying
     }
 
-    /// The same, even if somebody has kept it meanwhile.
-    pub fn has_an_emptying(&self, identity: &str) -> bool {
-        self.place(identity).is_some_and(Place::has_an_emptying)
-    }
-
     /// What to call any document before a person. One in the trash has its last name, and a closed one its successor's.
     pub fn name_of<'a>(&'a self, identity: &'a str) -> &'a str {
         let identity = self.closings.current(sealed_by(identity).unwrap_or(identity));

@@ -4,7 +4,7 @@ use super::replica::Replica;
 use crate::api::{AbandonedCopy, Known, Lost, Outcome, Report, passages};
 use crate::change::{DocId, Index};
 use crate::config::Config;
-use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_visible, stranded};
+use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_visible, stranded, text_beyond_damage};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
 use crate::ledger::{Ledger, SavedLedger};
@@ -146,10 +146,10 @@ impl Examination {
         let Ok((text, runs)) = look_at(env, documents, doc, |it| (it.text(), it.runs(0..it.len()))) else {
             return Some(Err(name.to_string()));
         };
-        // Text can be missing for other reasons than a delete: damage, a folder on its way, an old copy, an emptying, or a write-off.
+        // Text can be missing for other reasons than a delete: damage, a folder on its way, an old copy, or a write-off.
         let is_complete = documents.presence(doc) == Presence::Here && !documents.catalog[doc].is_damaged();
         let mut shown = documents.shown_ids(doc);
-        if !is_complete || names.has_an_emptying(documents.identity(doc)) {
+        if !is_complete {
             shown = Default::default();
         } else if documents.shows_old_copy(doc) {
             let newer = documents.fleet_copy(env, doc);
@@ -164,6 +164,8 @@ impl Examination {
         Some(Ok(AbandonedCopy {
             fleet,
             read,
+            term_ends: ledger.trail().ends(),
+            was_filed: names.is_expected(documents.identity(doc)),
             owner: None,
             authors,
             identity,
@@ -179,7 +181,16 @@ impl Examination {
     pub fn salvage(&mut self) -> impl Iterator<Item = Salvaged> {
         let (docs, reported) = (Vec::from_iter(self.replica.documents.catalog.ordinary_docs()), self.reported_texts());
         let remains = std::mem::take(&mut self.remains);
-        docs.into_iter().flat_map(|doc| self.texts_of(doc)).chain(reported).chain(remains)
+        docs.into_iter()
+            .flat_map(|doc| self.texts_of(doc).into_iter().chain(self.unplaced_text_of(doc)))
+            .chain(reported)
+            .chain(remains)
+    }
+
+    fn unplaced_text_of(&mut self, doc: DocId) -> Option<Salvaged> {
+        let Replica { documents, names, .. } = &self.replica;
+        let text = documents.catalog[doc].is_damaged().then(|| text_beyond_damage(&mut self.env.store, doc))??;
+        Some(Salvaged::Loose { name: format!("{}.unplaced", names.name_of(documents.identity(doc))), text })
     }
 
     fn texts_of(&mut self, doc: DocId) -> Vec<Salvaged> {

@@ -28,6 +28,8 @@ use std::time::Duration;
 const SLOT: Slot = Kind::Losses.slot(2);
 /// The bits in which a token's stream differs from its target's.
 const TOKEN_BITS: u64 = 0x27d4_eb2f_1656;
+/// After a fork, thousands may have targets that never arrive.
+const REST_FOR_TEN_DOCUMENTS: Duration = Duration::from_millis(20);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(600);
 
 /// The tokens of these targets, or the other way round.
@@ -52,6 +54,8 @@ pub(super) struct UnfinishedDeletes {
     in_doubt: BTreeMap<String, Vec<Redo>>,
     /// On a reader: targets that stand in the text, by the hash of their document, and when it may next ask for each.
     to_hand_over: BTreeMap<u64, (Version, Time)>,
+    is_unsaved: bool,
+    rests_until: Time,
 }
 
 impl UnfinishedDeletes {
@@ -62,6 +66,22 @@ impl UnfinishedDeletes {
             searches: BTreeMap::new(),
             in_doubt: BTreeMap::new(),
             to_hand_over: BTreeMap::new(),
+            is_unsaved: false,
+            rests_until: Time::default(),
+        }
+    }
+
+    pub(super) fn add(&mut self, documents: &Documents, doc: DocId, targets: Version) {
+        if !targets.is_empty() {
+            let of_doc = self.targets.entry(documents.identity(doc).to_string()).or_default();
+            of_doc.merge(&documents.renumberings.all_first(targets));
+            self.is_unsaved = true;
+        }
+    }
+
+    pub(super) fn save(&mut self, store: &mut Store) {
+        if std::mem::take(&mut self.is_unsaved) {
+            store.save(SLOT, &self.targets);
         }
     }
 
@@ -81,9 +101,8 @@ impl UnfinishedDeletes {
             return;
         }
         for doc in documents.catalog.docs_where(|it| it.exists() && hash_of(it.identity.as_bytes()) == claim.nonce) {
-            let targets = documents.renumberings.all_first(flipped(&claim.ids));
-            self.targets.entry(documents.identity(doc).to_string()).or_default().merge(&targets);
-            store.save(SLOT, &self.targets);
+            self.add(documents, doc, flipped(&claim.ids));
+            self.save(store);
         }
     }
 
@@ -111,11 +130,8 @@ impl UnfinishedDeletes {
         let missing = targets.without(&documents.shown_ids(doc));
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
-            self.targets
-                .entry(documents.identity(doc).to_string())
-                .or_default()
-                .merge(&documents.renumberings.all_first(missing));
-            env.store.save(SLOT, &self.targets);
+            self.add(documents, doc, missing);
+            self.save(&mut env.store);
         }
     }
 
@@ -125,6 +141,10 @@ impl UnfinishedDeletes {
             self.in_doubt.entry(redo.doc.clone()).or_default().push(redo);
         }
         self.settle_doubts(env, documents);
+        if env.now < self.rests_until {
+            return;
+        }
+        self.rests_until = env.now + REST_FOR_TEN_DOCUMENTS * (self.targets.len() / 10) as u32;
         for name in Vec::from_iter(self.targets.keys().cloned()) {
             let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {
                 continue;

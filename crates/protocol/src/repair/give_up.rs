@@ -8,7 +8,7 @@
 use super::salvage::readable_copy;
 use crate::api::{Lost, Observation, Output, Rejection};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Documents, Patches, drop_closed, journal, look_at};
+use crate::documents::{Documents, Patches, drop_closed, journal, look_at, text_beyond_damage};
 use crate::env::{DocEvent, Env};
 use crate::hidden;
 use crate::ledger::Ledger;
@@ -112,6 +112,9 @@ pub fn mend_closed(env: &mut Env, documents: &mut Documents, doc: DocId) {
 fn report_texts(env: &mut Env, documents: &mut Documents, losses: &mut Losses, doc: DocId, seen: &Document) {
     let (name, text) = (documents.identity(doc).clone(), seen.text());
     losses.report(env, Some(&name), Lost::GivenUp(text.clone()));
+    if let Some(rest) = documents.catalog[doc].is_damaged().then(|| text_beyond_damage(&mut env.store, doc)).flatten() {
+        losses.report(env, Some(&name), Lost::Text(rest));
+    }
     // Whole copies may also differ by a delete. What is left of a damaged one lacks text anyway.
     let is_whole = documents.is_whole(doc);
     for copy in documents.all_copies(env, doc).into_iter().filter(|copy| copy.text() != text) {

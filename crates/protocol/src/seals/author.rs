@@ -2,6 +2,7 @@
 
 use super::afterwards;
 use super::changed::Changed;
+use super::copies;
 use super::disputes;
 use super::kept::{OwnWordings, UNCUT};
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
@@ -87,7 +88,16 @@ impl Issuer<'_> {
         }) else {
             return recovery.issue(env, documents, doc, patches, Some(edit_id));
         };
-        author.issue(&mut Editor { env, documents, recovery }, doc, patches, edit_id, intent)
+        let deletes = patches.splices.iter().any(|it| it.deleted > 0);
+        let pairs = if deletes { author.equal_copies(env, documents, doc) } else { Vec::new() };
+        let saved = author.issue(&mut Editor { env, documents, recovery }, doc, patches, edit_id, intent)?;
+        if !pairs.is_empty() {
+            for splice in look_at(env, documents, doc, |text| copies::chosen(text, &pairs)).unwrap_or_default() {
+                env.counts.bump("spare copy chosen");
+                let _it_fitted_a_change_before = recovery.issue(env, documents, doc, vec![splice].into(), None);
+            }
+        }
+        Ok(saved)
     }
 }
 
@@ -143,6 +153,18 @@ impl Author {
 
     fn first_due(&self) -> Time {
         self.pending.values().flat_map(|pending| &pending.seals).map(Own::deadline).min().unwrap_or(Time::NEVER)
+    }
+
+    /// See [`copies::before_an_edit`]. It reads no text unless two peers' settlements or restores are on record.
+    fn equal_copies(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> Vec<[Vec<Span>; 2]> {
+        let read = self.published.entry(doc).or_default();
+        read.refresh(env, documents, doc);
+        let mut settlers = read.seals.iter().filter(|(_, it)| it.demand == Demand::Settled).map(|(_, it)| it.author());
+        if settlers.next().is_none_or(|first| settlers.all(|it| it == first)) {
+            return Vec::new();
+        }
+        let (_, seals) = read.counting(documents, doc);
+        look_at(env, documents, doc, |text| copies::before_an_edit(text, &seals)).unwrap_or_default()
     }
 
     fn issue(

@@ -7,7 +7,7 @@
 use super::passage::Origin;
 use super::seal::{Demand, Seal};
 use super::text::{Text, hull};
-use driftline_text::{Id, Splice, Version};
+use driftline_text::{Id, Span, Splice, Version};
 use std::ops::Range;
 
 /// More wait for the next review, so that one change can hold them.
@@ -20,8 +20,8 @@ struct Piece<'a> {
     place: Range<usize>,
 }
 
-/// Deletes the spare copies, from right to left, of those pairs in which one seal `is_own`.
-pub fn spare(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec<Splice> {
+/// The places of the copy that stays and of the spare one, for each pair in which one seal `is_own`.
+fn pairs(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec<[Range<usize>; 2]> {
     let records = seals.iter().filter(|seal| seal.demand == Demand::Settled);
     let mut pieces = Vec::from_iter(records.flat_map(|seal| pieces_of(text, seal)));
     pieces.sort_by_key(|piece| (piece.place.start, piece.seal.is_answer));
@@ -33,10 +33,32 @@ pub fn spare(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec
             && !right.was_typed_beside(text, left)
             && text.slice(left.place.clone()) == text.slice(right.place.clone())
     });
-    let mut spare = Vec::from_iter(pairs.map(|(left, right)| &std::cmp::max_by_key(left, right, |it| it.first).place));
+    let by_age = pairs.map(|(left, right)| if left.first < right.first { [left, right] } else { [right, left] });
+    by_age.map(|pair| pair.map(|it| it.place.clone())).collect()
+}
+
+/// Deletes the spare copies, from right to left, of those pairs in which one seal `is_own`.
+pub fn spare(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec<Splice> {
+    let mut spare = Vec::from_iter(pairs(text, seals, is_own).into_iter().map(|[_, spare]| spare));
     spare.dedup();
-    let delete = |place: &Range<usize>| Splice { position: place.start, deleted: place.len(), inserted: "".into() };
+    let delete = |place: Range<usize>| Splice { position: place.start, deleted: place.len(), inserted: "".into() };
     spare.into_iter().rev().take(MOST_AT_ONCE).map(delete).collect()
+}
+
+/// Before a client's edit that deletes: the ids of both copies of each pair.
+pub fn before_an_edit(text: Text, seals: &[&Seal]) -> Vec<[Vec<Span>; 2]> {
+    pairs(text, seals, |_| true).into_iter().map(|pair| pair.map(|place| text.ids(place))).collect()
+}
+
+/// After that edit: types each spare copy anew, from right to left, if the user has left it and deleted from the other.
+/// An author may be deleting the spare meanwhile, and neither would be left.
+pub fn chosen(text: Text, pairs: &[[Vec<Span>; 2]]) -> Vec<Splice> {
+    let is_whole = |copy: &[Span]| copy.iter().all(|&ids| text.has_all(ids));
+    let chosen = pairs.iter().rev().filter(|[stays, spare]| !is_whole(stays) && is_whole(spare));
+    let mut places = Vec::from_iter(chosen.filter_map(|[_, it]| hull(it.iter().flat_map(|&ids| text.stretches(ids)))));
+    places.dedup();
+    let retype = |at: Range<usize>| Splice { position: at.start, deleted: at.len(), inserted: text.slice(at).into() };
+    places.into_iter().map(retype).collect()
 }
 
 /// Those that nobody has touched.

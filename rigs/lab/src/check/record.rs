@@ -398,6 +398,11 @@ impl Record {
         self.damage.blows.iter_mut().for_each(|(_, least)| *least = next_loss.min(*least));
     }
 
+    /// The documents of these changes have their names again, before any start has found them without.
+    pub fn has_named_again(&mut self, ids: &Version) {
+        self.damage.nameless = self.damage.nameless.without(&self.renumberings.first_ids(ids));
+    }
+
     /// One of those had the text of a nameless document, so that is now spoilt too.
     pub fn lose_handed_back_text(&mut self, next_loss: u64) {
         let Damage { blows, nameless, spoilt, .. } = &mut self.damage;

@@ -6,7 +6,7 @@ use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Report, Request};
 use driftline_protocol::change::Change;
 use driftline_protocol::store::{Blob, Disk, Harm, Kind, MemoryDisk, Region, Slot, Store, spare_of};
-use driftline_protocol::{readable_changes, readable_reports};
+use driftline_protocol::{Examination, readable_changes, readable_reports};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -192,12 +192,23 @@ impl Fleet {
         record.damaged(&spoilt, &after.nameless, next_loss);
         if is_running {
             record.runs_on_damaged(&in_old_logs, after.names < before.names, after.has_loss);
+            self.machines[peer].unnamed_while_running.merge(&after.nameless);
         }
         true
     }
 
     /// Before a start: what a hole has spoilt beyond what showed at once, since its peer ran on.
     pub(super) fn note_later_spoils(&mut self, peer: usize) {
+        let unnamed = std::mem::take(&mut self.machines[peer].unnamed_while_running);
+        if !unnamed.is_empty() {
+            // A running peer writes a name again whenever it changes the document's base.
+            let mut store =
+                Store::open(Box::new(self.machines[peer].host.disk.fork_as_it_is())).expect("any disk opens");
+            let numbers = store.numbers(Kind::Metadata).into_iter();
+            let names = Vec::from_iter(numbers.filter_map(|it| store.try_load(Kind::Metadata.slot(it)).ok()?));
+            let named = unnamed.intersection(&self.changes_to(&names));
+            self.machines[peer].host.record.has_named_again(&named);
+        }
         let host = &mut self.machines[peer].host;
         let Some(Aftermath { had, in_old_logs, lacks_a_name, has_loss }) = host.record.take_aftermath() else { return };
         let survey = Survey::of(&host.disk);
@@ -283,6 +294,21 @@ impl Fleet {
     pub fn slots_on_disk(&self, peer: usize, kinds: &[Kind]) -> Vec<Slot> {
         let Ok(store) = Store::open(Box::new(self.machines[peer].host.disk.fork())) else { return Vec::new() };
         kinds.iter().flat_map(|&kind| store.numbers(kind).into_iter().map(move |number| kind.slot(number))).collect()
+    }
+
+    /// Reads the peer's disk as `doctor` and `bring-home` do.
+    pub fn examine(&self, peer: usize) -> Examination {
+        Examination::of(Box::new(self.machines[peer].host.disk.fork())).expect("any disk opens")
+    }
+
+    /// Stops the peer `from`, and brings its folder home at `to`. The checker knows nothing of it.
+    pub fn bring_home(&mut self, from: usize, to: usize) {
+        let owner = self.inspect(from, |it| Some(it.ledger()?.roster().get(it.me()?)?.profile.key)).flatten();
+        self.stop(from);
+        for mut copy in self.examine(from).abandoned_copies().flatten() {
+            copy.owner = owner;
+            self.ask(to, &Request::BringHome(copy.into())).expect("it is awake").expect("it takes the folder");
+        }
     }
 
     pub fn was_damaged(&self, peer: usize) -> bool {

@@ -124,6 +124,8 @@ struct Machine {
     is_damaged: bool,
     /// The blobs of its store's head, from before the last damage that found one.
     last_head: Vec<(u64, Option<driftline_protocol::store::Blob>)>,
+    /// The changes whose documents have lost their names since it last started.
+    unnamed_while_running: driftline_text::Version,
     /// The documents whose list of segments damage has taken.
     unlisted: BTreeSet<String>,
     is_reader: bool,
@@ -218,6 +220,7 @@ impl Fleet {
                 frozen: None,
                 is_damaged: false,
                 last_head: Vec::new(),
+                unnamed_while_running: Default::default(),
                 unlisted: BTreeSet::new(),
                 is_reader: false,
                 unchecked: Vec::new(),

@@ -3,7 +3,7 @@
 use crate::damage::{MATE, SHIP, SHORE, at_sea};
 use crate::names::{collisions, file, leave_the_ship_behind, list, meet, rename, trash, write};
 use crate::rules::the_story_needs;
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_protocol::api::{Collided, Filing, Lost, Rejection};
 use driftline_rules::Rule;
 use std::time::Duration;
@@ -131,6 +131,23 @@ fn a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied() {
     assert_eq!(file(&mut fleet, hut, Filing::Empty { doc: None, seen: vec![] }), ["log"]);
 }
 
+/// In the first history the ship's text should follow the rename, and in the second it should not. No peer can tell which it was.
+#[test]
+fn a_rename_leaves_the_same_edits_whether_a_ship_began_its_document_before_or_after_it() {
+    let histories = [true, false].map(|is_ship_first| {
+        let mut fleet = at_sea("Day 1.");
+        write(&mut fleet, BASE, "draft", "Prime the pump.");
+        for is_ships_turn in [is_ship_first, !is_ship_first] {
+            match is_ships_turn {
+                true => write(&mut fleet, SHIP, "draft", "Soundings."),
+                false => rename(&mut fleet, BASE, "draft", "manual"),
+            }
+        }
+        [BASE, SHIP].map(|peer| (fleet.inspect(peer, |it| it.have().clone()), list(&mut fleet, peer)))
+    });
+    assert_eq!(histories[0], histories[1]);
+}
+
 /// It should list two documents.
 #[test]
 fn known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile() {
@@ -204,4 +221,24 @@ fn the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever
             assert_eq!(emptied_manual_after_the_return_of(&peers, seconds), "Set 60 psi. Drain. Note.");
         }
     }
+}
+
+#[test]
+fn an_emptied_document_is_put_back_though_a_reader_has_brought_the_ships_edits_home_first() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 1], "Set 45 psi.") });
+    let [base, ship, reader] = [0, 1, 2];
+    fleet.seat(base, &[base]);
+    fleet.join_as_reader(reader, base);
+    fleet.settle();
+    fleet.isolate(&[ship, reader]);
+    fleet.splice(ship, 4..6, "60");
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.agree(base, driftline_lab::host::Order::Remove(vec![ship, reader]));
+    empty(&mut fleet, base, "log");
+    meet(&mut fleet);
+    fleet.start(ship);
+    fleet.run_for(Duration::from_secs(3600));
+    assert_eq!(fleet.text(base), "Set 60 psi.");
+    fleet.assert_promises_kept();
 }

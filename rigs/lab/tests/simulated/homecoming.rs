@@ -2,7 +2,7 @@
 
 use crate::lost_cut::{lose_the_cut, readings, write_offs};
 use crate::rules::the_story_needs;
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz::deletions;
 use driftline_lab::host::Order;
 use driftline_protocol::store::{Harm, Kind, Region};
@@ -99,6 +99,30 @@ fn one_holders_corrections_stand_whichever_puts_the_text_back() {
         assert_eq!(text, "Set 60 psi. Log:… One slowly. Three. Four.", "{order:?}, {seconds} s apart, cut: {is_cut}");
         fleet.assert_promises_kept();
     }
+}
+
+/// Only the last peer, a reader, has the readings.
+fn with_text_on_a_reader_alone() -> (Fleet, [usize; 2]) {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "Log:") });
+    let [base, hut, camp, reader] = [0, 1, 2, 3];
+    fleet.seat(base, &[base, hut]);
+    fleet.join_as_reader(reader, base);
+    fleet.settle();
+    fleet.stop(camp);
+    fleet.append(base, &readings());
+    fleet.settle();
+    lose_the_cut(&mut fleet, [base, hut, reader, camp]);
+    force_a_write_off(&mut fleet, camp);
+    fleet.start(reader);
+    fleet.settle();
+    (fleet, [camp, reader])
+}
+
+#[test]
+fn known_issue_a_reader_only_reports_the_written_off_text_that_it_alone_has() {
+    let (mut fleet, [camp, reader]) = with_text_on_a_reader_alone();
+    assert!(format!("{:?}", fleet.losses(reader)).contains(&readings()));
+    assert_eq!(fleet.text(camp), "Log:");
 }
 
 /// The write-off's ids cover all that the camp lacks, though the base has kept the log, and has deleted that line.

@@ -367,6 +367,34 @@ fn assert_both_authors_are_told(mut fleet: Fleet) {
     fleet.assert_promises_kept();
 }
 
+/// Every member's copy of a delete is destroyed, and its author is retired.
+fn with_a_delete_on_a_retired_laptop_alone() -> Fleet {
+    let mut fleet = claimed((14..14, "."), |fleet| fleet.delete(BASE, "40 "));
+    fleet.delete(GATEWAY, "40 ");
+    fleet.connect(&[BASE, GATEWAY]);
+    fleet.run_for(Duration::from_secs(900));
+    fleet.stop(BASE);
+    fleet.start(BASE);
+    fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
+    assert!(fleet.damage(BASE, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
+    fleet.settle();
+    piece_together(&mut fleet);
+    fleet
+}
+
+#[test]
+fn known_issue_a_destroyed_delete_of_a_retired_author_is_not_made_again_unasked() {
+    assert!(with_a_delete_on_a_retired_laptop_alone().text(CAMP).contains("40"));
+}
+
+#[test]
+fn a_destroyed_delete_comes_home_from_its_retired_authors_folder() {
+    let mut fleet = with_a_delete_on_a_retired_laptop_alone();
+    fleet.bring_home(GATEWAY, BASE);
+    fleet.settle();
+    assert_eq!(fleet.text(CAMP), "wind kn NNW.");
+}
+
 #[test]
 fn a_destroyed_delete_that_needed_no_claim_is_reported_lost_with_its_rival() {
     let mut fleet = claimed((14..14, "."), |fleet| fleet.delete(BASE, "40 "));

@@ -246,3 +246,24 @@ fn the_text_of_segments_whose_list_is_lost_is_handed_back() {
         }
     });
 }
+
+#[test]
+fn a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage() {
+    let (mut fleet, [ada, bo, cy]) = with_ice_ahead();
+    [bo, cy].into_iter().for_each(|peer| fleet.stop(peer));
+    churn_alone(&mut fleet, ada);
+    fleet.append(ada, " Crevasse at 12 km.");
+    churn_alone(&mut fleet, ada);
+    fleet.stop(ada);
+    let root = Kind::Base.slot(fleet.number_on_disk(ada, Fleet::LOG));
+    assert!(fleet.damage(ada, Harm::FlipBit, &[Region::Slot(root)]));
+    let is_it = |it| matches!(it, driftline_protocol::Salvaged::Loose { text, .. } if text == " Crevasse at 12 km.");
+    assert!(fleet.examine(ada).salvage().any(is_it));
+    fleet.start(ada);
+    assert!(fleet.read(ada, Fleet::LOG).is_none());
+    fleet.agree(ada, Order::RestoreCouncil);
+    fleet.agree(ada, Order::Retire(vec![bo, cy]));
+    fleet.agree(ada, Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    assert!(fleet.losses(ada).iter().any(|it| it.what == Lost::Text(" Crevasse at 12 km.".into())));
+}

@@ -373,6 +373,24 @@ fn a_reader_who_settles_two_restores_deletes_the_copy_that_their_authors_do() {
 }
 
 #[test]
+fn one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other() {
+    for deleted in [0..MANUAL.len(), MANUAL.len()..2 * MANUAL.len()] {
+        let mut fleet = fleet("x");
+        fleet.isolate(&[SHIP, MATE]);
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.restore_text(peer, 0..1, MANUAL));
+        fleet.run_for(HOUR / 10);
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.stop(peer));
+        meet(&mut fleet);
+        fleet.isolate(&[READER]);
+        fleet.splice(READER, deleted, "");
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        assert_all_read(&mut fleet, MANUAL);
+    }
+}
+
+#[test]
 fn a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence() {
     let mut fleet = apart(MANUAL, |fleet| {
         fleet.delete(SHIP, "2. Open the bypass.\n");

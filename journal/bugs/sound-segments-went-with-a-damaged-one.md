@@ -1,0 +1,15 @@
+# The text of sound segments went with a damaged root or segment
+
+- Class: lost
+- State: partly mended
+- Found by: an independent reading of the limits
+- Cases: none
+- Test: `a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage`
+
+**How it showed.** While a member is away, a busy document's base is a root and segments. If one of those was damaged past parity on the only disk, a give-up erased the later ones unread. Nor did `doctor --salvage` show their text.
+
+**Cause.** A segment can be placed only on all that came before it.
+
+**Fix.** Its text needs no place. A give-up reports it, and a salvage writes it to `NAME.unplaced`, in the order in which it was typed.
+
+**What is left.** A write-off that pieces the document together from a neighbour's older base reports only an `unknown` loss. A root is compressed as a whole, so damage to it costs all its text.

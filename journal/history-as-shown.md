@@ -11,7 +11,7 @@ That gave [texts that nobody had seen](bugs/history-followed-the-base.md), at [t
 
 ## The oracle
 
-`crates/node/src/chronicle/oracle` drives the real recorder and readers through random lives of one document, over a disk in memory. It draws bursts of keys, pastes, compactions that a crash undoes, new bases,
+`crates/node/src/chronicle/oracle` drives the real recorder and readers through random lives of one document and of three, over a disk in memory. It draws bursts of keys, pastes, compactions that a crash undoes, new bases,
 the trash, erasures, kills, power cuts, failing calls, a full disk, damage, the cap, and a clock that is set. It demands that:
 
 - an id reads the same for ever, and versions are texts that were shown, in that order;
@@ -28,13 +28,16 @@ At first 278 of 1,000 seeds failed, some by the oracle's own mistakes. These wer
 - After a gap, each restart dropped the versions since.
 - After damage, a serial could be given to another text.
 
-A few fresh seeds in 20,000 still fail: [an unnoticed gap](bugs/a-gap-with-equal-ends-goes-unnoticed.md), and [versions that are listed twice](bugs/versions-are-listed-twice-after-two-faults.md).
+Later it found [an unnoticed gap](bugs/a-gap-with-equal-ends-goes-unnoticed.md), [versions that were listed twice](bugs/versions-are-listed-twice-after-two-faults.md) and [half an erasure](bugs/damage-undid-half-an-erasure.md).
+Once damage no longer excused everything, it showed that a change whose stamp a crash had taken lost its version if any gap came before it.
 
-Its peer is a model with a base and a journal. Previews, old copies and orders that wait are tried only on real peers. The bill and the folder's small files do not use its disk.
+Its peer is a model with a base and a journal. Previews, old copies, orders that wait and withheld versions are tried only on real peers.
 
 ## What the oracle excuses
 
-- A stay in the trash leaves no trace if the notes of both its ends are lost. Doubting every crash would refuse most restores out of the trash.
-- An id that was listed while the files could not be written, or whose chapter is damaged, is kept from reuse only by the clock. So it is not checked once the clock has been set.
-- If a clock has shown a time twice, the text of either showing counts.
-- The text before a gap needs an earlier full text. If damage or the cap has taken that, or the history had no step yet, those versions are not owed.
+Each is something of which no file has a trace.
+
+- A stay in the trash, or out of it, if the notes of both its ends are lost. Doubting every crash would refuse most restores out of the trash.
+- A clock that was set back, if a crash or damage has taken the note of that, or it was by 100 ms at most. The text of either showing then counts, and an id that the files lack may be used again.
+- The versions of a chapter that damage or the cap has taken, and of those around it from which no full text can be reached. The oracle reads the files to know which those are.
+  It also demands that the cap takes only the oldest, only above three quarters of it, and no more than down to two thirds.

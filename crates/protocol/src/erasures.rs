@@ -28,6 +28,8 @@ use std::sync::Arc;
 #[derive(Clone, PartialEq)]
 struct Order {
     line: Id,
+    /// Its author, if that is another operator and this peer is one too.
+    revocable: Option<PeerId>,
     /// The last changes that its author had, beyond its checkpoint.
     tips: Vec<Id>,
     /// That checkpoint, and a number that names the order. An emptying has neither, nor has a line of folder format 9.
@@ -46,7 +48,7 @@ fn parse(line: &Line) -> Option<(&str, Order)> {
     let mut fields = rest.split('\t');
     let identity = fields.next()?;
     let tips = fields.map(|it| pair(it).map(|(stream, counter)| Id { stream: StreamId(stream), counter }));
-    Some((identity, Order { line: line.id, tips: tips.collect::<Option<_>>()?, bound }))
+    Some((identity, Order { line: line.id, revocable: None, tips: tips.collect::<Option<_>>()?, bound }))
 }
 
 /// The newest checkpoint whose edits the user sees.
@@ -109,14 +111,18 @@ fn erasure_of(documents: &Documents, doc: DocId, orders: &[Order]) -> Erasure {
             erasure.waiting.push(name);
             continue;
         }
-        erasure.due.push(name);
-        erasure.due.extend(order.shown_tips(documents, doc).map(|tip| name ^ hash(&[tip])));
+        for name in [name].into_iter().chain(order.shown_tips(documents, doc).map(|tip| name ^ hash(&[tip]))) {
+            erasure.due.push(name);
+            erasure.revocable.extend(order.revocable.map(|author| (name, author)));
+        }
         erasure.level = erasure.level.max(level);
         erasure.tips.extend(order.tips.iter().map(|&tip| documents.renumberings.current(First(tip.into())).start));
     }
     if let Some(name) = name_of_unbounded(orders) {
         erasure.unbounded = orders.iter().all(|it| it.bound.is_some() || it.is_due(documents, doc)).then_some(name);
         if erasure.unbounded.is_some() { &mut erasure.due } else { &mut erasure.waiting }.push(name);
+        let authors = orders.iter().filter(|it| it.bound.is_none()).filter_map(|it| it.revocable);
+        erasure.revocable.extend(authors.filter_map(|author| Some((erasure.unbounded?, author))));
     }
     erasure
 }
@@ -223,13 +229,18 @@ fn all_orders(
     source: Option<DocId>,
 ) -> BTreeMap<Arc<str>, Vec<Order>> {
     let mut lines = source.and_then(|doc| hidden::lines(env, documents, doc).ok()).unwrap_or_default();
-    lines.retain(|line| ledger.roster().get(PeerId::author_of(line.id.stream)).is_some_and(|it| it.is_operator()));
+    let is_operator = |peer: PeerId| ledger.roster().get(peer).is_some_and(|it| it.is_operator());
+    lines.retain(|line| is_operator(PeerId::author_of(line.id.stream)));
+    let ordered = lines.iter().filter_map(parse).map(|(of, it)| (of, PeerId::author_of(it.line.stream), it));
     names.refresh(env, documents);
     let emptied = trash::emptied(documents, names);
-    let emptied =
-        emptied.iter().map(|(identity, line)| (&**identity, Order { line: *line, tips: vec![], bound: None }));
+    let emptied = emptied
+        .iter()
+        .map(|&(ref of, line, by)| (&**of, by, Order { line, revocable: None, tips: vec![], bound: None }));
     let mut orders = BTreeMap::<Arc<str>, Vec<Order>>::new();
-    for (identity, order) in lines.iter().filter_map(parse).chain(emptied) {
+    for (identity, author, mut order) in ordered.chain(emptied) {
+        order.revocable =
+            documents.me().filter(|&me| me != author && is_operator(me) && is_operator(author)).and(Some(author));
         let forebears = names.closings().forebears(identity).map(|(closed, _)| &**closed);
         forebears.chain([identity]).for_each(|it| orders.entry(it.into()).or_default().push(order.clone()));
     }

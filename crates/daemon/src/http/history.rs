@@ -9,6 +9,7 @@ use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Recent;
 use driftline_protocol::api::{Known, Request};
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::ledger::Standing;
 use driftline_protocol::naming::unpinned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,15 @@ pub(super) async fn with_past<T: Send + 'static>(
     let mut past = asked.await?.get().await?;
     let done = tokio::task::spawn_blocking(move || read(&mut past)).await;
     done.map_err(|_| Code::Busy.because("the history could not be read"))?
+}
+
+/// The laptops that were stolen.
+pub(super) async fn revoked(app: &App) -> Result<Arc<[PeerId]>, Problem> {
+    let all = app.engine.inspect(|node| {
+        let members = node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
+        Ok(members.filter(|it| it.standing == Standing::Revoked).map(|it| it.id).collect())
+    });
+    all.await
 }
 
 pub(super) fn version_id(text: &str) -> Result<VersionId, Problem> {

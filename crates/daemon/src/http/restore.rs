@@ -1,16 +1,17 @@
 //! Bringing back an earlier version or one deletion, and taking every document back to a moment. Each is an ordinary edit.
 
 use super::documents::{Named, Saved, save};
-use super::history::{in_history, time_ms, version_id, with_past};
+use super::history::{in_history, revoked, time_ms, version_id, with_past};
 use super::names::file;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, State};
-use driftline_node::chronicle::{Difference, Kind, Point, no_such_version};
+use driftline_node::chronicle::{Difference, Kind, Past, Point, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
 use driftline_protocol::Registry;
 use driftline_protocol::api::{Filing, Request, Revision};
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::pinned;
 use driftline_text::Splice;
 use futures_util::{StreamExt, stream};
@@ -102,10 +103,12 @@ pub(super) async fn restore_one(
         (None, None, Some(it)) => parse_deletion(&it).map(|(at, it)| (at, Some(it))).ok_or_else(no_such_version)?,
         _ => return Err(Code::Malformed.because("give one of version, before and deletion")),
     };
+    let thieves = if matches!(point, Point::Before(_)) && stretch.is_none() { revoked(&app).await? } else { [].into() };
     let attempt = || {
-        let (app, name, id, stretch) = (&app, name.clone(), id.clone(), stretch.clone());
+        let (app, name, id, stretch, thieves) = (&app, name.clone(), id.clone(), stretch.clone(), thieves.clone());
         async move {
             let plan = with_past(app, name.clone(), true, move |past| {
+                past.disregard_erasures_by(&thieves);
                 let difference = past.compare(point, Point::Now)?;
                 let patches = match (stretch, point) {
                     (Some((stretch, check)), _) => {
@@ -198,6 +201,21 @@ pub struct RestoredAll {
     pub unchanged: usize,
 }
 
+/// The moment to which every document goes back.
+#[derive(Clone)]
+struct Goal {
+    time: u64,
+    /// Their erasures and emptyings do not stand in the way.
+    thieves: Arc<[PeerId]>,
+}
+
+impl Goal {
+    fn compare(&self, past: &mut Past) -> Result<Difference, Problem> {
+        past.disregard_erasures_by(&self.thieves);
+        past.compare(Point::Before(self.time), Point::Now)
+    }
+}
+
 fn outcome_of(difference: &Difference) -> Restoral {
     if !difference.reaches {
         Restoral::Unknown
@@ -213,15 +231,18 @@ fn outcome_of(difference: &Difference) -> Restoral {
 /// Give every document the text that this peer had at a time, and take back those that have been put in the trash since
 #[utoipa::path(post, path = "/v1/restore", request_body = RestoreAll, responses((status = OK, body = RestoredAll)))]
 pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAll>) -> Answer<RestoredAll> {
-    let time = time_ms(&it.before)?;
+    let goal = &Goal { time: time_ms(&it.before)?, thieves: revoked(&app).await? };
+    let (time, thieves) = (goal.time, goal.thieves.clone());
     let all = app.engine.inspect(move |node| {
         let live = node.peer.names()?.into_iter().filter_map(|name| node.peer.known(&name));
         let mut all = Vec::from_iter(live);
         let trash = Registry::of(&mut node.peer).trash().into_iter();
         all.extend(trash.map(|it| it.doc));
-        Ok(all)
+        Ok((all, Registry::of(&mut node.peer).emptied_by(&thieves)))
     });
-    let (app, apply, all) = (&app, it.apply, all.await?);
+    let (app, apply, (mut all, emptied)) = (&app, it.apply, all.await?);
+    let were_emptied: HashSet<String> = emptied.iter().map(|it| pinned(&it.identity).into()).collect();
+    all.extend(emptied);
     let identities = Vec::from_iter(all.iter().map(in_history));
     let were_trashed = app.engine.inspect(move |node| Ok(node.chronicle.were_trashed(identities, time))).await?;
     let mut all = Vec::from_iter(all.into_iter().zip(were_trashed.get().await?));
@@ -240,24 +261,48 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
             let detail = Some("this peer cannot tell whether it was in the trash at that time".into());
             return RestoredDocument { outcome: Restoral::Unknown, detail, ..entry };
         }
-        outcome_for(app, entry, time, apply && !doc.is_trashed).await
+        outcome_for(app, entry, goal, apply && !doc.is_trashed).await
     });
     let mut docs: Vec<RestoredDocument> = each.buffer_unordered(AT_ONCE).collect().await;
     let comes_out = |it: &mut RestoredDocument| apply && it.from_trash && it.outcome == Restoral::Restored;
     let mut trashed = Vec::from_iter(docs.extract_if(.., comes_out));
+    let emptied = Vec::from_iter(trashed.extract_if(.., |it| were_emptied.contains(&it.identity)));
     while !trashed.is_empty() {
         let mut names = HashSet::new();
         let batch = trashed.extract_if(.., |it| names.len() < MOST_PATCHES && names.insert(it.name.to_lowercase()));
         let batch = Vec::from_iter(batch);
-        docs.extend(out_of_the_trash(app, batch, time).await);
+        docs.extend(out_of_the_trash(app, batch, goal).await);
+    }
+    for entry in emptied {
+        docs.push(match on_the_newest_text(|| make_anew(app, &entry, goal)).await {
+            Ok(outcome) => RestoredDocument { outcome, ..entry },
+            Err(problem) => RestoredDocument { outcome: Restoral::Failed, detail: Some(problem.detail), ..entry },
+        });
     }
     let unchanged = docs.extract_if(.., |it| it.outcome == Restoral::Unchanged).count();
     docs.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(RestoredAll { docs, unchanged }))
 }
 
+/// An emptied document cannot be edited, so a new one of its name gets its text.
+async fn make_anew(app: &App, entry: &RestoredDocument, goal: &Goal) -> Result<Restoral, Problem> {
+    let goal = goal.clone();
+    let text = with_past(app, entry.identity.as_str().into(), false, move |past| Ok(goal.compare(past)?.old_text()));
+    let text = text.await?;
+    let doc =
+        Arc::<str>::from(file(app, Request::Create { doc: entry.name.as_str().into() }).await?.remove(0).identity);
+    let (base, present) = with_past(app, doc.clone(), true, |past| Ok((past.revision, past.text.clone()))).await?;
+    if present == text {
+        return Ok(Restoral::Unchanged);
+    } else if !present.is_empty() {
+        return Err(Code::NameTaken.because("another document has its name; if that is not its copy, rename it"));
+    }
+    let patches = vec![Splice { position: 0, deleted: 0, inserted: text.into() }];
+    apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches).await.map(|_| Restoral::Restored)
+}
+
 /// All in one filing, since each filing goes through every name.
-async fn out_of_the_trash(app: &App, batch: Vec<RestoredDocument>, time: u64) -> Vec<RestoredDocument> {
+async fn out_of_the_trash(app: &App, batch: Vec<RestoredDocument>, goal: &Goal) -> Vec<RestoredDocument> {
     let docs = batch.iter().map(|it| it.identity.as_str().into()).collect();
     let filed = &file(app, Request::File { id: None, filing: Filing::RestoreEach { docs } }).await;
     let each = stream::iter(batch).map(|entry| async move {
@@ -266,14 +311,14 @@ async fn out_of_the_trash(app: &App, batch: Vec<RestoredDocument>, time: u64) ->
                 RestoredDocument { outcome: Restoral::Failed, detail: Some(problem.detail.clone()), ..entry }
             }
             Ok(_) if entry.added + entry.deleted == 0 => entry,
-            Ok(_) => outcome_for(app, entry, time, true).await,
+            Ok(_) => outcome_for(app, entry, goal, true).await,
         }
     });
     each.buffer_unordered(AT_ONCE).collect().await
 }
 
-async fn outcome_for(app: &App, entry: RestoredDocument, time: u64, applies: bool) -> RestoredDocument {
-    on_the_newest_text(|| take_back(app, entry.clone(), time, applies)).await.unwrap_or_else(|problem| {
+async fn outcome_for(app: &App, entry: RestoredDocument, goal: &Goal, applies: bool) -> RestoredDocument {
+    on_the_newest_text(|| take_back(app, entry.clone(), goal, applies)).await.unwrap_or_else(|problem| {
         let outcome = if problem.code == Code::NoSuchVersion { Restoral::Unknown } else { Restoral::Failed };
         RestoredDocument { outcome, detail: Some(problem.detail), ..entry }
     })
@@ -282,12 +327,12 @@ async fn outcome_for(app: &App, entry: RestoredDocument, time: u64, applies: boo
 async fn take_back(
     app: &App,
     mut entry: RestoredDocument,
-    time: u64,
+    goal: &Goal,
     applies: bool,
 ) -> Result<RestoredDocument, Problem> {
-    let doc = Arc::<str>::from(entry.identity.as_str());
+    let (doc, goal) = (Arc::<str>::from(entry.identity.as_str()), goal.clone());
     let plan = with_past(app, doc.clone(), applies, move |past| {
-        let difference = past.compare(Point::Before(time), Point::Now)?;
+        let difference = goal.compare(past)?;
         Ok((outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
     });
     let (outcome, base, patches) = plan.await?;

@@ -12,6 +12,7 @@ mod demo;
 mod disks;
 mod doctor;
 mod editors;
+mod erasures;
 mod files;
 mod fleet;
 mod folder_history;

@@ -34,7 +34,9 @@ async fn the_time_that_history_prints_undoes_all_of_a_scripts_work() {
         this_moment().await;
         ada.append(&number.to_string(), "rubbish\n").await.unwrap();
     }
-    ada.says(&format!("restore --all --before {} --yes", first_time_in(&ada.says("history log"))));
+    // The last row is the text before. The script has two if it ran across a fifth minute.
+    let first_bad_version = ada.says("history log").lines().rfind(|row| row.contains("ada")).unwrap().to_string();
+    ada.says(&format!("restore --all --before {} --yes", first_time_in(&first_bad_version)));
     assert_eq!(ada.says("cat log"), "Wind 40 kn.\n");
 }
 
@@ -165,11 +167,13 @@ async fn with_a_clock(names: &[&str]) -> Station {
 #[tokio::test]
 async fn work_that_a_fast_clock_has_dated_after_a_wipe_is_not_taken_out_with_it() {
     let mut ada = with_a_clock(&["log", "manual", "obsolete"]).await;
-    set_clock(&ada, 50).await;
+    set_clock(&ada, 3600).await;
     edit(&ada, "manual", 7, 0, "Do not open valve 3.\n").await;
     ada.says("rm obsolete");
     set_clock(&ada, 0).await;
-    this_moment().await;
+    // The time is printed as a whole second, which must lie after the peer has read the new clock.
+    versions(&ada).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     edit(&ada, "log", 0, 7, "").await;
     let before = first_time_in(&ada.says("history log")).to_string();
     ada.kill();

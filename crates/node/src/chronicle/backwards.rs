@@ -1,6 +1,6 @@
 //! A document's chapters from the newest back, each leading to the text with which the one before it in this order began.
 
-use super::record::{Chapter, Moment, Record, Step, chapters};
+use super::record::{Chapter, Moment, Record, Step, Withheld, chapters};
 use driftline_protocol::chronicle::Checksum;
 use driftline_text::{Document, Id, StreamId};
 use std::collections::VecDeque;
@@ -27,8 +27,13 @@ impl Leg {
 }
 
 /// `records` come newest first, and lead to the `newest` chapter.
-pub fn legs(newest: Chapter, records: impl Iterator<Item = Record>) -> impl Iterator<Item = Leg> {
-    let (mut chapters, mut wanted, mut earlier, mut known) = (chapters(records).peekable(), newest.after, 0, [0u64; 2]);
+pub fn legs(
+    newest: Chapter,
+    records: impl Iterator<Item = Record>,
+    admitted: &[Withheld],
+) -> impl Iterator<Item = Leg> {
+    let (mut chapters, mut wanted, mut earlier, mut known) =
+        (chapters(records, admitted).peekable(), newest.after, 0, [0u64; 2]);
     let mut ahead = VecDeque::from([newest]);
     std::iter::from_fn(move || {
         let Some(chapter) = ahead.pop_front().or_else(|| chapters.next_if(|it| it.after == wanted)) else {

@@ -53,10 +53,20 @@ pub struct Dated {
     pub follows_a_gap: bool,
 }
 
-/// If it `erases`, the chapter begins after all that the orders cover.
-pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, times: Times) -> Dated {
-    let Shown { mut copy, next, reach, erasure, .. } = shown;
+/// How much of what is shown a chapter has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    All,
+    /// It ends with the last change that the orders to erase cover.
+    Erased,
+    /// It begins there.
+    AfterTheErased,
+}
+
+pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent, times: Times) -> Dated {
+    let (Shown { mut copy, next, reach, erasure, .. }, erases) = (shown, extent == Extent::AfterTheErased);
     let (matches, is_newer_base) = (Matches::of(stamps, &copy), copy.level > progress.told.level);
+    let is_untold_base = is_newer_base && copy.level > progress.excused && times.started >= progress.told_ms;
     let mut told = Told { level: reach, tips: tips_of(next.as_ref().unwrap_or(&copy)) };
     // A crash can undo a compaction, and its changes must not pass for new ones then.
     let compacted =
@@ -70,7 +80,10 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
     let horizon = Some(unseen.max(times.started)).filter(|&it| it >= progress.told_ms).unwrap_or(times.now);
     let is_sure = |id: &Id| {
         let moment = stamp_of(id).map(|at| stamps[at].moment);
-        moment.is_some_and(|it| on_this_base.map_or(it.earliest_ms() >= horizon, |found| it.serial > found.serial))
+        match on_this_base {
+            Some(found) => moment.map_or(!is_within(&found.told.tips, *id), |it| it.serial > found.serial),
+            None => moment.is_some_and(|it| it.earliest_ms() >= horizon),
+        }
     };
     let erases_all = erases && erasure.unbounded.is_some_and(|it| !progress.erasures.contains(&it));
     let known = [0, 1].map(|list| {
@@ -89,12 +102,15 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
     lists.iter_mut().zip(known).for_each(|(list, count)| list.take(count).for_each(|change| player.skip(&change)));
     let before = Checksum::of(&player.text());
     let follows_a_gap = match progress.end {
-        Some(end) => end != before,
+        // A word may have come and gone in a gap, so equal texts do not prove that there was none.
+        Some(end) => end != before || is_untold_base,
         None => is_newer_base || !progress.has_begun && before.bytes > 0,
     };
     // Changes that were shown on another base would give texts on this one that nobody has seen.
     let mut left_out = [0, 1].map(|list| {
-        let covered = if erases || follows_a_gap || progress.end.is_none() { covered[list] } else { 0 };
+        let may_have_a_secret = erases || follows_a_gap || progress.end.is_none();
+        let is_first_erasure = extent == Extent::Erased && progress.erasures.is_empty();
+        let covered = if may_have_a_secret && !is_first_erasure { covered[list] } else { 0 };
         covered
             .max(older_than_the_base[list])
             .max(if follows_a_gap && is_newer_base { unsure[list] } else { 0 })
@@ -116,6 +132,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
     let (mut next_stamp, mut left, mut is_past_the_start) = (0, Some(0), progress.end.is_some());
     let pass = |draft: &mut Draft, lost: &[Stamp], until: u64| {
         for Stamp { change, moment, .. } in lost.iter().filter(|it| it.count.is_some()) {
+            let horizon = on_this_base.filter(|it| moment.serial <= it.serial).map_or(horizon, |it| it.at_ms);
             let latest = if change.is_some() { until.min(horizon).max(moment.at_ms()) } else { moment.at_ms() };
             if latest > moment.earliest_ms() {
                 draft.begin(moment.spanning(moment.earliest_ms(), latest));
@@ -124,11 +141,13 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
         }
     };
     let mut unstamped = Typing::default();
-    loop {
+    let mut to_cover = [0, 1].map(|list| covered[list].saturating_sub(known[list]));
+    while extent != Extent::Erased || to_cover != [0, 0] || left_out != [0, 0] {
         let heads = [0, 1].map(|list| lists[list].peek().map(|it| (stamp_of(&it.span().start), list)));
         let Some((stamp, list)) = heads.into_iter().flatten().min() else { break };
         let change = lists[list].next().expect("it has a head");
         let arrival = Arrival::of(&change);
+        to_cover[list] = to_cover[list].saturating_sub(1);
         if let Some(at) = stamp.filter(|&at| at >= next_stamp) {
             pass(&mut draft, &stamps[next_stamp..at], time_of(stamp));
             draft.begin(stamps[at].moment);
@@ -141,6 +160,12 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
         } else if left.map_or(arrival.is_key, |left| left > 0) {
             left = left.map(|left| left - 1);
         } else {
+            if let Some(start) = on_this_base.filter(|it| !is_within(&it.told.tips, arrival.change)) {
+                // It came after that start, and so after all that was stamped before.
+                let count = stamps[next_stamp..].iter().take_while(|it| it.moment.serial <= start.serial).count();
+                pass(&mut draft, &stamps[next_stamp..][..count], start.at_ms);
+                next_stamp += count;
+            }
             let latest = time_of(matches.next_from(next_stamp));
             let (earliest, latest) = match draft.sure_ms {
                 sure if !is_past_the_start && is_within(&progress.told.tips, arrival.change) => (0, sure),
@@ -170,8 +195,10 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
             (chapter.earlier, chapter.since_ms) = (moment.serial.max(earlier), moment.at_ms().max(since_ms));
         }
     }
-    pass(&mut draft, &stamps[next_stamp..], times.now);
-    if let Some(next) = next {
+    if extent != Extent::Erased {
+        pass(&mut draft, &stamps[next_stamp..], times.now);
+    }
+    if let Some(next) = next.filter(|_| extent != Extent::Erased) {
         draft.begin(progress.next_moment(times).beginning_a_version(true));
         player.turn_to(next.finish(), |step| draft.add(step));
     }

@@ -5,6 +5,7 @@ use super::frames::{self, Place};
 use super::record::{DocKey, Progress, Record};
 use super::timeline::{Timeline, era_of};
 use crate::random;
+use driftline_protocol::change::Index;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
 use std::rc::Rc;
@@ -12,7 +13,7 @@ use std::rc::Rc;
 const NAME: &str = "intake";
 const DRAFT: &str = "intake.new";
 /// The first frame has this key. It holds the batch, when the history began, and since format 10 two more times.
-/// Since format 11, one that follows a jump of the clock also has the [`Timeline`].
+/// Since format 11, it also has a [`Timeline`], which is empty unless the clock has jumped.
 const HEAD: DocKey = 0;
 /// Room for more than this is given back after a write.
 const USUAL_WRITE_BYTES: usize = 64 << 10;
@@ -39,8 +40,12 @@ pub struct Intake {
     pub timeline: Timeline,
     /// What has been added since it was begun.
     pub new_bytes: u64,
+    /// It was found damaged, or missing.
+    pub may_lack_records: bool,
     /// Only a build of format 9 had written to it.
     pub is_old: bool,
+    /// Or of format 10.
+    pub lacks_compactions: bool,
 }
 
 impl Intake {
@@ -63,15 +68,16 @@ impl Intake {
                     ((intake.batch, intake.begun_ms), has_head, intake.is_old) = (head, true, rest.is_empty());
                     let (times, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
                     (intake.damaged_ms, intake.complete_ms) = times;
-                    if let Ok(timeline) = postcard::from_bytes(rest) {
+                    intake.lacks_compactions = rest.is_empty();
+                    if let Some(timeline) = postcard::from_bytes(rest).ok().filter(|it| *it != Timeline::default()) {
                         (intake.timeline, has_timeline) = (timeline, true);
                     } else if !has_timeline && era_of(intake.complete_ms) == 0 {
                         intake.timeline = Timeline::unbroken(intake.begun_ms, intake.complete_ms);
                     }
                     intake.timeline.extend_to(intake.complete_ms);
                 } else if let Ok(record) = postcard::from_bytes::<Record>(contents) {
-                    record.times().into_iter().for_each(|time| intake.timeline.witness(time));
-                    visit(key, &record);
+                    record.parts().iter().flat_map(Record::times).for_each(|time| intake.timeline.witness(time));
+                    record.parts().iter().for_each(|it| visit(key, it));
                     if is_read_back(&record) {
                         intake.places.entry(key).or_default().push(place);
                     }
@@ -82,6 +88,7 @@ impl Intake {
         }
         if !has_head || !has_timeline && era_of(intake.timeline.latest()) > 0 {
             recall(&mut intake.timeline)?;
+            intake.timeline.begin_at_any_time();
         }
         let has_jumped = intake.timeline.advance(wall_ms, None);
         let (now_ms, is_damaged) = (intake.timeline.latest(), sound_bytes < intake.written);
@@ -91,7 +98,8 @@ impl Intake {
         if is_damaged {
             intake.damaged_ms = intake.damaged_ms.max(now_ms);
         }
-        if !has_head || intake.is_old || is_damaged || has_jumped {
+        intake.may_lack_records = is_damaged || !has_head;
+        if intake.may_lack_records || intake.is_old || has_jumped {
             intake.push_head_with_timeline();
         }
         Ok(intake)
@@ -113,26 +121,28 @@ impl Intake {
             complete_ms: 0,
             timeline: Timeline::default(),
             new_bytes,
+            may_lack_records: false,
             is_old: false,
+            lacks_compactions: false,
         }
     }
 
     /// The last one counts.
     pub fn push_head(&mut self) {
-        self.push_head_with(&[]);
+        self.push_head_with(Timeline::default());
     }
 
     pub fn push_head_with_timeline(&mut self) {
         match self.timeline.is_unbroken_since(self.begun_ms) {
             true => self.push_head(),
-            false => self.push_head_with(&encode(&self.timeline)),
+            false => self.push_head_with(self.timeline.clone()),
         }
     }
 
-    fn push_head_with(&mut self, more: &[u8]) {
+    fn push_head_with(&mut self, timeline: Timeline) {
         let start = self.unwritten.len();
-        let head = encode(&(self.batch, self.begun_ms, self.damaged_ms, self.complete_ms));
-        frames::push(&mut self.unwritten, HEAD, &[&head, more].concat());
+        let head = encode(&(self.batch, self.begun_ms, self.damaged_ms, self.complete_ms, timeline));
+        frames::push(&mut self.unwritten, HEAD, &head);
         self.new_bytes += (self.unwritten.len() - start) as u64;
     }
 
@@ -176,7 +186,15 @@ impl Intake {
             Some(start) => decode(&self.unwritten[start as usize..][..place.len as usize]),
             None => decode(&frames::read(self.file.as_deref()?, place).ok()?),
         };
-        self.places.get(&key).into_iter().flatten().filter_map(read).collect()
+        let mut all = Vec::new();
+        for record in self.places.get(&key).into_iter().flatten().filter_map(read) {
+            match record {
+                Record::Expired(_, kept) => all.extend([Record::Erased(0, Index(0))].into_iter().chain(kept)),
+                Record::Together(records) => all.extend(records),
+                other => all.push(other),
+            }
+        }
+        all
     }
 
     /// After a failure, the next call writes the same bytes to the same place.
@@ -217,7 +235,7 @@ impl Intake {
             ..Intake::empty(self.folder.clone(), self.begun_ms)
         };
         next.push_head_with_timeline();
-        documents.iter().for_each(|(&key, progress)| next.push(key, &Record::Progress(Box::new(progress.clone()))));
+        documents.iter().for_each(|(&key, progress)| progress.records().for_each(|record| next.push(key, &record)));
         let done = next.write().and_then(|()| next.sync()).and_then(|()| self.folder.rename(DRAFT, NAME));
         done.inspect_err(|_| drop(self.folder.remove(DRAFT)))?;
         *self = Intake { new_bytes: 0, has_durable_name: false, ..next };
@@ -229,7 +247,13 @@ impl Intake {
 fn is_read_back(record: &Record) -> bool {
     matches!(
         record,
-        Record::Chapter(..) | Record::Spilled(_) | Record::OldChapter(..) | Record::Undone(_) | Record::Erased(..)
+        Record::Chapter(..)
+            | Record::Spilled(_)
+            | Record::OldChapter(..)
+            | Record::Undone(_)
+            | Record::Erased(..)
+            | Record::Expired(..)
+            | Record::Together(_)
     )
 }
 

@@ -2,7 +2,7 @@
 
 use super::backwards::{Leg, legs};
 use super::difference::Difference;
-use super::record::{Chapter, Moment, Record};
+use super::record::{Chapter, Moment, Record, Withheld};
 use super::shelves::Shelf;
 use super::timeline::{Timeline, on_the_clock};
 use super::weave::{Deed, Point, Weave};
@@ -114,12 +114,22 @@ pub struct Past {
     pub(super) records: Vec<Record>,
     pub(super) shelf: Option<Shelf>,
     pub(super) timeline: Timeline,
+    pub(super) withheld: Vec<Withheld>,
+    /// Those that are read all the same.
+    pub(super) admitted: Vec<Withheld>,
 }
 
 impl Past {
+    /// From now on it reads what these peers have lately had erased, if that has been withheld here.
+    pub fn disregard_erasures_by(&mut self, thieves: &[PeerId]) {
+        while let Some(last) = self.withheld.pop_if(|it| it.authors.iter().any(|author| thieves.contains(author))) {
+            self.admitted.push(last);
+        }
+    }
+
     fn legs(&mut self) -> impl Iterator<Item = Leg> {
         let shelved = self.shelf.iter_mut().flat_map(Shelf::records);
-        legs(self.newest.clone(), self.records.iter().rev().cloned().chain(shelved))
+        legs(self.newest.clone(), self.records.iter().rev().cloned().chain(shelved), &self.admitted)
     }
 
     /// Newest first. It reads only as far back as it is asked.
@@ -133,7 +143,8 @@ impl Past {
 
     fn versions_on_the_timeline(&mut self) -> impl Iterator<Item = Version> {
         // Moments wait here until no leg can have a later one.
-        let (mut legs, mut waiting, mut earlier) = (self.legs().fuse(), BTreeMap::<u64, Draft>::new(), u64::MAX);
+        let (mut legs, mut waiting, mut earlier) =
+            (self.legs().fuse().peekable(), BTreeMap::<u64, Draft>::new(), u64::MAX);
         let (mut open, mut origin, mut begins_empty, mut is_read) = (None::<Draft>, None, false, false);
         std::iter::from_fn(move || {
             loop {
@@ -159,7 +170,14 @@ impl Past {
                         .filter(|_| !begins_empty)
                         .map(|(serial, at): (u64, u64)| (serial.min(first.serial - 1), at));
                     return Some(version);
-                } else if let Some(leg) = legs.next() {
+                } else if let Some(mut leg) = legs.next() {
+                    if let (Leg::Chapter(chapter), Some(Leg::Gap { moment: gap, .. })) = (&mut leg, legs.peek_mut()) {
+                        // The chapters before could not be read when it was written, and have some of these changes too.
+                        let since_ms = chapter.since_ms;
+                        let older =
+                            chapter.moments.extract_if(.., |(it, _)| (it.earliest_ms(), it.at_ms()) == (0, since_ms));
+                        *gap = older.last().map_or(*gap, |(last, _)| gap.following(last.serial - 1));
+                    }
                     earlier = leg.earlier();
                     origin = Some((
                         earlier,

@@ -28,6 +28,13 @@ impl Progress {
         progress
     }
 
+    /// The fewest that add up to it.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let excused = (self.excused > self.told.level).then_some(Record::MayBeCompacted(self.excused));
+        let withheld = self.withheld.iter().cloned().map(Record::Withheld);
+        std::iter::once(Record::Progress(Box::new(self.clone()))).chain(excused).chain(withheld)
+    }
+
     pub fn apply(&mut self, record: &Record) {
         match record {
             Record::OldProgress(old) => *self = (&**old).into(),
@@ -43,7 +50,11 @@ impl Progress {
                 // Its first version must not have the id of one that is gone.
                 self.recorded = self.recorded.following(self.recorded.serial);
                 (self.end, self.erasures, self.has_begun, self.bytes_since_text) = (None, vec![*order], false, None);
+                self.withheld.clear();
             }
+            Record::Together(all) => all.iter().for_each(|it| self.apply(it)),
+            Record::Withheld(it) => self.withheld.push(it.clone()),
+            Record::Expired(at_ms, _) => self.withheld.retain(|it| it.at_ms > *at_ms),
             Record::Seen(serial) => (self.seen, self.last_serial) = (Some(*serial), self.last_serial.max(*serial)),
             Record::Progress(progress) => self.clone_from(progress),
             Record::Stamp(stamp) => {
@@ -63,6 +74,10 @@ impl Progress {
             Record::Spilled(_) => (self.stamps, self.has_spilled) = (Vec::new(), true),
             Record::Filed(moment, is_trashed) => self.filings.push((*moment, *is_trashed)),
             Record::Found(found) => self.found.push(found.clone()),
+            Record::Compacted(from, to) if *from <= self.told.level => self.told.level = self.told.level.max(*to),
+            // A chapter before it is lost.
+            Record::Compacted(..) => {}
+            Record::MayBeCompacted(level) => self.excused = *level,
         }
         self.last_serial = self.last_serial.max(self.recorded.serial);
     }

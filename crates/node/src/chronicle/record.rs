@@ -115,6 +115,7 @@ impl Chapter {
 }
 
 /// What stays in memory about one document. [`progress`](super::progress) has its methods.
+/// The fields that are skipped have [records of their own](Progress::records).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     pub stamps: Vec<Stamp>,
@@ -139,6 +140,21 @@ pub struct Progress {
     pub found: Vec<Found>,
     /// From when on it was in the trash, or not.
     pub filings: Vec<(Moment, bool)>,
+    /// A base up to this level is no sign of a gap, since builds before format 11 did not tell of every compaction.
+    #[serde(skip)]
+    pub excused: Index,
+    /// Oldest first.
+    #[serde(skip)]
+    pub withheld: Vec<Withheld>,
+}
+
+/// Chapters that an erasure has hidden, and that stay for a while in case a thief has ordered it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withheld {
+    pub at_ms: u64,
+    pub authors: Vec<PeerId>,
+    /// Their [`Chapter::erasures`].
+    pub erasures: Vec<u64>,
 }
 
 /// What a start has found. Whatever notes were lost before it, the doubt ends there.
@@ -180,30 +196,60 @@ pub enum Record {
     Spilled(Vec<Stamp>),
     Filed(Moment, bool),
     Found(Found),
+    /// The copy can rise from the first level to the second, by changes that chapters have.
+    Compacted(Index, Index),
+    /// See [`Progress::excused`].
+    MayBeCompacted(Index),
+    Withheld(Withheld),
+    /// What was withheld up to this time is to be forgotten. It stands for `Erased` and then these records, which stay.
+    Expired(u64, Vec<Record>),
+    /// No crash parts these.
+    Together(Vec<Record>),
 }
 
 impl Record {
+    /// Itself, unless it only holds others together.
+    pub fn parts(&self) -> &[Record] {
+        if let Record::Together(all) = self { all } else { std::slice::from_ref(self) }
+    }
+
     /// Some at which the peer has run.
     pub fn times(&self) -> Vec<u64> {
         match self {
             Record::Stamp(Stamp { moment, .. }) | Record::Filed(moment, _) => vec![moment.at_ms()],
-            Record::Chapter(it, _) => it.moments.iter().map(|(moment, _)| moment.at_ms()).chain([it.told_ms]).collect(),
-            Record::Progress(it) => it.stamps.iter().map(|stamp| stamp.moment.at_ms()).chain([it.told_ms]).collect(),
+            Record::Chapter(it, _) => {
+                it.moments.iter().map(|it| it.0.at_ms()).chain([it.since_ms, it.told_ms]).collect()
+            }
+            Record::Progress(it) => {
+                let moments = it.stamps.iter().map(|it| it.moment).chain(it.filings.iter().map(|it| it.0));
+                moments.chain([it.recorded]).map(Moment::at_ms).chain([it.told_ms]).collect()
+            }
             Record::Begun(at_ms, _) | Record::Found(Found { at_ms, .. }) => vec![*at_ms],
             _ => Vec::new(),
         }
     }
 }
 
-/// The chapters among these records, back to an erasure.
-pub fn chapters(newest_first: impl Iterator<Item = Record>) -> impl Iterator<Item = Chapter> {
-    let kept = format_9::without_undone(newest_first.take_while(|record| !matches!(record, Record::Erased(..))));
-    // Damage may have taken the record of an erasure, but the chapters on its two sides name different orders.
+/// These records back to an erasure, unless the chapters beyond that are among the `admitted`.
+pub fn back_to_an_erasure(
+    newest_first: impl Iterator<Item = Record>,
+    admitted: &[Withheld],
+) -> impl Iterator<Item = Record> {
+    // The chapters on the two sides of an erasure name different orders. That shows it even if damage has taken its record.
     let mut orders = None;
-    let kept = kept.take_while(move |record| match record {
-        Record::Chapter(chapter, _) => *orders.get_or_insert_with(|| chapter.erasures.clone()) == chapter.erasures,
+    newest_first.take_while(move |record| match record {
+        Record::Chapter(Chapter { erasures, .. }, _) => {
+            orders.get_or_insert_with(|| erasures.clone()) == erasures
+                || admitted.iter().any(|it| it.erasures == *erasures)
+        }
+        Record::Erased(..) => false,
         _ => true,
-    });
+    })
+}
+
+/// The chapters among those.
+pub fn chapters(newest_first: impl Iterator<Item = Record>, admitted: &[Withheld]) -> impl Iterator<Item = Chapter> {
+    let kept = format_9::without_undone(back_to_an_erasure(newest_first, admitted));
     let mut later = u64::MAX;
     kept.filter_map(move |record| match record {
         // It could not be read when the later ones were written, so those tell its changes again.

@@ -1,11 +1,13 @@
 //! What the history's thread does: it turns the peer's notes into records, and decides when to write, sync and shelve them.
 
-use super::dating::{Dated, date};
+use super::dating::{Dated, Extent, date};
 use super::files::Folder;
 use super::intake::Intake;
 use super::past::{Past, VersionId};
 use super::progress::Times;
-use super::record::{Chapter, DocKey, Found, Moment, Progress, Record, Stamp, Told, chapters, key_of};
+use super::record::{
+    Chapter, DocKey, Found, Moment, Progress, Record, Stamp, Told, Withheld, back_to_an_erasure, chapters, key_of,
+};
 use super::shelves::{Shelf, Shelves};
 use super::stamping::Typing;
 use super::timeline::{Reading, on_the_clock};
@@ -27,6 +29,8 @@ const MOST_UNWRITTEN_BYTES: usize = 4 << 20;
 const MOST_STAMPS: usize = 32_000;
 /// Stamps that come within this time share a sync.
 const STAMPS_WAIT: Duration = Duration::from_secs(3);
+/// For so long, an operator can undo the erasure of another who turns out to be a thief.
+const WITHHELD_MS: u64 = 7 * 86_400_000;
 /// Between two tries after a failure.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -54,6 +58,8 @@ pub struct Recorder {
     /// The files still have something that is to be forgotten.
     owes_erasure: bool,
     next_erasure: Instant,
+    /// When to look at what is withheld.
+    next_expiry_ms: u64,
     /// The shelves may exceed the cap.
     owes_trim: bool,
     /// Notes have come since the intake's head was last written.
@@ -71,10 +77,10 @@ impl Recorder {
         let intake = Intake::open(folder, started.wall_ms, recall, |key, record| {
             documents.entry(key).or_default().apply(record);
             undone.extend(matches!(record, Record::Undone(_)).then_some(key));
-            owes_erasure |= matches!(record, Record::Erased(..));
+            owes_erasure |= matches!(record, Record::Erased(..) | Record::Expired(..));
         })?;
         documents.extend(intake.progress_of(&undone));
-        Ok(Recorder {
+        let mut recorder = Recorder {
             typing: FxHashMap::default(),
             open_stamps: FxHashMap::default(),
             uptime_ms: started.uptime_ms,
@@ -88,12 +94,32 @@ impl Recorder {
             // The last run may have been killed before its sync.
             next_sync: Some(clock()),
             owes_erasure,
+            next_expiry_ms: 0,
             owes_trim: true,
             owes_head: false,
             next_erasure: clock(),
             clock,
             retry: None,
-        })
+        };
+        if recorder.intake.may_lack_records {
+            recorder.make_up_for_damage()?;
+        }
+        Ok(recorder)
+    }
+
+    /// Later, a shelf that failed to open would pass for an empty one, and its versions would be told again.
+    fn make_up_for_damage(&mut self) -> io::Result<()> {
+        for key in self.shelves.keys()? {
+            if self.progress(key).end.is_none() {
+                self.doubt_the_trash(key, false, self.started_ms);
+                self.recover_progress_from(self.shelves.open(key, self.intake.batch)?, key);
+            }
+        }
+        // What was withheld must go in the end, even if the record of that is lost.
+        let unknown = Withheld { at_ms: self.started_ms, authors: Vec::new(), erasures: Vec::new() };
+        let erased = self.documents.values_mut().filter(|it| !it.erasures.is_empty() && it.withheld.is_empty());
+        erased.for_each(|it| it.withheld.push(unknown.clone()));
+        Ok(())
     }
 
     /// The time that the other methods take. Readings must come in the order in which they were made.
@@ -139,6 +165,11 @@ impl Recorder {
                 }
                 self.take_shown(now_ms, *shown);
             }
+            Note::Compacted(doc, from, to) => {
+                if (from..to).contains(&self.progress(key_of(&doc)).told.level) {
+                    self.record(key_of(&doc), Record::Compacted(from, to));
+                }
+            }
             Note::Unreadable(doc) => self.note_unknown(key_of(&doc), now),
             Note::Filed(docs) => {
                 docs.into_iter().for_each(|(doc, is_trashed)| self.file(key_of(&doc), is_trashed, now))
@@ -166,23 +197,30 @@ impl Recorder {
         let last_of = |it: &Progress| it.stamps.last().map_or(it.told_ms, |stamp| stamp.moment.at_ms());
         let last_ms = self.documents.values().map(last_of).max().unwrap_or(0);
         let (is_old, begun_ms) = (std::mem::take(&mut self.intake.is_old), self.intake.begun_ms);
-        let since_ms = self.intake.complete_ms + 1;
+        let (since_ms, lacks_compactions) =
+            (self.intake.complete_ms + 1, std::mem::take(&mut self.intake.lacks_compactions));
         let since = |then: u64| Moment::default().spanning(then.min(now_ms), now_ms);
         self.started_ms = now_ms;
+        if !docs.is_empty() && self.documents.is_empty() {
+            // The peer is older than its history.
+            self.intake.timeline.begin_at_any_time();
+            self.intake.push_head_with_timeline();
+        }
         // A document that the disk has lost is no longer in its trash, and no note will say so if it comes back live.
         let mut trash = BTreeMap::from_iter(self.documents.keys().map(|&key| (key, false)));
         for Held { doc, level, tips, is_trashed } in docs {
             let key = key_of(&doc);
+            if lacks_compactions && self.progress(key).end.is_some() && level > self.progress(key).told.level {
+                self.record(key, Record::MayBeCompacted(level));
+            }
             let progress = self.progress(key);
             let is_new = progress.end.is_none() && !progress.has_begun;
             if is_new && is_old {
                 let at_ms = progress.recorded.at_ms().max(begun_ms);
                 self.record(key, Record::Begun(at_ms, Told { level, tips: Vec::new() }));
             } else if is_new && progress.stamps.is_empty() && !progress.has_spilled {
+                self.doubt_the_trash(key, is_trashed, now_ms);
                 self.record(key, Record::Begun(now_ms, Told { level, tips }));
-                if self.progress(key).filings.is_empty() {
-                    self.record(key, Record::Filed(since(0), is_trashed));
-                }
             } else {
                 let (known, serial) =
                     (progress.found.last().map_or(&progress.told, |it| &it.told), progress.last_serial);
@@ -211,6 +249,13 @@ impl Recorder {
     fn note_unknown(&mut self, key: DocKey, moment: Moment) {
         self.close_stamp(key);
         self.record(key, Record::Stamp(Stamp { change: None, count: Some(0), moment }));
+    }
+
+    /// For a document that is older than all that is known of it.
+    fn doubt_the_trash(&mut self, key: DocKey, is_trashed: bool, until_ms: u64) {
+        if self.progress(key).filings.is_empty() {
+            self.record(key, Record::Filed(Moment::default().spanning(0, until_ms), is_trashed));
+        }
     }
 
     fn file(&mut self, key: DocKey, is_trashed: bool, moment: Moment) {
@@ -286,9 +331,33 @@ impl Recorder {
         self.owes_erasure = true;
     }
 
+    /// Forgets what has been withheld for long enough, and keeps the chapters since.
+    fn expire_withheld(&mut self) {
+        let is_over = |it: &&Withheld| self.intake.timeline.passed_since(it.at_ms) >= WITHHELD_MS;
+        let counts = self.documents.iter().map(|(&key, it)| (key, it.withheld.iter().take_while(is_over).count()));
+        for (key, count) in Vec::from_iter(counts.filter(|(_, count)| *count > 0)) {
+            let Ok(shelf) = self.shelves.open(key, self.intake.batch) else { continue };
+            let (over, later) = self.documents[&key].withheld.split_at(count);
+            let kept = self.read_back_with(shelf, key, |records| Vec::from_iter(back_to_an_erasure(records, later)));
+            self.record(key, Record::Expired(over[count - 1].at_ms, kept.into_iter().rev().collect()));
+            self.owes_erasure = true;
+            if self.intake.unwritten_bytes() > MOST_UNWRITTEN_BYTES {
+                return;
+            }
+        }
+    }
+
     /// Hands `read` the document's records, newest first.
     fn read_back<T>(&self, key: DocKey, read: impl FnOnce(&mut dyn Iterator<Item = Record>) -> T) -> T {
-        let mut shelf = self.shelves.open(key, self.intake.batch);
+        self.read_back_with(self.shelves.open(key, self.intake.batch).unwrap_or(None), key, read)
+    }
+
+    fn read_back_with<T>(
+        &self,
+        mut shelf: Option<Shelf>,
+        key: DocKey,
+        read: impl FnOnce(&mut dyn Iterator<Item = Record>) -> T,
+    ) -> T {
         read(&mut self.intake.records(key).into_iter().rev().chain(shelf.iter_mut().flat_map(Shelf::records)))
     }
 
@@ -305,17 +374,22 @@ impl Recorder {
     fn recover_progress(&mut self, key: DocKey, shown: &Shown) {
         let (progress, first) = (self.progress(key), shown.copy.outline(0).next().map(|(id, _)| id));
         let is_stamped = first.is_none() || progress.has_spilled || progress.stamps.iter().any(|it| it.change == first);
-        if progress.end.is_some() || is_stamped && !progress.has_begun {
-            return;
+        if progress.end.is_none() && (!is_stamped || progress.has_begun) {
+            self.recover_progress_from(self.shelves.open(key, self.intake.batch).unwrap_or(None), key);
         }
+    }
+
+    fn recover_progress_from(&mut self, shelf: Option<Shelf>, key: DocKey) {
         let ends = |it: &Record| matches!(it, Record::Chapter(..) | Record::Erased(..));
-        if let Some(newest @ Record::Chapter(..)) = self.read_back(key, |mut records| (&mut records).find(ends)) {
+        if let Some(newest @ Record::Chapter(..)) =
+            self.read_back_with(shelf, key, |mut records| (&mut records).find(ends))
+        {
             let before = self.progress(key).clone();
             let mut progress = before.clone();
             let begun = Found { at_ms: before.told_ms, since_ms: 0, serial: before.recorded.serial, told: before.told };
             let found = before.has_begun.then_some(begun).into_iter().chain(before.found).collect();
             progress.apply(&newest);
-            self.record(key, Record::Progress(Progress { stamps: before.stamps, found, ..progress }.into()));
+            Progress { stamps: before.stamps, found, ..progress }.records().for_each(|it| self.record(key, it));
         }
     }
 
@@ -329,10 +403,13 @@ impl Recorder {
         let has_all = |these: &[u64], those: &[u64]| those.iter().all(|it| these.contains(it));
         let mut obeyed = self.progress(key).erasures.clone();
         if !has_all(&obeyed, &due) {
-            obeyed = self.read_back(key, |records| chapters(records).next()).map_or(obeyed, |it| it.erasures);
+            obeyed = self.read_back(key, |records| chapters(records, &[]).next()).map_or(obeyed, |it| it.erasures);
         }
         let (erases, stamps, progress) = (!has_all(&obeyed, &due), self.all_stamps(key), &self.documents[&key]);
-        let Dated { mut chapter, told, text, follows_a_gap } = date(progress, &stamps, shown, erases, times);
+        let authors = shown.erasure.revocable_authors(&obeyed).filter(|_| erases);
+        let withheld = authors.map(|authors| (authors, date(progress, &stamps, shown.clone(), Extent::Erased, times)));
+        let extent = if erases { Extent::AfterTheErased } else { Extent::All };
+        let Dated { mut chapter, told, text, follows_a_gap } = date(progress, &stamps, shown, extent, times);
         let is_news = follows_a_gap
             || is_replaced
             || told.level > progress.told.level
@@ -342,13 +419,24 @@ impl Recorder {
             follows_a_gap && may_predate_orders && obeyed.iter().any(|it| *it != 0 && !due.contains(it));
         let since_ms = chapter.moments.last().map_or(chapter.since_ms, |(moment, _)| moment.at_ms());
         let (earlier, after) = (chapter.latest(), chapter.after);
-        if erases {
-            self.erase(key);
-        }
-        if erases || is_news && !may_be_erased && !self.is_blocked() {
+        if let Some((authors, mut erased)) = withheld {
+            (erased.chapter.erasures, erased.chapter.text) = (obeyed.clone(), Some(erased.text));
+            (chapter.erasures, chapter.text) = (due, Some(text.clone()));
+            chapter.earlier = chapter.earlier.max(erased.chapter.latest());
+            let records = vec![
+                Record::Chapter(erased.chapter, erased.told),
+                Record::Withheld(Withheld { at_ms: now_ms, authors, erasures: obeyed }),
+                Record::Chapter(chapter, told),
+            ];
+            self.record(key, Record::Together(records));
+        } else if erases || is_news && !may_be_erased && !self.is_blocked() {
             chapter.erasures = if erases { due } else { obeyed };
-            chapter.text = self.progress(key).wants_text(&chapter).then(|| text.clone());
-            self.record(key, Record::Chapter(chapter, told));
+            let since = if erases { &Progress::default() } else { &self.documents[&key] };
+            chapter.text = since.wants_text(&chapter).then(|| text.clone());
+            let record = Record::Chapter(chapter, told);
+            // Damage that took only the first would leave the order obeyed, and the secret in the files.
+            self.record(key, if erases { Record::Together(vec![Record::Erased(0, Index(0)), record]) } else { record });
+            self.owes_erasure |= erases;
         } else if is_news {
             self.note_unknown(key, Moment::at_serial(now_ms));
         }
@@ -365,9 +453,10 @@ impl Recorder {
             (progress.seen.map(VersionId), waiting.iter().any(|it| !progress.erasures.contains(it)));
         let (records, shelf) = match is_being_erased {
             true => (Vec::new(), None),
-            false => (self.intake.records(key), self.shelves.open(key, self.intake.batch)),
+            false => (self.intake.records(key), self.shelves.open(key, self.intake.batch).unwrap_or(None)),
         };
-        Past { text, revision, seen, is_being_erased, newest, records, shelf, timeline: self.intake.timeline.clone() }
+        let (timeline, withheld) = (self.intake.timeline.clone(), self.progress(key).withheld.clone());
+        Past { text, revision, seen, is_being_erased, newest, records, shelf, timeline, withheld, admitted: Vec::new() }
     }
 
     pub fn look(&mut self, now_ms: u64, doc: &str) -> Option<VersionId> {
@@ -389,6 +478,10 @@ impl Recorder {
     /// Writes what has come. It leaves nothing for later if this `is_last`.
     pub fn write(&mut self, is_last: bool) {
         self.close_stamps();
+        if self.intake.timeline.latest() >= self.next_expiry_ms {
+            self.next_expiry_ms = self.intake.timeline.latest() + PAUSE.as_millis() as u64;
+            self.expire_withheld();
+        }
         if is_last && self.intake.complete_ms < self.intake.timeline.latest() {
             // The next start must know how far the clock had got.
             (self.intake.complete_ms, self.owes_head) = (self.intake.timeline.latest(), false);

@@ -14,7 +14,7 @@ use std::rc::Rc;
 const SHELVES: u64 = 64;
 const DRAFT: &str = "shelf.new";
 
-fn name_of(key: DocKey) -> String {
+pub fn name_of(key: DocKey) -> String {
     format!("shelf-{:02}", key % SHELVES)
 }
 
@@ -97,21 +97,32 @@ impl Shelves {
         Ok(())
     }
 
-    /// Adds the times of all that they have. It reads every shelf.
-    pub fn recall(&self, timeline: &mut Timeline) -> io::Result<()> {
+    /// Reads every shelf.
+    fn scan(&self, mut visit: impl FnMut(DocKey, &[u8])) -> io::Result<()> {
         for name in (0..SHELVES).map(name_of) {
             let Some(file) = self.folder.open(&name)? else { continue };
-            frames::scan(&*file, file.bytes()?, |_, _, contents| {
-                decompress(contents).iter().flatten().flat_map(Record::times).for_each(|time| timeline.witness(time));
-            })?;
+            frames::scan(&*file, file.bytes()?, |key, _, contents| visit(key, contents))?;
         }
         Ok(())
     }
 
+    /// The documents that have anything here.
+    pub fn keys(&self) -> io::Result<BTreeSet<DocKey>> {
+        let mut keys = BTreeSet::new();
+        self.scan(|key, _| _ = keys.insert(key)).map(|()| keys)
+    }
+
+    /// Adds the times of all that they have.
+    pub fn recall(&self, timeline: &mut Timeline) -> io::Result<()> {
+        self.scan(|_, it| {
+            decompress(it).iter().flatten().flat_map(Record::times).for_each(|time| timeline.witness(time))
+        })
+    }
+
     /// As it is now, whatever is done to it later. What it has of the `batch` that is still in the intake is left out.
-    pub fn open(&self, key: DocKey, batch: u64) -> Option<Shelf> {
-        let file = self.folder.open(&name_of(key)).ok()??;
-        Some(Shelf { len: file.bytes().ok()?, file, key, batch, places: None })
+    pub fn open(&self, key: DocKey, batch: u64) -> io::Result<Option<Shelf>> {
+        let Some(file) = self.folder.open(&name_of(key))? else { return Ok(None) };
+        Ok(Some(Shelf { len: file.bytes()?, file, key, batch, places: None }))
     }
 }
 

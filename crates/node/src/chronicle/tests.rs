@@ -369,12 +369,14 @@ fn a_change_whose_stamp_a_kill_has_taken_came_after_all_that_was_written_of_any_
     assert_eq!(past.compare(Point::Before(last_note + 1), Point::Now).unwrap().old_text(), "Day 1.\n");
 }
 
-/// A compaction tells nothing if no change has come since the last, though it raises the base's level.
+/// If no change has come since the last, a compaction tells only that it raises the base's level.
 #[test]
 fn a_voyage_that_arrives_after_an_untold_compaction_and_before_a_kill_keeps_its_versions() {
     let mut desk = Desk::new(15, "", 1 << 30);
     desk.edit(1, 0, 0, "Day 1.\n");
     desk.compact(1);
+    desk.recorder.take(desk.now, Note::Compacted("log".into(), desk.base.1, Index(desk.base.1.0 + 1)));
+    desk.recorder.write(false);
     desk.edit(2, 7, 0, "At sea.\n");
     desk.edit(2, 7, 8, "");
     desk.base.1.0 += 1;
@@ -406,4 +408,35 @@ fn a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses() {
         let expected = if author == 1 { Ok("Set 45 psi.\n".into()) } else { Err(typed.into()) };
         assert_eq!(patches.map(|it| spliced(&desk.text, &it[0])), expected);
     }
+}
+
+#[test]
+fn a_gap_is_noticed_though_both_its_ends_read_the_same() {
+    let mut desk = Desk::new(16, "", 1 << 30);
+    desk.edit(1, 0, 0, "Do open valve 3.");
+    desk.compact(1);
+    desk.edit(1, 3, 0, "not ");
+    desk.edit(1, 3, 4, "");
+    desk.compact_untold(2);
+    desk.kill();
+    assert!(desk.past().compare(Point::Before(desk.now - 500), Point::Now).is_err());
+}
+
+#[test]
+fn versions_are_listed_once_though_damage_and_a_failed_open_come_together() {
+    let mut desk = Desk::new(17, "", 32 << 10);
+    desk.restart();
+    while desk.files().len() < 2 {
+        desk.edit_at_random();
+        desk.past();
+        desk.recorder.write(false);
+    }
+    let (shelves, intake): (Vec<_>, _) = desk.files().into_iter().partition(|it| !it.ends_with("intake"));
+    fs::write(&intake[0], "").unwrap();
+    desk.kill();
+    let aside = desk.home.path().join("aside");
+    fs::rename(&shelves[0], &aside).and_then(|()| fs::create_dir(&shelves[0])).unwrap();
+    desk.past();
+    fs::remove_dir(&shelves[0]).and_then(|()| fs::rename(&aside, &shelves[0])).unwrap();
+    desk.assert_has_every_text();
 }

@@ -9,6 +9,7 @@ mod replay;
 pub use replay::{Player, Recording, Step};
 
 use crate::change::{Change, DocId, Index};
+use crate::identity::PeerId;
 use crate::naming::{Identity, is_hidden};
 use driftline_text::Id;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub enum Note {
     Arrived(Arc<str>, Arrival),
     /// The visible copy is about to be compacted or replaced, or its history is to be erased.
     Shown(Box<Shown>),
+    /// Changes that have all been told are about to be compacted, which can raise the first [`Recording::level`] to the second.
+    Compacted(Arc<str>, Index, Index),
     /// Until now this document could not be read.
     Unreadable(Arc<str>),
     /// These documents have gone into the trash on this peer, or come out if false, all at one time.
@@ -117,9 +120,18 @@ pub struct Erasure {
     pub tips: Vec<Id>,
     /// One of those that are due, which does not say what its author had.
     pub unbounded: Option<u64>,
+    /// Those that are due and whose authors this peer's user could revoke, each with that author. It may be a thief.
+    pub revocable: Vec<(u64, PeerId)>,
 }
 
 impl Erasure {
+    /// The authors of the due orders that are yet to be obeyed, if all of those are [revocable](Erasure::revocable).
+    pub fn revocable_authors(&self, obeyed: &[u64]) -> Option<Vec<PeerId>> {
+        let new = self.revocable.iter().filter(|(order, _)| !obeyed.contains(order));
+        let are_all = self.due.iter().all(|it| obeyed.contains(it) || new.clone().any(|(order, _)| order == it));
+        are_all.then(|| new.map(|&(_, author)| author).collect())
+    }
+
     /// Whether the author of an order may have had this change. A cut has only changes of an older basis.
     pub fn may_cover(&self, change: Id, basis: Index) -> bool {
         basis < self.level || is_within(&self.tips, change)
@@ -180,7 +192,7 @@ impl Chronicler {
     }
 
     pub fn tell(&mut self, note: Note) {
-        self.is_unflushed |= matches!(note, Note::Shown(_));
+        self.is_unflushed |= matches!(note, Note::Shown(_) | Note::Compacted(..));
         if let Some(sink) = &mut self.sink {
             sink(note);
         }

@@ -81,13 +81,15 @@ pub fn shown_now(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option
 
 /// Must come before a compaction.
 pub(super) fn tell_of_compaction(env: &mut Env, documents: &mut Documents, doc: DocId) {
-    if env.chronicler.follows(documents.identity(doc))
-        && !documents.catalog[doc].journal.is_empty()
-        && !documents.visible(doc).covers_the_base()
-        && !env.chronicler.set_told(doc, true)
-        && let Some(copy) = recording(env, documents, doc)
-    {
-        let shown = Shown { reach: documents.level(doc).index, ..shown(env, documents, doc, copy, None) };
+    let is_unseen = documents.catalog[doc].journal.is_empty() || documents.visible(doc).covers_the_base();
+    if is_unseen || !env.chronicler.follows(documents.identity(doc)) {
+        return;
+    }
+    let reach = documents.level(doc).index;
+    if env.chronicler.set_told(doc, true) {
+        env.chronicler.tell(Note::Compacted(documents.identity(doc).text(), level_of_visible(documents, doc), reach));
+    } else if let Some(copy) = recording(env, documents, doc) {
+        let shown = Shown { reach, ..shown(env, documents, doc, copy, None) };
         env.chronicler.tell(Note::Shown(shown.into()));
     }
 }

@@ -12,6 +12,7 @@ use crate::change::{DocId, Index, TARGET_BYTES};
 use crate::documents::{Documents, look_at};
 use crate::env::Env;
 use crate::hidden::{self, Line};
+use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
@@ -52,8 +53,9 @@ pub(super) fn edited(env: &mut Env, documents: &mut Documents, names: &mut Names
     all.iter().filter(|(doc, _)| is_edited(env, documents, names, *doc)).map(|&(doc, _)| doc).collect()
 }
 
-/// The documents of which emptying has left nothing here, or which lie outside the folders that are held, each with the id of the line that says so.
-pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(Arc<str>, Id)> {
+/// The documents of which emptying has left nothing here, or which lie outside the folders that are held.
+/// Each has the id of the line that says so, and who deleted it.
+pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(Arc<str>, Id, PeerId)> {
     let is_bare = |doc: DocId| {
         let meta = &documents.catalog[doc];
         meta.base.live_bytes == 0 && meta.journal.is_empty() && !documents.visible(doc).covers_the_base()
@@ -64,7 +66,19 @@ pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(Arc<str>, Id)> 
         place.state() == State::Emptying && !documents.holding.selection().covers(identity)
     });
     let all = all.map(|&(doc, _)| documents.identity(doc)).chain(elsewhere.map(|(identity, _)| identity));
-    all.filter_map(|identity| Some((identity.text(), names.place(identity)?.entries[0].0))).collect()
+    all.filter_map(|it| names.place(it)?.entries.first().map(|(line, entry)| (it.text(), *line, entry.by))).collect()
+}
+
+/// The documents that are no longer in the trash because one of these peers has emptied it of them.
+pub fn emptied_by(env: &mut Env, documents: &mut Documents, names: &mut Names, peers: &[PeerId]) -> Vec<Known> {
+    let mut all = Vec::new();
+    for &(doc, ref entry) in names.not_live(&documents.catalog).iter() {
+        if entry.state == State::Emptying && peers.contains(&entry.by) && !is_edited(env, documents, names, doc) {
+            all.push(names.known(documents.identity(doc)));
+        }
+    }
+    all.retain(|it| names.require_chosen(&it.name).is_ok());
+    all
 }
 
 fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: DocId) -> bool {

@@ -5,6 +5,7 @@ use super::inspector::Inspector;
 use super::replica::Replica;
 use crate::api::{Collision, Known, Trashed};
 use crate::documents::look_at;
+use crate::identity::PeerId;
 use crate::names::{collisions, trash};
 use crate::naming::NAMES_LABEL;
 use driftline_text::Span;
@@ -42,6 +43,12 @@ impl<'a> Registry<'a> {
     pub fn trash(&mut self) -> Vec<Trashed> {
         let Replica { documents, names, .. } = &mut self.0.replica;
         trash::list(&mut self.0.env, documents, names, |_| true).into_iter().map(|(_, it)| it).collect()
+    }
+
+    /// The documents that one of these peers has emptied the trash of.
+    pub fn emptied_by(&mut self, peers: &[PeerId]) -> Vec<Known> {
+        let Replica { documents, names, .. } = &mut self.0.replica;
+        trash::emptied_by(&mut self.0.env, documents, names, peers)
     }
 
     /// What people who were apart have done to names, until someone settles it.

@@ -2,6 +2,7 @@
 
 use crate::chronicle::files::{File, Folder};
 use crate::chronicle::frames;
+use crate::chronicle::record::{DocKey, Record};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::BTreeMap;
 use std::io;
@@ -23,6 +24,11 @@ pub struct State {
     /// After so many more calls, all but reads fail.
     pub calls_left: Option<u32>,
     pub free_bytes: Option<u64>,
+    /// A call, the power or a byte has.
+    pub has_failed: bool,
+    pub most_shelved_bytes: u64,
+    /// The most that one write has added to those.
+    pub largest_shelving_bytes: u64,
 }
 
 impl State {
@@ -32,8 +38,14 @@ impl State {
         files.flat_map(|(_, &file)| self.files[file].bytes.iter().copied()).collect()
     }
 
+    pub fn shelved_bytes(&self) -> u64 {
+        let shelves = self.names.iter().filter(|(name, _)| name.starts_with("shelf-"));
+        shelves.map(|(_, &file)| self.files[file].bytes.len() as u64).sum()
+    }
+
     /// Some of what was appended since the last sync may have reached the disk.
     pub fn cut_the_power(&mut self, rng: &mut SmallRng) {
+        self.has_failed = true;
         if rng.random() {
             self.names.clone_from(&self.synced_names);
         }
@@ -48,6 +60,7 @@ impl State {
     }
 
     pub fn damage(&mut self, rng: &mut SmallRng) {
+        self.has_failed = true;
         for &file in self.names.values() {
             let file = &mut self.files[file];
             let at = rng.random_range(0..=file.bytes.len());
@@ -72,17 +85,39 @@ impl Drive {
 
     /// What all the files say. Compressed bytes would hide some characters, and spell others by chance.
     pub fn unpacked(&self) -> Vec<u8> {
+        let shelved = self.frames("shelf").into_iter().flat_map(|(_, it)| zstd::decode_all(&it[8..]).unwrap());
+        shelved.chain(self.state().bytes("intake")).collect()
+    }
+
+    /// The sound ones of the files whose names begin so.
+    pub fn frames(&self, prefix: &str) -> Vec<(DocKey, Vec<u8>)> {
         let (mut all, names) = (Vec::new(), self.state().names.clone());
-        for file in names.iter().filter(|(name, _)| name.starts_with("shelf")).map(|(_, &it)| Opened(self.clone(), it))
-        {
-            let unpack = |_, _, contents: &[u8]| all.extend(zstd::decode_all(&contents[8..]).unwrap());
-            frames::scan(&file, file.bytes().unwrap(), unpack).unwrap();
+        for (_, &file) in names.iter().filter(|(name, _)| name.starts_with(prefix) && *name != "intake.new") {
+            let file = Opened(self.clone(), file);
+            frames::scan(&file, file.bytes().unwrap(), |key, _, contents| all.push((key, contents.to_vec()))).unwrap();
         }
-        [all, self.state().bytes("intake")].concat()
+        all
+    }
+
+    /// Those of one document in such frames, oldest first.
+    pub fn records(&self, prefix: &str, key: DocKey) -> Vec<Record> {
+        let decode = |(_, contents): (_, Vec<u8>)| match prefix {
+            "intake" => postcard::from_bytes::<Record>(&contents).unwrap().parts().to_vec(),
+            _ => postcard::from_bytes(&zstd::decode_all(&contents[8..]).unwrap()).unwrap(),
+        };
+        // A shelving that has failed can leave the batch that is still in the intake.
+        let head = self.frames("intake").into_iter().find(|(of, _)| *of == 0);
+        let batch = head.map(|(_, it)| postcard::from_bytes::<u64>(&it).unwrap().to_le_bytes());
+        self.frames(prefix)
+            .into_iter()
+            .filter(|(of, it)| *of == key && batch.is_none_or(|batch| !it.starts_with(&batch)))
+            .flat_map(decode)
+            .collect()
     }
 
     fn call(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.state();
+        state.has_failed |= state.calls_left == Some(0);
         if let Some(left) = &mut state.calls_left {
             *left = left.checked_sub(1).ok_or(io::ErrorKind::Other)?;
         }
@@ -138,11 +173,15 @@ impl File for Opened {
     /// One that fails is torn.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let done = self.0.call().map(drop);
-        let (file, len) = (&mut self.0.state().files[self.1], bytes.len() >> usize::from(done.is_err()));
+        let state = &mut *self.0.state();
+        let before = state.shelved_bytes();
+        let (file, len) = (&mut state.files[self.1], bytes.len() >> usize::from(done.is_err()));
         let range = offset as usize..offset as usize + len;
         file.bytes.resize(file.bytes.len().max(range.end), 0);
         file.bad.take_if(|bad| range.contains(bad));
         file.bytes[range].copy_from_slice(&bytes[..len]);
+        state.most_shelved_bytes = state.most_shelved_bytes.max(state.shelved_bytes());
+        state.largest_shelving_bytes = state.largest_shelving_bytes.max(state.shelved_bytes() - before);
         done
     }
 

@@ -38,6 +38,6 @@ Its peer is a model with a base and a journal. Previews, old copies, orders that
 Each is something of which no file has a trace.
 
 - A stay in the trash, or out of it, if the notes of both its ends are lost. Doubting every crash would refuse most restores out of the trash.
-- A clock that was set back, if a crash or damage has taken the note of that, or it was by 100 ms at most. The text of either showing then counts, and an id that the files lack may be used again.
+- A clock that was set back, if a crash or damage has taken the note of that, or it was by 100 ms at most, or twice between two readings. The text of either showing then counts, and an id that the files lack may be used again.
 - The versions of a chapter that damage or the cap has taken, and of those around it from which no full text can be reached. The oracle reads the files to know which those are.
   It also demands that the cap takes only the oldest, only above three quarters of it, and no more than down to two thirds.

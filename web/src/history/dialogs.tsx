@@ -37,6 +37,8 @@ export function EraseDialog({ name, path, onDone, onClose }: Props & { name: str
         Have every laptop forget all earlier versions of <b>{name}</b>? This cannot be undone.
       </p>
       <p class="faint">The present text stays. If a secret has leaked, delete it from that first.</p>
+      <p class="faint">Conflicts lose the words that it no longer has, so settle those first too.</p>
+      <p class="faint">Another operator’s laptop keeps a hidden copy for seven days, unless it is erased there too.</p>
     </Dialog>
   );
 }

@@ -44,9 +44,11 @@ impl History {
         let History { action, doc, version, limit, format } = self;
         if let Some(Action::Erase { doc, yes }) = action {
             let warning = "every peer will forget all earlier versions of this document, and keep its present text";
-            ensure!(yes, "{warning}; delete the secret from that first, and then add `--yes`");
+            ensure!(yes, "{warning}; first delete the secret from that and settle its conflicts, and then add `--yes`");
             peer.delete::<Erased>(&format!("{}/versions", document_path(&doc))).await?;
-            return say("Erased here. Every other peer does the same when it hears of this.");
+            return say(
+                "Erased here. Every other peer does the same when it hears of this.\nAnother operator's laptop keeps a hidden copy for seven days, unless this is run there too.",
+            );
         }
         let path = format!("{}/versions", document_path(&doc.unwrap_or_default()));
         if let Some(id) = version {

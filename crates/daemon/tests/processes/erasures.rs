@@ -4,6 +4,7 @@ use crate::files::write;
 use crate::fleet::join;
 use crate::history::{edit, has, is_cleaned_up, story, this_moment};
 use crate::station::{Station, fleet, until};
+use driftline_node::{hex, random};
 use serde_json::{Value, json};
 
 async fn two_operators(text: &str) -> [Station; 3] {
@@ -75,4 +76,83 @@ async fn another_operator_forgets_a_secret_at_her_own_word_or_after_a_week_and_k
     until("no file has it", async || (!has(&history, "swordfish")).then_some(())).await;
     ada.shows("Day 1.\nDay 2.\n").await;
     assert_eq!(story(&ada).await, [": Day 1.\n", "ada: Day 1.\nDay 2.\n"]);
+}
+
+/// Long enough to be no chance, and with no repetition that packing would hide.
+const SECRET: &str = "qZ7vK2xW9pLm4Rt8";
+
+async fn has_no_trace(station: &Station) {
+    let folders = [station.folder.data(), station.folder.history()];
+    until("no file has it", async || folders.iter().all(|it| !has(it, SECRET)).then_some(())).await;
+    for path in ["/v1/conflicts", "/v1/reports"] {
+        assert!(!station.client().get::<Value>(path).await.unwrap().to_string().contains(SECRET));
+    }
+}
+
+#[tokio::test]
+async fn an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "The password is old, at 45 psi.\n").await;
+    edit(&bo, "log", 16, 3, SECRET).await;
+    edit(&bo, "log", 21 + SECRET.len(), 2, "55").await;
+    let table = bo.folder.data().join("blobs.redb");
+    until("a flush has put it in the table", async || {
+        write(&bo, "readings", &hex(&random::<{ 256 << 10 }>())).await;
+        memchr::memmem::find(&std::fs::read(&table).ok()?, SECRET.as_bytes())
+    })
+    .await;
+    ada.shows(&format!("The password is {SECRET}, at 55 psi.\n")).await;
+    edit(&ada, "log", 16, SECRET.len(), "new").await;
+    ada.says("history erase log --yes");
+    for station in [&ada, &bo] {
+        has_no_trace(station).await;
+    }
+    let readings = bo.read("readings").await.unwrap().text;
+    bo.kill();
+    bo.start_at_sea(["ada"]).await;
+    bo.shows("The password is new, at 55 psi.\n").await;
+    assert!(bo.read("readings").await.unwrap().text == readings && !bo.log().contains("damage"), "{}", bo.log());
+}
+
+#[tokio::test]
+async fn an_erased_secret_leaves_a_conflict_and_a_ships_report() {
+    let [ada, bo, mut ship] = fleet(["ada", "bo", "ship"], "Old.\nThe password is unset today.\n").await;
+    ship.stop();
+    ship.start_at_sea(["ada", "bo"]).await;
+    until("it saves", async || ship.append("voyage", "At sea.\n").await.ok()).await;
+    edit(&ship, "log", 21, 5, SECRET).await;
+    edit(&ada, "log", 21, 5, "none").await;
+    edit(&ada, "log", 0, 4, SECRET).await;
+    ada.says("remove ship");
+    is_cleaned_up(&ada).await;
+    ship.stop();
+    ship.start().await;
+    let quotes = async |station: &Station, path| {
+        until(path, async || {
+            station.client().get::<Value>(path).await.ok().filter(|it| it.to_string().contains(SECRET))
+        })
+        .await
+    };
+    quotes(&ship, "/v1/reports").await;
+    quotes(&ada, "/v1/conflicts").await;
+    ship.reaches("it has caught up", |status| status.confirmed).await;
+
+    // The ship writes beside the secret while that is deleted ashore, so its seal is the last to have it.
+    ship.stop();
+    ship.start_at_sea(["ada", "bo"]).await;
+    until("it saves", async || ship.append("again", "At sea again.\n").await.ok()).await;
+    edit(&ship, "log", SECRET.len(), 0, "x").await;
+    while let Some(position) = ada.read("log").await.unwrap().text.find(SECRET) {
+        edit(&ada, "log", position, SECRET.len(), "").await;
+    }
+    ada.says("history erase log --yes");
+    ship.stop();
+    ship.start().await;
+    for station in [&ada, &bo, &ship] {
+        until("all has met", async || station.read("log").await.ok().filter(|it| it.text.starts_with("x\n"))).await;
+        is_cleaned_up(station).await;
+    }
+    for station in [&ship, &ada, &bo] {
+        has_no_trace(station).await;
+        assert!(station.status().await.conflicts > 0);
+    }
 }

@@ -250,12 +250,13 @@ pub fn back_to_an_erasure(
 /// The chapters among those.
 pub fn chapters(newest_first: impl Iterator<Item = Record>, admitted: &[Withheld]) -> impl Iterator<Item = Chapter> {
     let kept = format_9::without_undone(back_to_an_erasure(newest_first, admitted));
-    let mut later = u64::MAX;
+    let (mut later, mut start) = (u64::MAX, None);
     kept.filter_map(move |record| match record {
         // It could not be read when the later ones were written, so those tell its changes again.
         Record::Chapter(chapter, _) if chapter.latest() > later => None,
+        Record::Chapter(it, _) if start == Some((it.since_ms, it.before)) && it.after != it.before => None,
         Record::Chapter(chapter, _) => {
-            later = chapter.earlier;
+            (later, start) = (chapter.earlier, Some((chapter.since_ms, chapter.before)));
             Some(chapter)
         }
         Record::OldChapter(chapter, _) => Some(chapter.into()),

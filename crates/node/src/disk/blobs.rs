@@ -10,7 +10,7 @@ use crate::platform;
 use driftline_protocol::store::{Blob, DiskError};
 use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustc_hash::FxHashSet;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -34,12 +34,12 @@ const CACHE_BYTES: usize = 512 << 10;
 const LEAST_SLACK_TO_COMPACT_BYTES: u64 = 1 << 20;
 
 pub struct Blobs {
-    /// None once it has panicked.
+    /// None once it has panicked, or been closed.
     database: Option<Arc<Database>>,
     writing: Option<Writing>,
     pub file: ProtectedFile,
     keys: FxHashSet<u64>,
-    path: PathBuf,
+    pub path: PathBuf,
     used_bytes: u64,
     /// Freed since the file was last compacted, and not filled again.
     slack_bytes: u64,
@@ -133,29 +133,24 @@ impl Blobs {
         if let Some(blob) = self.writing.as_ref().and_then(|writing| writing.batch.upgrade()?.get(&key).cloned()) {
             return Ok(blob);
         }
-        self.guarded(|database| {
-            let reading = database.begin_read()?;
-            let tails = reading.open_table(TAILS)?;
-            let tail = tails.get(key)?.ok_or_else(|| redb::Error::Corrupted("a blob is missing".into()))?;
-            // To look for a piece that is not there would read a neighbour's, which is too large for the cache.
-            let in_pieces = tail
-                .value()
-                .split_last_chunk()
-                .map_or(0, |(rest, &length)| (u32::from_le_bytes(length) as usize).saturating_sub(rest.len()));
-            let (mut blob, mut number) = (Vec::new(), 0);
-            if in_pieces > 0 {
-                let pieces = reading.open_table(PIECES)?;
-                while blob.len() < in_pieces
-                    && let Some(piece) = pieces.get((key, number))?
-                {
-                    blob.extend_from_slice(piece.value());
-                    number += 1;
-                }
-            }
-            blob.extend_from_slice(tail.value());
-            take_length(&mut blob).ok_or_else(|| redb::Error::Corrupted("a blob has another length".into()))?;
-            Ok(Some(blob.into()))
-        })
+        self.guarded(|database| read(&database.begin_read()?, key).map(Some))
+    }
+
+    /// Every blob as it is now, for another thread. The file is not compacted meanwhile.
+    pub fn snapshot(&mut self) -> Result<impl Iterator<Item = Result<(u64, Blob), DiskError>> + use<>, DiskError> {
+        self.sync()?;
+        let held = self.guarded(|database| Ok((database.begin_read()?, database.clone())))?;
+        let keys = BTreeSet::from_iter(self.keys()).into_iter();
+        Ok(keys.map(move |key| {
+            let (reading, _database) = &held;
+            read(reading, key).map(|blob| (key, blob)).map_err(translate)
+        }))
+    }
+
+    pub fn close(&mut self) {
+        let _ = self.writing.take().map(|writing| writing.thread.join());
+        let database = self.database.take();
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
     }
 
     pub fn keys(&self) -> Vec<u64> {
@@ -196,7 +191,8 @@ impl Blobs {
         let Some(Writing { written_bytes, thread, .. }) = self.writing.take() else { return Ok(()) };
         let freed = thread.join().map_err(|_| damaged())?.map_err(|(error, _)| error)?;
         self.slack_bytes = (self.slack_bytes + freed as u64).saturating_sub(written_bytes as u64);
-        if self.slack_bytes > LEAST_SLACK_TO_COMPACT_BYTES.max(self.used_bytes / 3) {
+        let is_alone = self.database.as_mut().is_some_and(|it| Arc::get_mut(it).is_some());
+        if is_alone && self.slack_bytes > LEAST_SLACK_TO_COMPACT_BYTES.max(self.used_bytes / 3) {
             self.compact()?;
         }
         self.used_bytes = allocated_bytes(&self.path);
@@ -222,9 +218,7 @@ impl Blobs {
 impl Drop for Blobs {
     fn drop(&mut self) {
         // The file must be free for whoever opens it next.
-        let _ = self.writing.take().map(|writing| writing.thread.join());
-        let database = self.database.take();
-        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
+        self.close();
     }
 }
 
@@ -236,6 +230,29 @@ fn open_database(file: ProtectedFile) -> Result<Database, DiskError> {
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(file.is_in_memory()).create_with_backend(file)
     };
     catch_unwind(AssertUnwindSafe(open)).map_err(|_| damaged())?.map_err(|error| translate(error.into()))
+}
+
+fn read(reading: &redb::ReadTransaction, key: u64) -> Result<Blob, redb::Error> {
+    let tails = reading.open_table(TAILS)?;
+    let tail = tails.get(key)?.ok_or_else(|| redb::Error::Corrupted("a blob is missing".into()))?;
+    // To look for a piece that is not there would read a neighbour's, which is too large for the cache.
+    let in_pieces = tail
+        .value()
+        .split_last_chunk()
+        .map_or(0, |(rest, &length)| (u32::from_le_bytes(length) as usize).saturating_sub(rest.len()));
+    let (mut blob, mut number) = (Vec::new(), 0);
+    if in_pieces > 0 {
+        let pieces = reading.open_table(PIECES)?;
+        while blob.len() < in_pieces
+            && let Some(piece) = pieces.get((key, number))?
+        {
+            blob.extend_from_slice(piece.value());
+            number += 1;
+        }
+    }
+    blob.extend_from_slice(tail.value());
+    take_length(&mut blob).ok_or_else(|| redb::Error::Corrupted("a blob has another length".into()))?;
+    Ok(blob.into())
 }
 
 fn alone(database: &mut Arc<Database>) -> &mut Database {

@@ -15,6 +15,7 @@ mod parity_file;
 mod protected;
 mod recent_pages;
 mod remains;
+mod renewal;
 mod room;
 mod scratch;
 mod sectors;
@@ -47,6 +48,8 @@ use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore};
 use lock::LOCK_FILE;
 use logs::{LOGS, Logs};
+use renewal::Renewal;
+use room::has_room_for;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -64,6 +67,8 @@ pub struct FileDisk {
     chosen: usize,
     /// They are set aside before either is emptied.
     are_logs_given_up: bool,
+    /// Before the table, which it may be reading.
+    renewal: Renewal,
     blobs: Blobs,
     /// Last, so that it is held until the table has been closed.
     _lock: FileLock,
@@ -89,7 +94,7 @@ impl FileDisk {
             format::write(data, format)?;
         }
         let writer = Writer::start(Logs::open(data, lost)?)?;
-        Ok(FileDisk { format, writer, chosen: 0, are_logs_given_up: false, blobs, _lock })
+        Ok(FileDisk { format, writer, chosen: 0, are_logs_given_up: false, renewal: Renewal::of(data), blobs, _lock })
     }
 
     /// A number that is the same at every start, unless the data has been copied, swapped or put back.
@@ -109,6 +114,7 @@ impl FileDisk {
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
     pub fn compact(&mut self) -> Result<(), DiskError> {
+        self.renewal.cancel();
         self.blobs.compact()
     }
 }
@@ -278,6 +284,8 @@ impl Disk for FileDisk {
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
+        self.renewal.advance(&mut self.blobs)?;
+        self.renewal.note_written(blobs.iter().map(|(key, _)| *key));
         self.blobs.begin_write(blobs)
     }
 
@@ -290,9 +298,14 @@ impl Disk for FileDisk {
     }
 
     fn scrub(&mut self, bytes: usize) -> Result<LogHealth, DiskError> {
+        self.renewal.advance(&mut self.blobs)?;
         self.blobs.scrub(bytes)?;
         let is_sound = self.writer.with_logs(|logs| logs.scrub(self.chosen, bytes));
         Ok(if is_sound { LogHealth::Sound } else { LogHealth::Damaged })
+    }
+
+    fn clear_free_space(&mut self) -> Result<(), DiskError> {
+        self.renewal.begin(&mut self.blobs)
     }
 
     fn used_bytes(&self) -> u64 {

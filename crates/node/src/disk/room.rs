@@ -24,6 +24,11 @@ pub fn has_room(data: &Path) -> bool {
     written.map_err(failure) != Err(DiskError::Full)
 }
 
+/// Whether work that can wait may write so much.
+pub fn has_room_for(data: &Path, bytes: u64) -> bool {
+    free_bytes(data).is_none_or(|free| free > bytes + 2 * MOST_KEPT_BYTES)
+}
+
 /// Gives the volume back the pages that the table no longer uses, since only the table itself could use them again.
 pub fn make_room(data: &Path) -> Result<(), DiskError> {
     if is_short_of_room(data) { FileDisk::open(data)?.compact() } else { Ok(()) }

@@ -17,7 +17,7 @@ use std::io;
 use std::path::Path;
 
 const BLOBS_PER_COPY: usize = 64;
-const DRAFT: &str = "blobs-draft.redb";
+pub const DRAFT: &str = "blobs-draft.redb";
 
 /// What to do with a table and its parity.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +34,7 @@ pub fn create(path: &Path) -> Result<Blobs, DiskError> {
 }
 
 /// The parity goes first. Left alone, a draft's would pass for that of a finished copy.
-fn remove(path: &Path) -> io::Result<()> {
+pub fn remove(path: &Path) -> io::Result<()> {
     [&parity_of(path), path].into_iter().try_for_each(|file| match fs::remove_file(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
@@ -114,6 +114,17 @@ fn copy_out(data: &Path, path: &Path, lost: &BadPages) -> Result<(), DiskError> 
         let _or_the_next_try_does = remove(&draft);
     }
     copied.and_then(|()| finish_renames(data).map_err(failure))
+}
+
+/// Puts the draft, which is open as `copy`, in the place of the table. After a failure, a start finds either whole.
+pub fn replace(data: &Path, table: &mut Blobs, copy: Blobs) -> Result<(), DiskError> {
+    let path = data.join(BLOBS);
+    table.close();
+    let renamed = fs::remove_file(parity_of(&path)).and_then(|()| rename(&data.join(DRAFT), &path));
+    renamed.and_then(|()| finish_renames(data)).map_err(failure)?;
+    *table = copy;
+    table.path = path;
+    Ok(())
 }
 
 /// A copy's parity follows it, also after a stop between the two, since only the parity says that the copy may be old.

@@ -11,7 +11,7 @@ use crate::clients::retry::Attempt;
 use crate::documents::{level_of_visible, shown_now, tips_of_visible};
 use crate::erasures::{self, Eraser};
 use crate::names::TrashContents;
-use crate::seals::Intent;
+use crate::seals::{Editor, Intent};
 use driftline_text::Splice;
 use std::sync::Arc;
 
@@ -106,9 +106,14 @@ pub(super) fn erase(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
 
 /// In each poll.
 pub(super) fn advance(peer: &mut Peer) {
-    let (env, Replica { documents, names, seals, eraser, trash_as_told, .. }) = (&mut peer.env, &mut peer.replica);
+    let may_write = !super::may_only_read(peer);
+    let (env, Replica { documents, names, recovery, reports, seals, eraser, trash_as_told, .. }) =
+        (&mut peer.env, &mut peer.replica);
     if let Some(ledger) = peer.council.ledger() {
         eraser.advance(env, documents, names, seals, ledger);
+        if documents.me().is_some_and(|me| ledger.roster().is_member(me)) && may_write {
+            eraser.traces.advance(&mut Editor { env, documents, recovery }, seals, reports);
+        }
     }
     if env.chronicler.is_attached() {
         names.refresh(env, documents);

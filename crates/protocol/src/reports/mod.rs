@@ -22,6 +22,7 @@ mod looks;
 mod losses;
 pub mod place;
 mod quiet;
+mod quotes;
 mod receipts;
 mod refusals;
 mod retries;

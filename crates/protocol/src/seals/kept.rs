@@ -5,6 +5,8 @@
 
 use super::line;
 use super::passage::Run;
+use super::published::look_at;
+use super::quotes::unquote;
 use super::seal::{Demand, Seal};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -91,6 +93,29 @@ impl OwnWordings {
 
     pub fn forget_all(&mut self, store: &mut Store, doc: DocId) {
         self.docs.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Wordings.slot(doc.0)));
+    }
+
+    /// In the wordings that are `chosen` by the checkpoint that this peer had seen.
+    pub fn forget_deleted_text(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        chosen: impl Fn(Index) -> bool,
+    ) {
+        let all = entries(&mut env.store, doc).into_iter().filter_map(|it| Some((line::read(&it.line)?, it.line)));
+        let changed = look_at(env, documents, doc, |text| {
+            let unquoted = |(mut seal, old): (Seal, _)| {
+                (chosen(seal.seen) && unquote(&mut seal, text)).then(|| (old, line::write(&seal)))
+            };
+            BTreeMap::from_iter(all.filter_map(unquoted))
+        });
+        if let Some(changed) = changed.ok().filter(|it| !it.is_empty()) {
+            self.rewrite(&mut env.store, doc, |entry| {
+                changed.get(&entry.line).into_iter().for_each(|line| entry.line.clone_from(line));
+                true
+            });
+        }
     }
 
     /// Once for each checkpoint, notes the edits that it has, and drops what is too old or too much.

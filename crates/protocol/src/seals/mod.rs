@@ -25,6 +25,7 @@ mod pairs;
 mod passage;
 mod pending;
 mod published;
+mod quotes;
 mod reader;
 mod retyping;
 mod review;
@@ -43,7 +44,8 @@ mod wording;
 
 pub use author::{Intent, Issuer};
 pub use pending::Contact;
-pub use published::{Editor, rewrite};
+pub use published::{Editor, companion, rewrite};
+pub use quotes::forget_deleted_text;
 pub use reader::{Settlement, sealed_docs};
 pub use state::Seals;
 pub use successor::carry_over;

@@ -109,6 +109,7 @@ fn rearrange<T>(items: &mut Vec<T>, places: &[Option<usize>]) {
     }
 }
 
+/// The hidden document that has the seals of this one.
 pub fn companion(documents: &Documents, doc: DocId) -> Option<DocId> {
     documents.catalog.find(&seals_of(documents.identity(doc)))
 }

@@ -136,6 +136,11 @@ pub trait Disk: Send {
         Ok(LogHealth::Sound)
     }
 
+    /// Begins to rid its files of the blobs that have been replaced or deleted. It finishes that by itself, even after a crash.
+    fn clear_free_space(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     /// The space that the logs and the blobs take.
     fn used_bytes(&self) -> u64;
 }

@@ -216,6 +216,16 @@ impl Store {
         self.flush = Flush::Thorough;
     }
 
+    /// See [`Disk::clear_free_space`]. A thorough flush must come first.
+    pub(crate) fn clear_free_space(&mut self) {
+        self.contents.disk.clear_free_space().unwrap_or_else(|failure| self.contents.fail(failure));
+    }
+
+    /// Whether the flush that was wanted is yet to come.
+    pub(crate) fn owes_a_flush(&self) -> bool {
+        self.flush != Flush::WhenDue
+    }
+
     /// Reads a little cold data in search of damage, if that is due.
     pub(crate) fn scrub(&mut self, now: Time) {
         // All that a damaged log says is in memory too, so a flush mends it.

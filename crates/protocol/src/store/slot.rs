@@ -65,6 +65,8 @@ pub enum Kind {
     Segment,
     /// Which changes of a long journal its base has taken, so that they no longer count.
     Spent,
+    /// How far this disk has been rid of the text that each order erases.
+    Erased,
 }
 
 /// The name of one thing in the store.

@@ -21,6 +21,8 @@ pub struct Life {
     pub docs: Vec<Model>,
     pub now: u64,
     uptime: Rc<Cell<Duration>>,
+    /// The uptime at which the clock was last set.
+    set_at_ms: Option<u64>,
     drive: Drive,
     cap_bytes: u64,
     recorder: Option<Recorder>,
@@ -219,8 +221,11 @@ impl Life {
     }
 
     fn set_the_clock(&mut self, to: u64) {
+        let uptime_ms = self.reading().uptime_ms;
+        let has_been_read = self.set_at_ms.is_none_or(|then| then / PACE_MS < uptime_ms / PACE_MS);
+        self.set_at_ms = if to < self.now { Some(uptime_ms) } else { self.set_at_ms };
         for it in self.docs.iter_mut().filter(|_| to < self.now) {
-            it.truth.set_back(self.now + PACE_MS, self.now - to > JITTER_MS);
+            it.truth.set_back(self.now + PACE_MS, self.now - to > JITTER_MS && has_been_read);
         }
         self.pass(to.saturating_sub(self.now));
         self.now = to;

@@ -36,7 +36,7 @@ pub struct Truth {
     pub secrets: BTreeSet<char>,
     /// The clock has been set back from here, so no answer is owed for an earlier time.
     ambiguous_until_ms: u64,
-    /// The first showing after it was last set back.
+    /// The first showing after it was last set back, or in doubt.
     set_back_at: usize,
     /// The files may have lost what the clock showed up to here.
     unwitnessed_until_ms: u64,
@@ -86,6 +86,7 @@ impl Truth {
     /// Only the clock then keeps an id that the files lack from being given out again.
     pub fn doubt_the_clock(&mut self) {
         self.unwitnessed_until_ms = self.shown.iter().map(|it| it.until_ms).max().unwrap_or(0);
+        self.set_back_at = self.shown.len();
     }
 
     /// Whether it holds of every showing of this time, or of any if the files cannot know of them all.
@@ -147,6 +148,7 @@ impl Truth {
             let is_owed = sound
                 && self.shown[at..].iter().take(same + 1).all(|it| !it.is_lost && !it.is_undated)
                 && it.from_ms > self.ambiguous_until_ms
+                && (self.ambiguous_until_ms == 0 || it.from_ms > self.unwitnessed_until_ms)
                 && it.from_ms / 1000 != it.until_ms / 1000;
             match past.compare(Point::Before(time), Point::Now) {
                 Ok(difference) if difference.reaches => {

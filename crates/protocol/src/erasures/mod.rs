@@ -4,6 +4,8 @@
 //! document and the edits that its author was shown. It is *due* once this peer shows them all, and until then no history is
 //! shown. The driver notes in the history itself which orders that has obeyed, so to tell it of one again takes nothing more.
 
+mod traces;
+
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::chronicle::{Erasure, Note, Shown};
@@ -16,13 +18,14 @@ use crate::ledger::Ledger;
 use crate::names::{Names, trash};
 use crate::naming::{ERASURES, Identity};
 use crate::recovery::Recovery;
-use crate::seals::Seals;
+use crate::seals::{self, Editor, Seals};
 use crate::selection::Selection;
 use crate::store;
 use driftline_text::{Id, StreamId};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use traces::Traces;
 
 /// One line: the document's identity, the `tips` and the `bound`, with tabs between.
 #[derive(Clone, PartialEq)]
@@ -70,6 +73,8 @@ pub fn order(
     let tips = tips.into_iter().map(|tip| documents.renumberings.first(tip.into()).0.start);
     line.extend(tips.map(|tip| format!("\t{:x}:{}", tip.stream.0, tip.counter)));
     line += &format!("\t@{:x}:{}", env.rng.random::<u64>(), level_seen(documents, doc).0);
+    // Its seals are cleaned first, so that their authors find nothing left to do when the order comes.
+    let _damaged = seals::forget_deleted_text(&mut Editor { env, documents, recovery }, doc, |_, _| true);
     let orders = documents.intern(env, &Identity::recorded(names.closings().current(ERASURES)));
     // An order whose edits have not come here may be about another secret.
     let mut earlier = hidden::lines(env, documents, orders)?;
@@ -148,6 +153,8 @@ pub struct Eraser {
     sought: Option<(usize, Selection)>,
     /// Those whose journals may still have what is forgotten.
     uncompacted: BTreeSet<DocId>,
+    /// The rest of the store.
+    pub traces: Traces,
 }
 
 impl Eraser {
@@ -206,6 +213,10 @@ impl Eraser {
                 {
                     env.chronicler.tell(Note::Shown(Shown { is_for_an_erasure: true, ..shown }.into()));
                 }
+            }
+            if erasure.waiting.is_empty() {
+                let ordered = orders.iter().filter(|order| order.bound.is_some());
+                self.traces.note(&mut env.store, doc, ordered.map(|order| order.line).collect());
             }
             let is_member = documents.me().and_then(|me| ledger.roster().get(me)).is_some_and(|me| me.is_member());
             let is_cut = orders.iter().all(|order| documents.level(doc).cut.contains(order.line));

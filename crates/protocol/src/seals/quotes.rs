@@ -1,0 +1,44 @@
+//! Taking erased text out of seals. A conflict stays, and its sides have "…" for what the document no longer has.
+
+use super::published::{self, Editor, Published, look_at};
+use super::seal::{Demand, Seal};
+use super::text::Text;
+use crate::api::Rejection;
+use crate::change::{DocId, Index};
+use crate::identity::PeerId;
+
+/// Replaces the published seals that quote deleted text, if they are `chosen` by their author and the checkpoint that it had seen.
+pub fn forget_deleted_text(
+    editor: &mut Editor,
+    doc: DocId,
+    chosen: impl Fn(PeerId, Index) -> bool,
+) -> Result<(), Rejection> {
+    let mut all = Published::read(editor.env, editor.documents, doc).seals;
+    all.retain(|(_, seal)| chosen(seal.author(), seal.seen));
+    look_at(editor.env, editor.documents, doc, |text| all.retain_mut(|(_, seal)| unquote(seal, text)))?;
+    let (lines, seals): (_, Vec<_>) = all.into_iter().unzip();
+    published::rewrite(editor, doc, lines, &seals)
+}
+
+/// Returns whether it had anything but white space that `text` has not.
+pub fn unquote(seal: &mut Seal, text: Text) -> bool {
+    let before = seal.clone();
+    let Seal { passage, context, demand, .. } = seal;
+    let runs = passage.left.iter_mut().chain(&mut passage.runs).chain(&mut passage.right);
+    for run in runs.chain(context.iter_mut().flatten()) {
+        let live: usize = text.stretches(run.ids).iter().map(|stretch| stretch.len()).sum();
+        run.text.take_if(|copy| (live as u64) < run.ids.len && !copy.trim().is_empty());
+    }
+    if let Demand::Disputed(sides) = demand {
+        // These have no ids.
+        let all = text.slice(0..text.len());
+        for side in sides {
+            let unquoted =
+                |it: &str| if all.contains(it.trim_end()) { it.into() } else { it.replace(it.trim_end(), "…") };
+            let kept = String::from_iter(side.text.split_inclusive(char::is_whitespace).map(unquoted));
+            side.is_partial |= kept != side.text;
+            side.text = kept;
+        }
+    }
+    *seal != before
+}

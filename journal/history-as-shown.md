@@ -41,3 +41,4 @@ Each is something of which no file has a trace.
 - A clock that was set back, if a crash or damage has taken the note of that, or it was by 100 ms at most, or twice between two readings. The text of either showing then counts, and an id that the files lack may be used again.
 - The versions of a chapter that damage or the cap has taken, and of those around it from which no full text can be reached. The oracle reads the files to know which those are.
   It also demands that the cap takes only the oldest, only above three quarters of it, and no more than down to two thirds.
+- Likewise those on a shelf whose rewriting fails midway on a full disk. An erasure must then move frames in place.

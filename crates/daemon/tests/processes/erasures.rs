@@ -116,6 +116,8 @@ async fn an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings() {
 #[tokio::test]
 async fn an_erased_secret_leaves_a_conflict_and_a_ships_report() {
     let [ada, bo, mut ship] = fleet(["ada", "bo", "ship"], "Old.\nThe password is unset today.\n").await;
+    // The ship must not be one of two voters when it leaves.
+    ada.says("voters ada");
     ship.stop();
     ship.start_at_sea(["ada", "bo"]).await;
     until("it saves", async || ship.append("voyage", "At sea.\n").await.ok()).await;

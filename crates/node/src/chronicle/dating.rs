@@ -125,6 +125,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
     // An earlier run may have listed ids that the files lack.
     let earlier = match progress.recorded.serial.max(times.begun) {
         serial if erases || follows_a_gap => (serial + 1).max(times.started),
+        _ if progress.end.is_some() => progress.recorded.serial,
         serial => serial,
     };
     let chapter = Chapter { earlier, before, since_ms, told_ms: times.now, ..Chapter::default() };
@@ -180,7 +181,9 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
             });
             // Otherwise the clock has been set back, by any amount.
             let (earliest, latest) = if earliest <= latest { (earliest, latest) } else { (0, earliest) };
-            let moment = Moment::default().spanning(earliest, latest).following(draft.moment.serial.max(times.damaged));
+            let moment = Moment::default()
+                .spanning(earliest, latest)
+                .following(draft.moment.serial.max(times.damaged).max(times.begun));
             (draft.moment, left) = (moment.beginning_a_version(unstamped.begins_version(arrival, None)), Some(0));
         }
         if left_out == [0, 0] {

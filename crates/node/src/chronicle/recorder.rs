@@ -115,10 +115,13 @@ impl Recorder {
                 self.recover_progress_from(self.shelves.open(key, self.intake.batch)?, key);
             }
         }
-        // What was withheld must go in the end, even if the record of that is lost.
-        let unknown = Withheld { at_ms: self.started_ms, authors: Vec::new(), erasures: Vec::new() };
-        let erased = self.documents.values_mut().filter(|it| !it.erasures.is_empty() && it.withheld.is_empty());
-        erased.for_each(|it| it.withheld.push(unknown.clone()));
+        // What is erased must leave the files, even if the record of that is lost. An erasure in this intake may be unfinished.
+        let recent = FxHashSet::from_iter(self.intake.keys());
+        for (key, it) in self.documents.iter_mut().filter(|(_, it)| !it.erasures.is_empty() && it.withheld.is_empty()) {
+            let at_ms = if recent.contains(key) { 0 } else { self.started_ms };
+            it.withheld.push(Withheld { at_ms, authors: Vec::new(), erasures: Vec::new() });
+            self.owes_erasure = true;
+        }
         Ok(())
     }
 

@@ -26,6 +26,8 @@ pub struct State {
     pub free_bytes: Option<u64>,
     /// A call, the power or a byte has.
     pub has_failed: bool,
+    /// A write over older bytes has failed on a full disk, where an erasure must move frames in place.
+    pub has_torn_a_frame: bool,
     pub most_shelved_bytes: u64,
     /// The most that one write has added to those.
     pub largest_shelving_bytes: u64,
@@ -177,6 +179,7 @@ impl File for Opened {
         let before = state.shelved_bytes();
         let (file, len) = (&mut state.files[self.1], bytes.len() >> usize::from(done.is_err()));
         let range = offset as usize..offset as usize + len;
+        state.has_torn_a_frame |= done.is_err() && range.start < file.bytes.len() && state.free_bytes.is_some();
         file.bytes.resize(file.bytes.len().max(range.end), 0);
         file.bad.take_if(|bad| range.contains(bad));
         file.bytes[range].copy_from_slice(&bytes[..len]);

@@ -37,7 +37,7 @@ pub fn damage(drive: &Drive, docs: &mut [Model], rng: &mut SmallRng) -> bool {
 pub fn heed_the_cap(drive: &Drive, cap_bytes: u64, docs: &mut [Model]) {
     let left = drive.state().shelved_bytes();
     let most = std::mem::replace(&mut drive.state().most_shelved_bytes, left);
-    if left == most {
+    if !std::mem::take(&mut drive.state().has_torn_a_frame) && left == most {
         return;
     }
     let is_only_the_cap = !drive.state().has_failed && docs.iter().all(|it| it.erasure.due.is_empty());

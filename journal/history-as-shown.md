@@ -32,6 +32,7 @@ Later it found [an unnoticed gap](bugs/a-gap-with-equal-ends-goes-unnoticed.md),
 Once damage no longer excused everything, it showed that a change whose stamp a crash had taken lost its version if any gap came before it.
 
 Its peer is a model with a base and a journal. Previews, old copies, orders that wait and withheld versions are tried only on real peers.
+The count of usage has a random test of its own on the same disk. That also tries the one function by which every small file is written, but not their spares.
 
 ## What the oracle excuses
 

@@ -24,6 +24,7 @@ pub mod bill;
 pub mod chronicle;
 pub mod disk;
 pub mod engine;
+mod files;
 pub mod folder;
 pub mod heap;
 pub mod ids;

@@ -7,6 +7,7 @@
 use super::rules::Rules;
 use super::usage::Extract;
 use super::{Bill, Day};
+use crate::files::{self, Owned};
 use crate::folder::{Folder, LINK_RULES};
 use anyhow::Result;
 use driftline_protocol::time::Wall;
@@ -57,6 +58,8 @@ impl Checked {
 
 pub(crate) struct Files {
     folder: Folder,
+    /// Where the usage is.
+    disk: Box<dyn files::Folder + Send>,
     site: String,
     /// With [`Bill::declares_metered`].
     rules: (Rules, bool),
@@ -71,9 +74,17 @@ pub(crate) struct Files {
 impl Files {
     /// Gives the bill all that can be read.
     pub fn open(folder: &Folder, site: &str, bill: &mut Bill) -> Files {
-        (bill.rules, bill.declares_metered) = read(folder, LINK_RULES, site).unwrap_or_default();
-        for extract in
-            [USAGE, RECENT_USAGE].into_iter().filter_map(|file| read::<Checked>(folder, file, site)?.verify(file))
+        Files::open_on(Box::new(Owned(folder.clone())), folder, site, bill)
+    }
+
+    fn open_on(disk: Box<dyn files::Folder + Send>, folder: &Folder, site: &str, bill: &mut Bill) -> Files {
+        let rules = folder.path().join(LINK_RULES).exists().then(|| folder.read(LINK_RULES).map(String::into_bytes));
+        let contents = |file| disk.contents(file).map_err(anyhow::Error::from).transpose();
+        let has_usage = contents(USAGE).is_some();
+        (bill.rules, bill.declares_metered) = parse(rules, LINK_RULES, site).unwrap_or_default();
+        for extract in [USAGE, RECENT_USAGE]
+            .into_iter()
+            .filter_map(|file| parse::<Checked>(contents(file), file, site)?.verify(file))
         {
             // The file of all may lack what the other has, which is about to be written over.
             bill.revision += u64::from(bill.usage.merge(&extract).is_some());
@@ -81,6 +92,7 @@ impl Files {
         let (rules, now) = ((bill.rules.clone(), bill.declares_metered), Instant::now());
         let mut files = Files {
             folder: folder.clone(),
+            disk,
             site: site.into(),
             rules,
             recent: (0, now),
@@ -88,7 +100,7 @@ impl Files {
             not_before: now,
             rules_not_before: now,
         };
-        if bill.revision > 1 || !folder.path().join(USAGE).exists() {
+        if bill.revision > 1 || !has_usage {
             files.close(bill);
         }
         files
@@ -131,14 +143,14 @@ impl Files {
             self.save_all(now, bill)?;
         } else if is_due(self.recent, RECENT_EVERY) {
             let recent = Checked::new(bill.usage.since(Day::of(wall).plus(-1)));
-            self.folder.write_unsynced(RECENT_USAGE, &self.json(&recent))?;
+            self.disk.replace(RECENT_USAGE, self.json(&recent).as_bytes(), false)?;
             self.recent = (bill.revision, now);
         }
         Ok(())
     }
 
     fn save_all(&mut self, now: Instant, bill: &Bill) -> Result<()> {
-        self.folder.write(USAGE, &self.json(&Checked::new(bill.usage.since(Day(0)))))?;
+        self.disk.replace(USAGE, self.json(&Checked::new(bill.usage.since(Day(0)))).as_bytes(), true)?;
         (self.all, self.recent) = ((bill.revision, now), (bill.revision, now));
         Ok(())
     }
@@ -160,9 +172,48 @@ impl Files {
     }
 }
 
-fn read<T: DeserializeOwned>(folder: &Folder, file: &str, site: &str) -> Option<T> {
-    folder.path().join(file).exists().then_some(())?;
-    let parsed = folder.read(file).and_then(|text| Ok(serde_json::from_str::<OfSite<T>>(&text)?));
+fn parse<T: DeserializeOwned>(contents: Option<Result<Vec<u8>>>, file: &str, site: &str) -> Option<T> {
+    let parsed = contents?.and_then(|bytes| Ok(serde_json::from_slice::<OfSite<T>>(&bytes)?));
     let saved = parsed.inspect_err(|error| tracing::warn!(file, "{error:#}; going on without it")).ok()?;
     (saved.site == site).then_some(saved.value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chronicle::oracle::drive::Drive;
+    use driftline_protocol::identity::Key;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    #[test]
+    fn no_crash_or_failing_call_takes_a_count_that_was_saved_or_makes_one_up() {
+        let (home, wall) = (tempfile::tempdir().unwrap(), Wall { unix_seconds: 1_798_761_600 });
+        for seed in 0..300 {
+            let (rng, drive) = (&mut SmallRng::seed_from_u64(seed), Drive::default());
+            // What has been counted, what a kill must leave, and what a power cut must.
+            let (mut counted, mut written, mut synced) = (0, 0, 0);
+            for _ in 0..10 {
+                let mut bill = Bill::new(&Key([1; 32]), Default::default());
+                let mut files = Files::open_on(Box::new(drive.clone()), &Folder::new(home.path()), "hut", &mut bill);
+                assert!((written..=counted).contains(&bill.month_bytes(wall)), "seed {seed}");
+                let mut now = Instant::now();
+                for _ in 0..rng.random_range(1..8) {
+                    let (is_sound, is_long) = (rng.random_ratio(2, 3), rng.random());
+                    drive.state().calls_left = (!is_sound).then(|| rng.random_range(0..6));
+                    now += if is_long { ALL_EVERY } else { 60 * RECENT_EVERY };
+                    bill.count(wall, 100);
+                    files.save(now, wall, &bill, true);
+                    counted = bill.month_bytes(wall);
+                    if is_sound {
+                        (written, synced) = (counted, if is_long { counted } else { synced });
+                    }
+                }
+                drive.state().calls_left = None;
+                if rng.random() {
+                    drive.state().cut_the_power(rng);
+                    written = synced;
+                }
+            }
+        }
+    }
 }

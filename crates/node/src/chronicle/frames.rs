@@ -2,8 +2,8 @@
 //!
 //! A reader that meets damage or a torn write looks for the next frame, so it loses only those that were hit.
 
-use super::files::File;
 use super::record::DocKey;
+use crate::files::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 const MAGIC: [u8; 4] = *b"\xffDH1";

@@ -1,9 +1,9 @@
 //! The one file to which every record is appended, until there are enough to be worth [shelving](super::shelves).
 
-use super::files::{File, Folder};
 use super::frames::{self, Place};
 use super::record::{DocKey, Progress, Record};
 use super::timeline::{Timeline, era_of};
+use crate::files::{File, Folder};
 use crate::random;
 use driftline_protocol::change::Index;
 use rustc_hash::{FxHashMap, FxHashSet};

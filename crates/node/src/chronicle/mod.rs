@@ -15,7 +15,6 @@
 //! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
 //! | `format_9` | What an earlier build wrote |
 //! | `intake`, `shelves` | The one file to which all is appended, and the compressed ones to which that is moved |
-//! | `files` | The disk |
 //! | `oracle` | A test: random lives with faults, held against every text that was shown |
 //! | `recorder` | What the thread does with each note |
 //! | `backwards`, `past` | Reading a document's chapters, and listing its versions |
@@ -24,12 +23,11 @@
 mod backwards;
 mod dating;
 mod difference;
-mod files;
 mod format_9;
 mod frames;
 mod intake;
 #[cfg(test)]
-mod oracle;
+pub(crate) mod oracle;
 mod past;
 mod progress;
 mod record;
@@ -45,12 +43,12 @@ pub use difference::{Difference, Part};
 pub use past::{Past, Version, VersionId, no_such_version};
 pub use weave::{Deed, Kind, Point};
 
+use crate::files::OnDisk;
 use crate::platform::uptime;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
 use driftline_protocol::chronicle::{Note, Sink};
-use files::OnDisk;
 use recorder::Recorder;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;

@@ -1,7 +1,6 @@
 //! What the history's thread does: it turns the peer's notes into records, and decides when to write, sync and shelve them.
 
 use super::dating::{Dated, Extent, date};
-use super::files::Folder;
 use super::intake::Intake;
 use super::past::{Past, VersionId};
 use super::progress::Times;
@@ -11,6 +10,7 @@ use super::record::{
 use super::shelves::{Shelf, Shelves};
 use super::stamping::Typing;
 use super::timeline::{Reading, on_the_clock};
+use crate::files::Folder;
 use crate::random;
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;

@@ -1,11 +1,11 @@
 //! The files that keep chapters for good. Each document belongs to one *shelf*, where it has a compressed frame for each
 //! batch that the intake has had. So a reader goes through one small file, and a batch takes a few dozen syncs, not thousands.
 
-use super::files::{File, Folder};
 use super::frames::{self, Place};
 use super::intake::{Intake, encode};
 use super::record::{DocKey, Record};
 use super::timeline::Timeline;
+use crate::files::{File, Folder};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -1,11 +1,11 @@
 //! The recorder and its readers on real files, against a list of every text.
 
-use super::files::OnDisk;
 use super::frames::scan;
 use super::record::Record;
 use super::recorder::Recorder;
 use super::timeline::Reading;
 use super::{Kind, Past, Point, VersionId};
+use crate::files::OnDisk;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
 use driftline_protocol::change::{Change, Index};

@@ -17,6 +17,7 @@ pub use settings::Settings;
 pub use spares::DamagedFile;
 
 use crate::disk::FileLock;
+use crate::files::{Folder as _, Owned};
 use crate::transport::Secret;
 use crate::{disk, hex, platform, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -25,7 +26,6 @@ use driftline_protocol::store::DiskError;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -335,24 +335,10 @@ impl Folder {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Private, and all or nothing unless the power fails.
-    pub(crate) fn write_unsynced(&self, file: &str, text: &str) -> Result<()> {
-        let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
-        let written = self.create_file(&draft).and_then(|mut file| file.write_all(text.as_bytes()));
-        written.and_then(|()| fs::rename(&draft, &path)).with_context(|| format!("cannot write {}", path.display()))
-    }
-
     /// Private, durable, and all or nothing.
     pub(crate) fn write(&self, file: &str, text: &str) -> Result<()> {
-        let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
-        let write = || {
-            let mut file = self.create_file(&draft)?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()?;
-            drop(file);
-            disk::rename(&draft, &path)
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))?;
+        let written = Owned(self.clone()).replace(file, text.as_bytes(), true);
+        written.with_context(|| format!("cannot write {}", self.path.join(file).display()))?;
         self.stand_ins().remove(file);
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! A folder in memory, whose calls fail on request, and which a power cut takes back to what was synced.
 
-use crate::chronicle::files::{File, Folder};
 use crate::chronicle::frames;
 use crate::chronicle::record::{DocKey, Record};
+use crate::files::{File, Folder};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::BTreeMap;
 use std::io;

@@ -2,7 +2,7 @@
 //!
 //! `FIRST` and `SEEDS` choose other seeds than those of `make test`. With `SEEDS=1`, each step is printed.
 
-mod drive;
+pub mod drive;
 mod life;
 mod model;
 mod remains;

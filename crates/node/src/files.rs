@@ -1,4 +1,4 @@
-//! All that history does to a disk goes through these two traits, so that a test can make any of it fail.
+//! History, the count of usage and every write of a small file go through these two traits, so that a test can make any of it fail.
 
 use crate::{disk, platform};
 use std::fs;
@@ -19,6 +19,26 @@ pub trait Folder {
     fn sync(&self) -> io::Result<()>;
     /// Of the volume, if the system says.
     fn free_bytes(&self) -> Option<u64>;
+
+    /// None if there is no such file.
+    fn contents(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let Some(file) = self.open(name)? else { return Ok(None) };
+        let mut bytes = vec![0; file.bytes()? as usize];
+        file.read(0, &mut bytes).map(|()| Some(bytes))
+    }
+
+    /// All or nothing, unless it is not `durable` and the power fails.
+    fn replace(&self, name: &str, bytes: &[u8], durable: bool) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let file = self.create(&draft)?;
+        file.write(0, bytes)?;
+        if durable {
+            file.sync()?;
+        }
+        drop(file);
+        self.rename(&draft, name)?;
+        if durable { self.sync() } else { Ok(()) }
+    }
 
     /// Whether history may write so much.
     fn has_room(&self, bytes: u64) -> bool {
@@ -71,6 +91,41 @@ impl Folder for OnDisk {
 
     fn free_bytes(&self) -> Option<u64> {
         platform::free_bytes(&self.0).or_else(|| platform::free_bytes(self.0.parent()?))
+    }
+}
+
+/// A peer's own folder, whose new files belong to its owner.
+pub struct Owned(pub crate::Folder);
+
+impl Owned {
+    fn plain(&self) -> OnDisk {
+        OnDisk(self.0.path().into())
+    }
+}
+
+impl Folder for Owned {
+    fn open(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
+        self.plain().open(name)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(self.0.create_file(&self.0.path().join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.plain().rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.plain().remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.plain().sync()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.plain().free_bytes()
     }
 }
 

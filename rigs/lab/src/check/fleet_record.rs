@@ -42,6 +42,8 @@ pub(super) struct Agreed {
     pub write_offs: BTreeMap<Index, WriteOff>,
     /// For each document that was given up, where in the ledger, and all its edits.
     pub give_ups: BTreeMap<Arc<str>, (Index, Version)>,
+    /// The first names of the documents whose history an operator may have had erased.
+    pub erased: BTreeSet<String>,
     /// The documents that the trash may have been emptied of.
     emptied: BTreeSet<Arc<str>>,
     disagreements: BTreeSet<String>,
@@ -197,6 +199,11 @@ impl FleetRecord {
 
     pub(super) fn disagreements(&self) -> BTreeSet<String> {
         self.agreed().disagreements.clone()
+    }
+
+    /// An order covers the documents whose place this one has taken.
+    pub fn note_erasure(&self, identity: &str) {
+        self.agreed().erased.insert(driftline_protocol::naming::parts_of(identity).0.into());
     }
 
     pub(super) fn agreed(&self) -> MutexGuard<'_, Agreed> {

@@ -6,6 +6,7 @@ use super::write_off::deleted_by;
 use super::{Evidence, LastLook, edit_id, show};
 use driftline_protocol::api::{Cause, Lost, MovedBy, Outcome, Report, State};
 use driftline_protocol::change::Index;
+use driftline_protocol::naming::parts_of;
 use driftline_text::{Edit, Id, Span, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -160,7 +161,20 @@ impl Case<'_> {
             let is_part = text.chars().filter(|&it| report.text.contains(it)).eq(report.text.chars());
             is_part && report.cause == Cause::WriteOff && left.chars().all(|it| report.text.contains(it))
         };
-        report.text == text || self.left_by_a_write_off(original, peer).is_some_and(has_all_of)
+        report.text == text
+            || self.left_by_a_write_off(original, peer).is_some_and(has_all_of)
+            || self.is_left_by_an_erasure(report, &text)
+    }
+
+    /// After an erasure a report has "…" for the part of its `text` that was deleted, and all the rest.
+    fn is_left_by_an_erasure(&self, report: &Report, text: &str) -> bool {
+        let agreed = self.evidence.fleet_record.agreed();
+        report.text.ends_with('…') && agreed.erased.contains(parts_of(&report.doc).0) && {
+            let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
+            let is_gone = |it| deleted.contains(&it) || agreed.give_ups.contains_key(&*report.doc);
+            report.text.chars().all(|it| it == '…' || text.contains(it))
+                && text.chars().all(|it| report.text.contains(it) || is_gone(it))
+        }
     }
 
     /// It or its anchor was issued again. Or something else was, and its author has a notice that names it.

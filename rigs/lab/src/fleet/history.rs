@@ -4,6 +4,7 @@ use super::Fleet;
 use crate::host::check_chapter;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Request;
+use driftline_protocol::naming::unpinned;
 
 impl Fleet {
     /// Every peer tells its chapters from now on, and each is checked.
@@ -30,6 +31,7 @@ impl Fleet {
     pub fn erase_history(&mut self, peer: usize, doc: &str) -> bool {
         self.poll_for_input(peer);
         self.say(format_args!("{peer} is asked to erase the history of {doc:?}"));
+        self.setup.fleet_record.note_erasure(unpinned(doc).unwrap_or(doc));
         matches!(self.call(peer, [&Request::EraseHistory { doc: doc.into() }]), Some([Ok(_)]))
     }
 }

@@ -1,0 +1,6 @@
+# Reports after an erasure
+
+The simulator demanded that a report has all the text of its edit. An erasure now [takes deleted text out of reports](../bugs/erased-secret-stayed-in-the-store.md).
+
+So if an operator has asked to erase that document's history, its report may end in "…". It must still have every character that nobody has deleted, and none of another edit.
+The stories' judge is unchanged, and so is promise R3 in its frozen list. It would count such a report as a breach.

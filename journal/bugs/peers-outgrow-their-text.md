@@ -1,25 +1,22 @@
-# With everyone in contact, a whole peer takes more than four times its text
+# With everyone in contact, a whole peer took more than four times its text
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: runs of the simulator at scale
 - Cases: `memory-in-a-return`, `memory-among-700-sites`
-- Test: none in `make test`. Both cases are expected to fail, and take minutes each
+- Test: `what_is_kept_for_reports_takes_under_a_hundred_bytes_an_edit` in `crates/protocol/src/reports/receipts.rs`; `among_700_sites_a_hub_has_more_children_than_fit_its_memory_only_if_nobody_else_can_relay` in `crates/protocol/src/network/overlay/plan.rs`
 
-**How it shows.** `memory_multiple` has a bound of 4. Simulated, one run each:
+**How it showed.** `memory_multiple` has a bound of 4. It was 17.4 on a laptop that returned with 70,000 edits, and 7.9 on a hub among 700 sites (simulated).
 
-| | Multiple | Largest peer |
-|---|--:|--:|
-| `memory-in-a-return`: two laptops return with 141,000 stranded edits | 14.1, on a returning laptop | 89 MiB |
-| Some 30,000 edits, in three documents | within the allowance | |
-| `memory-among-700-sites`: a surge, and 70 sites back from missing it | 7.4 | 69 MiB |
-| `many-sites-quick`: the same with 100 sites | 0.43 | 14 MiB |
-| `thin-surge-quick`: 600 edits a second on links of 8 kbit/s | within the allowance | 15 MiB |
+**Cause.** We sampled the allocations of the heaviest peer.
 
-Cleanup ends in all five. The last two are in `make test`.
+- In the return, 25 of 36 MiB were a map of its receipts, which is kept between the looks that make reports.
+- The hub had 174 children, and the coders of their links took some 60 of its 73 MiB.
 
-**Cause.** Not traced. Views are trimmed, so the likeliest are what a returning peer keeps for each stranded edit, and what a hub keeps for each link.
+**Fix.** Those receipts are kept as they are stored, with a sorted index, and the return stays within the allowance. The plan gives a site over 80 children only if the others could not carry the load, and the 700 sites then have 0.44, with a peak of 39 MiB where it was 100.
 
-**Under overload of the processors** it can [pass any multiple](../overload.md#what-is-not-cured), and no test that is expected to fail shows that: the simulator does not model a processor.
-`headroom-steps` on real processes overloads them. Left to try: a peer whose turns run late passes that down the tree, and those beneath it pace their clients' edits.
-That would tell a slow processor from a thin link, on which editing must not wait.
+**Cost.** A report decodes its receipt. In a fleet with over 80 sites for each hub, some are one hop further away.
+
+**Not tried.** By our arithmetic, beginning the coders afresh after a surge would leave a multiple near 5. Sharing one [was taken out](../one-coder-for-a-hub.md).
+
+**Left.** A hub still takes every site that nobody else can feed. The returning laptop still peaks at 89 MiB for the moments in which it issues its edits again, which the gate does not sample.

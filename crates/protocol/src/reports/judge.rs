@@ -39,7 +39,7 @@ impl<'a> Evidence<'a> {
             let ids = documents.renumberings.all_current(ids.clone());
             ids.spans().any(|ids| purged.touches(ids) || write_offs.iter().any(|it| it.ids.touches(ids)))
         };
-        for receipt in receipts.since_first_of(store, edits, may_be_purged).filter(|it| it.doc == doc) {
+        for receipt in receipts.since_first_of(store, doc, edits, may_be_purged) {
             let ids = documents.renumberings.current(receipt.ids);
             // A write-off may have made a base of a preview, which has no markers.
             if purged.touches(ids) || write_offs.iter().any(|it| it.ids.touches(ids)) {

@@ -203,11 +203,11 @@ impl ReportLog {
             });
             let (text, receipt) = (inserts.clone().map(|(_, text)| text).collect(), receipts.for_ids(store, ids));
             // A later version of the change may name fewer.
-            let intent = receipt.and_then(|receipt| receipt.intent.as_ref());
+            let intent = receipt.as_ref().and_then(|receipt| receipt.intent.as_ref());
             let targets: Vec<_> = intent.map_or_else(|| change.targets().collect(), |intent| intent.targets.to_vec());
             let own_ids = Vec::from_iter(inserts.map(|(id, _)| id).chain(targets.iter().map(|target| target.start)));
             // Without a receipt, an empty change only created the document.
-            let id = receipt.map(|receipt| receipt.id.clone());
+            let id = receipt.as_ref().map(|receipt| receipt.id.clone());
             let Some(id) = id.or(own_ids.first().map(|_| String::new())) else { continue };
             let outcome = as_told(outcome, own_ids.is_empty());
             let remains = if outcome == Outcome::Refused { remains(&change, copy, &mut beyond) } else { Vec::new() };

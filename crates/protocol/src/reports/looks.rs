@@ -189,7 +189,7 @@ impl Reports {
                 continue;
             }
             let (is_cut, receipt) = (level.cut.covers(span), self.receipts.for_ids(store, case.ids));
-            let verdict = match evidence.judge(case.ids, receipt.and_then(|it| it.intent.as_ref())) {
+            let verdict = match evidence.judge(case.ids, receipt.as_ref().and_then(|it| it.intent.as_ref())) {
                 _ if is_last_chance && !(is_cut && has_markers) => (Outcome::Unchecked, None),
                 (Outcome::Unchecked, _) if case.was_cut && told == Some((Outcome::Exact, None)) => {
                     (Outcome::Exact, None)

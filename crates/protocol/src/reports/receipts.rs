@@ -9,7 +9,7 @@ use crate::first::First;
 use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Intent, Span, Version};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -52,15 +52,51 @@ struct Bundle {
     first_seconds: u64,
     last_seconds: u64,
     /// All of them, while reports are being made. Each document's would read it again.
-    by_ids: OnceCell<FxHashMap<First<Span>, Receipt>>,
+    packed: OnceCell<Packed>,
 }
 
 impl Bundle {
-    fn by_ids(&self, store: &mut Store) -> &FxHashMap<First<Span>, Receipt> {
-        self.by_ids.get_or_init(|| {
-            let filed = store.load_all::<Receipt>(Kind::Receipts.slot(self.number));
-            filed.into_iter().map(|receipt| (receipt.ids, receipt)).collect()
+    fn packed(&self, store: &mut Store) -> &Packed {
+        self.packed.get_or_init(|| {
+            let mut packed = Packed::default();
+            for_each_in(store, self.number, |receipt| packed.insert(packed.places.len(), &receipt));
+            packed.places.sort_by_key(|place| Packed::rank(place.0));
+            packed.bytes.shrink_to_fit();
+            packed.places.shrink_to_fit();
+            packed
         })
+    }
+}
+
+/// Receipts as they are stored, which takes a fifth of the room of a map of them.
+#[derive(Default)]
+struct Packed {
+    bytes: Vec<u8>,
+    /// Each edit's document, and where its receipt begins, in the order of their ids.
+    places: Vec<(First<Span>, DocId, usize)>,
+}
+
+impl Packed {
+    fn rank(ids: First<Span>) -> impl Ord {
+        (ids.0.start, ids.0.len)
+    }
+
+    /// Where a receipt for these ids would go.
+    fn end_of(&self, ids: First<Span>) -> usize {
+        self.places.partition_point(|place| Self::rank(place.0) <= Self::rank(ids))
+    }
+
+    fn newest(&self, ids: First<Span>) -> Option<Receipt> {
+        self.end_of(ids).checked_sub(1).filter(|&at| self.places[at].0 == ids).map(|at| self.unpack(at))
+    }
+
+    fn insert(&mut self, at: usize, receipt: &Receipt) {
+        self.places.insert(at, (receipt.ids, receipt.doc, self.bytes.len()));
+        self.bytes = postcard::to_extend(receipt, std::mem::take(&mut self.bytes)).expect("a receipt can be coded");
+    }
+
+    fn unpack(&self, at: usize) -> Receipt {
+        postcard::from_bytes(&self.bytes[self.places[at].2..]).expect("it was packed here")
     }
 }
 
@@ -156,24 +192,28 @@ impl Receipts {
     }
 
     /// That of the edit that was saved with these ids.
-    pub(super) fn for_ids(&self, store: &mut Store, ids: First<Span>) -> Option<&Receipt> {
-        self.bundles.iter().rev().filter(|it| it.ids.touches(ids)).find_map(|bundle| bundle.by_ids(store).get(&ids))
+    pub(super) fn for_ids(&self, store: &mut Store, ids: First<Span>) -> Option<Receipt> {
+        let mut likely = self.bundles.iter().rev().filter(|it| it.ids.touches(ids)).map(|it| it.packed(store));
+        likely.find_map(|packed| packed.newest(ids))
     }
 
-    /// Those of these edits and of all later ones, with some earlier, in no order. It reads only bundles whose ids `matter`.
+    /// One document's, of these edits and all later ones, with some earlier, in no order. It reads only bundles whose ids `matter`.
     pub(super) fn since_first_of<'a>(
         &'a self,
         store: &'a mut Store,
+        doc: DocId,
         ids: &'a First<Version>,
         matter: impl Fn(&First<Version>) -> bool,
-    ) -> impl Iterator<Item = &'a Receipt> {
+    ) -> impl Iterator<Item = Receipt> {
         let later = self.bundles.iter().skip_while(|it| !it.ids.overlaps(ids));
-        later.filter(move |it| matter(&it.ids)).flat_map(|bundle| bundle.by_ids(store).values())
+        later.filter(move |it| matter(&it.ids)).map(|it| it.packed(store)).flat_map(move |packed| {
+            (0..packed.places.len()).filter(move |&at| packed.places[at].1 == doc).map(|at| packed.unpack(at))
+        })
     }
 
     /// Frees what was read for reports.
     pub fn put_away(&mut self) {
-        self.bundles.iter_mut().for_each(|bundle| drop(bundle.by_ids.take()));
+        self.bundles.iter_mut().for_each(|bundle| drop(bundle.packed.take()));
     }
 
     /// Adds one, in the same commit as its change.
@@ -235,13 +275,13 @@ impl Receipts {
                 ids,
                 first_seconds,
                 last_seconds: 0,
-                by_ids: OnceCell::new(),
+                packed: OnceCell::new(),
             });
         }
         let bundle = self.bundles.back_mut().expect("pushed above");
         bundle.hints.recent.insert(hint(receipt.doc, &receipt.id));
         bundle.ids.insert(receipt.ids);
-        bundle.by_ids.get_mut().into_iter().for_each(|all| _ = all.insert(receipt.ids, receipt.clone()));
+        bundle.packed.get_mut().into_iter().for_each(|packed| packed.insert(packed.end_of(receipt.ids), receipt));
         bundle.last_seconds = receipt.running_seconds;
     }
 }
@@ -267,6 +307,18 @@ mod tests {
             assert_eq!(receipts.find(store, doc, &number.to_string()).unwrap().revision, Revision(number));
         }
         assert!(receipts.find(store, DocId(1), "3001").is_none());
+    }
+
+    #[test]
+    fn what_is_kept_for_reports_takes_under_a_hundred_bytes_an_edit() {
+        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
+        let (mut receipts, ids) = (Receipts::new(now), |it| First(Span::new(PeerId(0).stream(it << 63), it..it + 1)));
+        for it in 0..10_000 {
+            receipts.file(store, now, Receipt::new(it.to_string(), DocId(0), ids(it), Revision(it), Intent::default()));
+        }
+        let read = || assert!((0..10_000).all(|it| receipts.for_ids(store, ids(it)).unwrap().revision == Revision(it)));
+        let kept = allocation_counter::measure(read).bytes_current;
+        assert!(kept < 100 * 10_000, "{kept}");
     }
 
     #[test]

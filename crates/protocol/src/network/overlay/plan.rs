@@ -9,6 +9,8 @@ use std::ops::Range;
 
 /// Beyond this, one processor is the limit rather than the link.
 const MAX_CHILDREN: u64 = 256;
+/// Each child costs its parent up to half a megabyte, so a site has more than this only if others could not carry the load.
+const CHILDREN_IN_MEMORY: u64 = 80;
 /// However light the load, an ordinary site has no more children than this: they catch up from it, and it may rise.
 const WIDEST_FAN_OUT: u64 = 14;
 /// However heavy the load, it has this many. A chain would carry more, but take a hop for each site.
@@ -54,6 +56,8 @@ pub struct Plan {
     share: u64,
     /// The least share that would do: the load, and a quarter more for its ups and downs.
     need: u64,
+    /// The most children that any site is given.
+    widest: u64,
 }
 
 impl Plan {
@@ -67,6 +71,12 @@ impl Plan {
 
     /// There must be a site. `root` comes first of those as fast as itself, and `load` is what each child must be sent.
     pub fn new(sites: &[Site], root: Option<usize>, load: u64) -> Plan {
+        let plan = Plan::no_wider_than(CHILDREN_IN_MEMORY, sites, root, load);
+        let will_do = sites.len() as u64 <= CHILDREN_IN_MEMORY || plan.share >= plan.need.max(load + load / 4);
+        if will_do { plan } else { Plan::no_wider_than(MAX_CHILDREN, sites, root, load) }
+    }
+
+    fn no_wider_than(widest: u64, sites: &[Site], root: Option<usize>, load: u64) -> Plan {
         let up = |site: usize| if sites[site].can_relay { sites[site].up.max(1) } else { 0 };
         let mut seats =
             Vec::from_iter((0..sites.len()).map(|site| Seat { site, up: up(site), parent: None, children: 0 }));
@@ -86,7 +96,7 @@ impl Plan {
         let largest_share = downlink.min(faster_uplink / NARROWEST_FAN_OUT).max(1);
         let need = (load + load / 4).max(downlink.min(uplink) / WIDEST_FAN_OUT).clamp(1, largest_share);
 
-        let mut plan = Plan { seats, seat_of, layers: Vec::new(), hubs, share: 0, need };
+        let mut plan = Plan { seats, seat_of, layers: Vec::new(), hubs, share: 0, need, widest };
         for layers in 2..=MOST_LAYERS {
             let share = plan.largest_share(layers, largest_share);
             if is_much_more(share, plan.share) {
@@ -125,7 +135,7 @@ impl Plan {
         let up = self.seats[seat].up;
         let copies = up
             .checked_div(share)
-            .map_or(self.seats.len() * usize::from(up > 0), |copies| copies.min(MAX_CHILDREN) as usize);
+            .map_or(self.seats.len() * usize::from(up > 0), |copies| copies.min(self.widest) as usize);
         match (self.hubs, seat) {
             // An edit is not sent back to where it came from, and all come to the root from a child.
             (0, 0) => copies + 1,
@@ -180,7 +190,7 @@ impl Plan {
 
     /// How many children a site with this uplink can feed, which is often more than the plan gives it.
     pub fn most_children(&self, site: usize, up: u64) -> usize {
-        let copies = (up / self.need).min(MAX_CHILDREN * 3 / 2) as usize;
+        let copies = (up / self.need).min(self.widest * 3 / 2) as usize;
         (copies + usize::from(self.seat_of[site] == 0)).max(self.planned_children(site))
     }
 
@@ -281,4 +291,21 @@ fn median(rates: impl Iterator<Item = u64>) -> u64 {
     let mut rates = Vec::from_iter(rates);
     let middle = (rates.len() - 1) / 2;
     *rates.select_nth_unstable(middle).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn among_700_sites_a_hub_has_more_children_than_fit_its_memory_only_if_nobody_else_can_relay() {
+        let base = Site { can_relay: true, is_metered: false, up: 10_000_000, down: 10_000_000 };
+        let widest = |can_relay, is_metered| {
+            let sites = [vec![base; 4], vec![Site { can_relay, is_metered, up: 352_000, down: 352_000 }; 696]].concat();
+            let plan = Plan::sparing_the_metered(&sites, None, 5000);
+            (0..sites.len()).map(|site| plan.planned_children(site)).max().unwrap()
+        };
+        assert!(widest(true, false) <= 80);
+        assert_eq!([widest(false, false), widest(true, true)], [174; 2]);
+    }
 }

@@ -1,6 +1,6 @@
 //! What a document holds after cleanup, as the allocator sees it.
 
-use driftline_text::{Document, Id, PurgeCursor, Span, StreamId, Version};
+use driftline_text::{Document, Id, PurgeCursor, Restful, Span, StreamId, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -92,8 +92,7 @@ fn a_table_whose_every_comma_was_replaced_takes_under_four_times_its_text() {
 }
 
 #[test]
-#[should_panic(expected = "times its text")]
-fn known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text() {
+fn letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text() {
     let mut desk = Desk::new(4);
     desk.insert(0, 0, &"x".repeat(2000));
     let scatter = |desk: &mut Desk| {
@@ -103,8 +102,16 @@ fn known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_t
             desk.insert(turn % 4, to, "x");
         }
     };
-    let multiple = desk.heap_after(scatter, Desk::everything) as f64 / 2000.0;
+    let before = desk.heap_after(scatter, Desk::everything);
+    let (text, runs) = (desk.document.text(), desk.document.runs(0..2000));
+    let mut restful = Restful::from(desk.document);
+    let heap = before as i64 + allocation_counter::measure(|| restful.rest()).bytes_current;
+    assert_eq!(restful.heap_bytes() as i64, heap);
+    let multiple = heap as f64 / 2000.0;
     assert!(multiple < 3.0, "{multiple:.1} times its text");
+    assert_eq!((restful.text(), restful.runs(0..2000)), (text, runs));
+    restful.insert(desk.authors[0], 0, "y").unwrap();
+    assert!(!restful.doze() && restful.text().starts_with('y'));
 }
 
 #[test]

@@ -150,6 +150,7 @@ impl Documents {
     /// Ends each poll, and keeps every view within a multiple of its text, however far cleanup lags.
     pub fn trim_views(&mut self, env: &mut Env) {
         self.parts.reorderings.at_start_of_poll.clear();
+        self.parts.views.let_doze();
         let is_due = |view: &View| {
             !view.shed.is_weighed && view.document.markers() > view.shed.left + view.document.live_bytes() as u64 / 256
         };

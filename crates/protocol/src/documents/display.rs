@@ -102,6 +102,8 @@ impl Documents {
             }
             self.parts.views.insert(doc, Box::new(view));
             self.parts.views.review_later(env.now);
+        } else if self.parts.views.get(doc).is_some_and(|view| !view.document.is_awake()) {
+            self.parts.views.review_later(env.now);
         }
         let view = self.parts.views.get_mut(doc).expect("built above");
         view.used = env.now;
@@ -110,9 +112,13 @@ impl Documents {
 
     /// The view, for a client that may come back with patches to this revision.
     pub fn view_to_read(&mut self, env: &mut Env, doc: DocId) -> Result<&View, Rejection> {
+        let is_new = self.parts.views.get(doc).is_none();
         let view = self.view_mut(env, doc)?;
         view.awaits_patches_until = env.now + TIME_TO_PATCH;
-        Ok(view)
+        if is_new && view.is_light() && view.is_fragmented() {
+            self.parts.views.put_to_rest(doc);
+        }
+        Ok(self.parts.views.get(doc).expect("it was just used"))
     }
 
     /// The patches that the document's view was kept for have come.

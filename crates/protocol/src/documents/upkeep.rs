@@ -2,6 +2,7 @@
 
 use super::display::rebuild_view;
 use super::state::Documents;
+use super::view::VIEW_IDLE_AFTER;
 use crate::api::Observation;
 use crate::change::DocId;
 use crate::env::Env;
@@ -46,7 +47,18 @@ fn review_view(env: &mut Env, documents: &mut Documents, doc: DocId, patience: D
         review.to_purge.push(doc);
     } else {
         review.is_unfinished |= is_unpurged || view.watchers == 0;
+        rest_view(env, documents, doc);
     }
+}
+
+/// Packs a fragmented view, once its text has stood still for as long as a view in disuse is kept.
+fn rest_view(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    let Some(view) = documents.views.get(doc).filter(|view| !view.is_hidden && view.is_fragmented()) else { return };
+    if env.now - view.changed < VIEW_IDLE_AFTER {
+        return documents.parts.views.review_later(view.changed);
+    }
+    documents.parts.views.put_to_rest(doc);
+    env.counts.bump("view packed");
 }
 
 /// Takes a view's purge through so many more `runs`, if it is still `purging`. Returns the work done, in bytes.
@@ -54,6 +66,10 @@ pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: us
     let stable = documents.purge_level(doc).clone();
     let Some(view) = documents.parts.views.get_mut(doc) else { return 0 };
     let Some(mut cursor) = view.purging.take() else { return 0 };
+    if !view.document.is_awake() {
+        // It has no marker.
+        return 0;
+    }
     let (markers, bytes) = (view.markers(), view.document.live_bytes() as u64);
     if view.has_shed() {
         // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
@@ -65,5 +81,6 @@ pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: us
         env.effects
             .observe(|| Observation::Discarded { doc: documents.identity(doc).text(), checkpoint: stable.index });
     }
+    rest_view(env, documents, doc);
     bytes + markers
 }

@@ -10,7 +10,7 @@ use super::segments::ThinCopy;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::time::Time;
-use driftline_text::{Document, Footings, PurgeCursor, Splice};
+use driftline_text::{Document, Footings, PurgeCursor, Restful, Splice};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -26,6 +26,10 @@ const SHED_BUDGETS: usize = 2;
 const HEAVY_BYTES: usize = 256 << 10;
 /// So many heavy views may stay beyond the budget while clients edit them in turns.
 const MOST_IN_TURNS: usize = 16;
+/// Packing a smaller one would gain next to nothing.
+const LEAST_PACKED_BYTES: usize = 2 << 10;
+/// To pack a larger one would hold up a turn for a second.
+const MOST_PACKED_BYTES: usize = 16 << 20;
 
 /// Whether a view keeps up with the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,7 +64,7 @@ impl Shed {
 /// One document as its user sees it, ready in memory.
 pub struct View {
     /// Its text and markers.
-    pub document: Document,
+    pub document: Restful,
     /// Whether `document` is current.
     pub state: ViewState,
     /// How its text has moved lately.
@@ -97,7 +101,7 @@ impl View {
         View {
             weight: copy.document.heap_bytes(),
             shed: Shed::of(&copy),
-            document: copy.document,
+            document: copy.document.into(),
             state: ViewState::Live,
             history: History::starting_at(revision),
             footings: Default::default(),
@@ -147,6 +151,20 @@ impl View {
         self.history.heap_bytes() > LIGHT_HISTORY_BYTES.max(self.document.live_bytes() / 4)
     }
 
+    pub(super) fn is_light(&self) -> bool {
+        self.document.heap_bytes() <= HEAVY_BYTES
+    }
+
+    /// Whether it is clean, and yet takes over three times its text, which was typed in very many pieces.
+    pub(super) fn is_fragmented(&self) -> bool {
+        let heap = self.document.heap_bytes();
+        let is_clean = self.markers() == 0 && !self.has_shed() && self.purging.is_none();
+        is_clean
+            && self.document.is_awake()
+            && self.heap_bytes() >= 3 * self.document.live_bytes()
+            && (LEAST_PACKED_BYTES..MOST_PACKED_BYTES).contains(&heap)
+    }
+
     /// Gives a heavy history back, once the text has stood still for as long as a view in disuse is kept.
     pub(super) fn lighten_history(&mut self, now: Time, current: Revision) {
         if self.has_heavy_history() && now - self.changed >= VIEW_IDLE_AFTER {
@@ -158,14 +176,14 @@ impl View {
     pub(super) fn shed_to(&mut self, thin: Document) {
         let left = thin.markers();
         self.shed = Shed { markers: self.markers() - left, left, is_weighed: false, ..self.shed };
-        (self.weight, self.document) = (thin.heap_bytes(), thin);
+        (self.weight, self.document) = (thin.heap_bytes(), thin.into());
     }
 
     /// Returns what that does to its text.
     pub(super) fn replace(&mut self, copy: ThinCopy) -> Vec<Splice> {
         let splices = self.document.splices_to(&copy.document);
         (self.state, self.purging, self.shed) = (ViewState::Live, None, Shed::of(&copy));
-        (self.weight, self.document) = (copy.document.heap_bytes(), copy.document);
+        (self.weight, self.document) = (copy.document.heap_bytes(), copy.document.into());
         self.footings = Default::default();
         splices
     }
@@ -181,6 +199,8 @@ pub struct Views {
     heavy: BTreeSet<DocId>,
     /// Those that may have changed since they were held against their room.
     unweighed: BTreeSet<DocId>,
+    /// The small ones that are packed. They are quick to unpack, so a read keeps them awake only until the next poll ends.
+    light_sleepers: BTreeSet<DocId>,
     /// The last heavy ones that had to make room, and when.
     evicted: VecDeque<(DocId, Time)>,
     budget_bytes: usize,
@@ -192,8 +212,19 @@ pub struct Views {
 
 impl Views {
     pub(super) fn new(budget_bytes: usize) -> Views {
-        let (open, touched, candidates, heavy, unweighed, evicted, trims_paid) = Default::default();
-        Views { open, touched, candidates, heavy, unweighed, evicted, budget_bytes, review_at: Time::NEVER, trims_paid }
+        let (open, touched, candidates, heavy, unweighed, light_sleepers, evicted, trims_paid) = Default::default();
+        Views {
+            open,
+            touched,
+            candidates,
+            heavy,
+            unweighed,
+            light_sleepers,
+            evicted,
+            budget_bytes,
+            review_at: Time::NEVER,
+            trims_paid,
+        }
     }
 
     /// It builds none, and does not count as a use.
@@ -231,6 +262,17 @@ impl Views {
     /// Drops a view that nobody watches.
     pub fn evict(&mut self, doc: DocId) {
         assert!(self.take(doc).is_none_or(|view| view.watchers == 0), "a watched view is never evicted");
+    }
+
+    /// Packs a view that [is fragmented](View::is_fragmented).
+    pub(super) fn put_to_rest(&mut self, doc: DocId) {
+        let Some(view) = self.open.get_mut(&doc) else { return };
+        self.light_sleepers.extend(view.is_light().then_some(doc));
+        view.document.rest();
+    }
+
+    pub(super) fn let_doze(&mut self) {
+        self.light_sleepers.retain(|doc| self.open.get_mut(doc).is_some_and(|view| view.document.doze()));
     }
 
     /// When cleanup should next look for idle views.

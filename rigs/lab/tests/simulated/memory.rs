@@ -64,3 +64,23 @@ fn one_more_line_leaves_a_large_base_alone_and_a_delete_does_not() {
     fleet.settle();
     assert_eq!((base_bytes(&mut fleet), fleet.markers(0)), (before + 5, 0));
 }
+
+#[test]
+fn an_open_document_that_was_typed_letter_by_letter_takes_under_three_times_its_text_at_rest() {
+    let (mut fleet, [writer, reader]) = Fleet::with_text([0, 1], "x");
+    fleet.toggle_watch(reader, Fleet::LOG, true);
+    for round in 0..40 {
+        let now = fleet.read(writer, Fleet::LOG).unwrap();
+        let letter = |at: usize| Splice { position: at * (round * 50 + 1) / 50, deleted: 0, inserted: "e".into() };
+        assert!(fleet.edit(writer, &now, (0..50).rev().map(letter).collect()));
+    }
+    for added in ["", " Calm."] {
+        fleet.append(writer, &format!("{added}."));
+        fleet.run_for(Duration::from_secs(600));
+        assert_eq!(fleet.text(reader), fleet.text(writer));
+        fleet.run_for(Duration::from_secs(30));
+        let (_, heap, text) = fleet.inspect(reader, |inspector| inspector.views()).unwrap().remove(0);
+        assert!(heap < 3 * text, "{heap} for {text}");
+    }
+    fleet.assert_promises_kept();
+}

@@ -1,11 +1,13 @@
-# Renaming a top-level folder empties the list of each laptop that chose it
+# Renaming a top-level folder emptied the list of each laptop that chose it
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: a reading of the code
 - Cases: none
-- Test: `known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed` in `rigs/lab/tests/simulated/camps.rs`, which is expected to fail
+- Test: `a_camp_keeps_a_chosen_folder_that_is_renamed` in `rigs/lab/tests/simulated/camps.rs`
 
-**Cause.** The choice is by name, and a folder has no identity: its rename is a move of each document. The documents stay on the disk, and `folders` says that the folder may have been renamed.
+**Cause.** The choice is by name, and a folder has no identity: its rename is a move of each document. To infer it from the moves would be a guess.
 
-**Left to try.** A line among the names that records the folder's rename, for a camp to follow. To infer it from the moves would be a guess.
+**Fix.** The line of each document in a folder that is renamed as a whole lists that folder's former names. A laptop that has chosen one of those also holds and lists the new one.
+
+**Cost.** A few bytes in each such line. Renames by earlier builds are not followed. A program that writes to the old name begins a new document, as it does on any peer.

@@ -95,7 +95,13 @@ impl Folders {
                 (Some(Vec::from_iter(chosen)), note.into())
             }
         };
-        let after: TopFolders = peer.put("/v1/folders", &Choice { chosen }).await?;
+        let after: TopFolders = peer.put("/v1/folders", &Choice { chosen: chosen.clone() }).await?;
+        let was_dropped = |name: &&String| {
+            [&before.chosen, &chosen].map(|it| it.as_ref().is_none_or(|it| it.contains(name))) == [true, false]
+        };
+        let note = after.chosen.iter().flatten().filter(was_dropped).fold(note, |note, name| {
+            note + &harmless(name) + " stays, since it is a chosen folder under a new name. Drop its old name too.\n"
+        });
         self.format.print(&after, |after| note + &in_words(after))
     }
 }

@@ -1,4 +1,4 @@
-//! One line of the names: `state, identity, name, former name, who, when, hash of the text, age, hash of its ids`, with tabs between.
+//! One line of the names: `state, identity, name, former name, who, when, hash of the text, age, hash of its ids, its folder's former names`, with tabs between.
 
 use crate::change::is_valid_name;
 use crate::identity::PeerId;
@@ -57,6 +57,8 @@ pub struct Entry {
     pub seen: Seen,
     /// Makes it the leader's copy of a trash line, which only says when the fleet got that.
     pub arrived: Option<Age>,
+    /// What its top-level folder was called before that was renamed as a whole, with `/` between several.
+    pub folder_was: Arc<str>,
 }
 
 impl Entry {
@@ -82,17 +84,20 @@ impl Entry {
             at,
             seen,
             arrived,
+            folder_was: next().unwrap_or_default().into(),
         })
     }
 }
 
 impl fmt::Display for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Entry { state, identity, name, former, by: PeerId(by), at, seen: Seen { text, ids }, arrived } = self;
+        let Entry { state, identity, name, former, by: PeerId(by), at, seen: Seen { text, ids }, arrived, folder_was } =
+            self;
         let (word, former) = (WORDS[*state as usize].1, if former == name { "" } else { former });
         write!(f, "{word}\t{identity}\t{name}\t{former}\t{by}\t{}\t{text:x}\t", at.unix_seconds)?;
         arrived.iter().try_for_each(|age| write!(f, "{}", age.seconds))?;
-        ids.iter().try_for_each(|ids| write!(f, "\t{ids:x}"))
+        let rest = format!("\t{}\t{folder_was}", ids.map(|ids| format!("{ids:x}")).unwrap_or_default());
+        f.write_str(rest.trim_end_matches('\t'))
     }
 }
 
@@ -114,7 +119,7 @@ pub fn wording_of(identity: &str, text: String) -> String {
 #[test]
 fn a_line_reads_back_and_a_torn_one_is_skipped() {
     let line = "trashed\tlog\u{1f}2\told/log\tlog\t7\t1800000000\tbeef\t86400";
-    for line in [line, &format!("{line}\tf00d")] {
+    for line in [line, &format!("{line}\tf00d"), &format!("{line}\t\tice/ice27")] {
         assert_eq!(Entry::parse(line).unwrap().to_string(), line);
     }
     assert_eq!((Entry::parse(&line[1..]), Entry::parse(&line[..30])), (None, None));

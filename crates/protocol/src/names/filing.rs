@@ -10,6 +10,7 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden::{self, Line};
 use crate::naming::{Identity, unpinned};
+use crate::selection::folder_of;
 use driftline_rules::Rule;
 use driftline_text::{Id, Span, Splice};
 use rustc_hash::FxHashSet;
@@ -67,6 +68,7 @@ pub fn plan(
 
     let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
     let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.identity(doc).clone()));
+    let renamed = renamed_folder(documents, names, filing).map(|folder| names.with_former_names(&folder));
     for (doc, name) in moves {
         let seen = if state == State::Live {
             Seen::default()
@@ -75,12 +77,26 @@ pub fn plan(
             names.hash_of(env, documents, doc)?
         };
         let (identity, former) = (documents.identity(doc).text(), names.name_of(documents.identity(doc)).into());
-        lines.push(Entry { state, identity, name, former, by, at: env.wall, seen, arrived: None }.to_string());
+        let folder_was = renamed.clone().unwrap_or_else(|| {
+            let place = names.place(&identity).filter(|place| folder_of(&place.name) == folder_of(&name));
+            place.and_then(|place| place.entries.first()).map(|(_, it)| it.folder_was.clone()).unwrap_or_default()
+        });
+        lines.push(
+            Entry { state, identity, name, former, by, at: env.wall, seen, arrived: None, folder_was }.to_string(),
+        );
     }
     let is_replaced = |line: &Line| {
         Entry::parse(&line.text).is_some_and(|entry| identities.contains(names.closings().current(&entry.identity)))
     };
     Ok(Plan { splices: hidden::splices_for(env, documents, source, is_replaced, &lines)?, docs })
+}
+
+/// The top-level folder that this gives a new name. To move it into another, or to merge two, is no renaming.
+fn renamed_folder(documents: &Documents, names: &Names, filing: &Filing) -> Option<String> {
+    let Filing::MoveFolder { folder, to } = filing else { return None };
+    let top = |name| prefix_of(name).strip_suffix('/').filter(|it| !it.contains('/')).map(String::from);
+    let (folder, to) = (top(folder)?, top(to)?);
+    names.live(&documents.catalog).all(|doc| folder_of(names.name_of(documents.identity(doc))) != to).then_some(folder)
 }
 
 /// The identities that still have a line from the change with these ids.

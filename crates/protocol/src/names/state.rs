@@ -12,7 +12,7 @@ use crate::ledger::{Closings, Ledger};
 use crate::naming::{
     Identity, NAMES, has_the_names, identity_of, is_hidden, label_of, parts_of, pinned, sealed_by, unpinned,
 };
-use crate::selection::Selection;
+use crate::selection::{Selection, folder_of};
 use driftline_text::Id;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::BTreeSet;
@@ -36,7 +36,9 @@ pub struct Names {
     is_stale: bool,
     /// How often the table has been made.
     edition: u64,
-    /// The folders that lists show.
+    /// The folders that the user has named.
+    asked_for: Selection,
+    /// The folders that lists show: those, and what they have been renamed to.
     chosen: Selection,
     /// The live documents, by the hashes of how their names look. It is made when a new name is first checked.
     by_look: Option<BTreeSet<(u32, DocId)>>,
@@ -94,16 +96,36 @@ impl Names {
             }
         }
         self.table = Table::of(&self.entries, &documents.catalog, &self.closings);
+        self.follow_renamed_folders();
         (self.by_look, self.not_live, self.edition) = (None, None, self.edition + 1);
     }
 
     /// From now on lists show only these folders, and no name can be given outside them.
     pub fn choose(&mut self, folders: &Selection) {
-        (self.chosen, self.by_look, self.edition) = (folders.clone(), None, self.edition + 1);
+        (self.asked_for, self.by_look, self.edition) = (folders.clone(), None, self.edition + 1);
+        self.follow_renamed_folders();
+    }
+
+    /// Each former name of a folder, with a document that is in that folder now, or was when it was trashed.
+    fn former_folders(&self) -> impl Iterator<Item = (&str, &str)> {
+        let counting = self.table.places.values().filter_map(|place| place.entries.first());
+        counting.flat_map(|(_, entry)| entry.folder_was.split_terminator('/').map(|former| (former, &*entry.name)))
+    }
+
+    /// An [`Entry::folder_was`] for the documents of a folder that is being renamed.
+    pub(super) fn with_former_names(&self, folder: &str) -> Arc<str> {
+        let former = self.former_folders().filter(|(_, name)| folder_of(name) == folder).map(|(former, _)| former);
+        Vec::from_iter(BTreeSet::from_iter(former.chain([folder]))).join("/").into()
+    }
+
+    fn follow_renamed_folders(&mut self) {
+        let was_asked_for = |former: &str| self.asked_for.folders().is_some_and(|folders| folders.contains(former));
+        let renamed = self.former_folders().filter(|(former, _)| was_asked_for(former));
+        self.chosen = self.asked_for.union(&Selection::of_folders(renamed.map(|(_, name)| folder_of(name))));
     }
 
     /// The folders that lists show.
-    pub(super) fn chosen(&self) -> &Selection {
+    pub fn chosen(&self) -> &Selection {
         &self.chosen
     }
 

@@ -38,8 +38,12 @@ const CARRIED_SECONDS: u64 = 3 * 86_400;
 /// Takes effect at once for clients. What is no longer chosen leaves the disk later, when that is safe.
 pub(super) fn choose(peer: &mut Peer, folders: Selection) {
     peer.replica.names.choose(&folders);
-    if !folders.includes(&peer.folders.own.1.folders().map_or(Selection::ALL, Selection::of_folders)) {
-        set_own(&mut peer.folders, &mut peer.env.store, folders.clone());
+    if !folders.is_all() {
+        peer.replica.names.refresh(&mut peer.env, &mut peer.replica.documents);
+    }
+    let chosen = peer.replica.names.chosen();
+    if !chosen.includes(&peer.folders.own.1.folders().map_or(Selection::ALL, Selection::of_folders)) {
+        set_own(&mut peer.folders, &mut peer.env.store, chosen.clone());
     }
     peer.config.folders = folders;
     review_relaying(peer);
@@ -381,9 +385,9 @@ fn sizes_here(peer: &mut Peer) -> Vec<FolderSize> {
 pub struct Folders<'a, 'peer>(pub &'a Inspector<'peer>);
 
 impl Folders<'_, '_> {
-    /// Those that its user has chosen.
+    /// Those that its user has chosen, and what they have been renamed to.
     pub fn chosen(&self) -> &Selection {
-        &self.0.0.config.folders
+        self.0.0.replica.names.chosen()
     }
 
     /// Those that are on its disk, though some of their documents may be yet to arrive.

@@ -277,10 +277,22 @@ fn known_issue_two_camps_exchange_their_folder_with_no_full_peer() {
 }
 
 #[test]
-#[should_panic(expected = "its list is empty")]
-fn known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed() {
+fn a_camp_keeps_a_chosen_folder_that_is_renamed() {
     let mut fleet = fleet(&[0, 1], &[1]);
-    fleet.file(BASE, Filing::MoveFolder { folder: "ice".into(), to: "ice27".into() }).unwrap().unwrap();
+    let before = fleet.shelves(1).unwrap().listed.len();
+    fleet.stop(1);
+    for (folder, to) in [("ice", "ice27"), ("ice27", "ice28")] {
+        fleet.file(BASE, Filing::MoveFolder { folder: folder.into(), to: to.into() }).unwrap().unwrap();
+    }
+    fleet.create(BASE, "ice28/new");
+    for _ in 0..2 {
+        fleet.start(1);
+        fleet.settle();
+        assert_eq!(fleet.shelves(1).unwrap().listed.len(), before + 1);
+        fleet.stop(1);
+    }
+    fleet.start(1);
+    fleet.file(BASE, Filing::MoveFolder { folder: "ice28".into(), to: "old/ice".into() }).unwrap().unwrap();
     fleet.settle();
-    assert!(!fleet.shelves(1).unwrap().listed.is_empty(), "its list is empty");
+    assert!(fleet.shelves(1).unwrap().listed.is_empty(), "it was moved into a folder that is not chosen");
 }

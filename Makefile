@@ -92,7 +92,7 @@ fuzz-decoders: toolchain
 .PHONY: programs test-python test-simulated test-processes test-units test-others test-page-units test-page-on-peers
 test:
 	@$(SIDE_BY_SIDE) programs lint test-page-units
-	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated
+	@$(SIDE_BY_SIDE) real-overload real-hosts real-every-fault real-smoke promises-short test-simulated
 	@$(SIDE_BY_SIDE) test-others test-page-on-peers test-processes test-units test-python damage-short
 
 # One build serves every part of `make test`.
@@ -231,6 +231,9 @@ chromium firefox:
 # A scenario on real processes. It spends its minute mostly waiting.
 real-%: programs
 	$(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
+
+real-overload: programs
+	DRIFTLINE=$(TARGET)/debug/driftline $(TARGET)/debug/driftline-lab run scenarios/overload-quick.toml --mode real --program $(CURDIR)/rigs/on-one-core
 
 real-hosts: programs
 	cargo test --workspace --locked --test hosts -- --ignored

@@ -129,8 +129,7 @@ Other work took a different share of the cores in each, so these rank nothing cl
 - **A hub codes each change again for each child that is behind**, and a transfer still begins again after a move.
 - One link was dropped for garbage as a partition healed, in one run of twelve. We think that it named a checkpoint older than the eight that a link remembers.
 
-Only slowing authors down would bound the backlog. We have not built that: a peer cannot tell a fleet that is overloaded from
-a link that is thin, and on a thin link editing must not wait.
+Only slowing authors down would bound the backlog. That [was built later](back-pressure.md), and the figures above are from before it.
 
 ## A limit of the lab
 

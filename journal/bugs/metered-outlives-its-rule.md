@@ -1,11 +1,13 @@
-# A site stays metered after its last rule is lifted, while its former gateway is shut
+# A site stayed metered after its last rule was lifted, while its former gateway was shut
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent test of the core
 - Cases: none
-- Test: `known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` in `crates/daemon/tests/processes/bill.rs`, which is expected to fail
+- Test: `a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` in `crates/daemon/tests/processes/bill.rs`
 
-**Cause.** The gateway declares it in its own profile, which only that laptop can change. Typing goes on taking some seconds to show, until it is started again.
+**Cause.** The gateway declares it in its own profile, which only that laptop can change.
 
-**Left to try.** A shipmate's later word would have to outweigh it in the roster, which needs a new field there.
+**Fix.** A profile that speaks for the rules names their revision, and the roster goes by the highest at each site. `metered = true` in a laptop's settings always counts.
+
+**Cost.** Each change of a rule now changes the profile of each laptop that has been the gateway. A declaration by an earlier build looks like a setting, and stands until that laptop runs again.

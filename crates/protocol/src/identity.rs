@@ -106,6 +106,8 @@ pub struct Profile {
     pub found_kbit: Option<u32>,
     /// Its site's link is paid for by the byte, or is silent at times. One member's word counts for its whole site.
     pub metered: bool,
+    /// Above zero if `metered` goes by the site's rules for its link. Of such words only that of the highest revision counts.
+    pub rules_revision: u64,
     /// It lacks some folders, or is about to, so it neither votes nor relays. The peer keeps this up to date itself.
     pub partial: bool,
     /// Which copy of its folder acknowledges for it. The peer keeps this up to date itself.
@@ -123,11 +125,15 @@ enum EncodedLink {
     Found(u32),
     Metered(Option<u32>),
     Partial(Option<u32>, bool),
+    Ruled { found_kbit: Option<u32>, metered: bool, partial: bool, revision: u64 },
 }
 
 impl From<Profile> for EncodedProfile {
     fn from(it: Profile) -> EncodedProfile {
         let link = match it.found_kbit {
+            found_kbit if it.rules_revision > 0 => {
+                EncodedLink::Ruled { found_kbit, metered: it.metered, partial: it.partial, revision: it.rules_revision }
+            }
             found_kbit if it.partial => EncodedLink::Partial(found_kbit, it.metered),
             found_kbit if it.metered => EncodedLink::Metered(found_kbit),
             found_kbit => found_kbit.map_or(EncodedLink::AsConfigured, EncodedLink::Found),
@@ -140,14 +146,30 @@ impl From<Profile> for EncodedProfile {
 impl From<EncodedProfile> for Profile {
     fn from(encoded: EncodedProfile) -> Profile {
         let EncodedProfile(key, name, site, [address, local_address], [up_kbit, down_kbit], link, instance) = encoded;
-        let partial = matches!(link, EncodedLink::Partial(..));
+        let partial = matches!(link, EncodedLink::Partial(..) | EncodedLink::Ruled { partial: true, .. });
+        let rules_revision = if let EncodedLink::Ruled { revision, .. } = link { revision } else { 0 };
         let (found_kbit, metered) = match link {
             EncodedLink::AsConfigured => (None, false),
             EncodedLink::Found(kbit) => (Some(kbit), false),
             EncodedLink::Metered(found_kbit) => (found_kbit, true),
-            EncodedLink::Partial(found_kbit, metered) => (found_kbit, metered),
+            EncodedLink::Partial(found_kbit, metered) | EncodedLink::Ruled { found_kbit, metered, .. } => {
+                (found_kbit, metered)
+            }
         };
-        Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, partial, instance }
+        Profile {
+            key,
+            name,
+            site,
+            address,
+            local_address,
+            up_kbit,
+            down_kbit,
+            found_kbit,
+            metered,
+            rules_revision,
+            partial,
+            instance,
+        }
     }
 }
 

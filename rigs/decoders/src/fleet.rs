@@ -63,6 +63,7 @@ pub fn profile(number: u8) -> Profile {
         down_kbit: 352,
         found_kbit: None,
         metered: false,
+        rules_revision: 0,
         partial: false,
         instance: Default::default(),
     }

@@ -293,8 +293,7 @@ async fn a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has no rule")]
-async fn known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut() {
+async fn a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut() {
     let (hub, [mut ada, mut bo], _link) = hub_and_hut("").await;
     bo.stop();
     ada.says("budget 100MB");

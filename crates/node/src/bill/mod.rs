@@ -58,7 +58,7 @@ pub struct Bill {
     rules: Rules,
     usage: Usage,
     dates: Dates,
-    /// This peer tells the fleet that its site is metered, on account of the rules.
+    /// This peer tells the fleet whether the rules make its site metered.
     declares_metered: bool,
     daily_contact: DailyContact,
     /// Grows with every change to the usage.
@@ -96,16 +96,17 @@ impl Bill {
         if contact != Contact::None {
             self.usage.last_contact = wall.unix_seconds;
         }
-        // One peer's word is enough, and a laptop that is shut could not take its own back.
-        self.declares_metered = self.rules.are_any() && (self.declares_metered || is_gateway);
+        // One peer's word is enough.
+        self.declares_metered = self.rules.revision() > 0 && (self.declares_metered || is_gateway);
         if self.daily_contact.follow(now, contact, self.is_near_budget(wall)) {
-            self.rules.caught_up_on.set(wall, Some(Day::of(wall)));
+            self.rules.caught_up_on.set(wall, Some(self.site_day(wall)));
         }
     }
 
     /// The fleet does not call a metered site, and does not lean on it. So a site that may fall silent says that it is one.
-    pub(crate) fn declares_metered(&self) -> bool {
-        self.declares_metered
+    /// Returns that with the revision of the rules, by which it outweighs the word of a laptop that is shut.
+    pub(crate) fn declaration(&self) -> (bool, u64) {
+        if self.declares_metered { (self.rules.are_any(), self.rules.revision()) } else { (false, 0) }
     }
 
     /// Why the site is to send nothing just now, if it is.
@@ -122,11 +123,13 @@ impl Bill {
         }
     }
 
-    /// When that ends by itself. None for a pause, and while the site tries now and then to make its daily contact.
+    /// When that ends by itself. None for a pause, and if the daily contact goes by tries or by a shipmate's midnight.
     pub fn silent_until(&self, silence: Silence, wall: Wall) -> Option<Wall> {
         let allowed_from = match silence {
             Silence::OutOfBudget => self.month(wall).end.begins(),
-            Silence::NearBudget if self.has_caught_up_today(wall) => Day::of(wall).plus(1).begins(),
+            Silence::NearBudget if self.has_caught_up_today(wall) && self.site_day(wall) == Day::of(wall) => {
+                self.rules.caught_up_on.1?.plus(1).begins()
+            }
             Silence::OffSchedule => wall,
             Silence::Paused | Silence::NearBudget => return None,
         };
@@ -195,7 +198,14 @@ impl Bill {
             .is_some_and(|budget| u128::from(self.month_bytes(wall)) * 100 >= u128::from(budget) * u128::from(percent))
     }
 
+    /// The latest by the clock of any running peer, so that all agree on it.
+    fn site_day(&self, wall: Wall) -> Day {
+        self.dates.days_of_others(self.counter).fold(Day::of(wall), Day::max)
+    }
+
+    /// The laptop that was first past midnight may have been shut since.
     fn has_caught_up_today(&self, wall: Wall) -> bool {
-        self.rules.caught_up_on.1 == Some(Day::of(wall))
+        let today = self.site_day(wall);
+        self.rules.caught_up_on.1.is_some_and(|day| (today..=today.plus(1)).contains(&day))
     }
 }

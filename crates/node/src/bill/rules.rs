@@ -20,18 +20,21 @@ pub enum Order {
     Resume,
 }
 
-/// A value, after the second in which it was set.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Dated<T>(u64, pub T);
+/// A value, between two times in seconds: one that never goes back, and what its setter's clock said.
+///
+/// The second orders the values that were set after a clock had taken the first into the future. Earlier builds wrote none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Dated<T>(u64, pub T, #[serde(default)] u64);
 
 impl<T: Ord + Clone> Dated<T> {
     /// It replaces what this peer has heard of, even if its clock is behind.
     pub fn set(&mut self, wall: Wall, value: T) {
-        *self = Dated(wall.unix_seconds.max(self.0.saturating_add(1)), value);
+        let now = wall.unix_seconds;
+        *self = Dated(now.max(self.0.saturating_add(u64::from(now <= self.2))), value, now);
     }
 
     fn merge(&mut self, other: &Dated<T>) {
-        if *other > *self {
+        if (other.0, other.2, &other.1) > (self.0, self.2, &self.1) {
             self.clone_from(other);
         }
     }
@@ -67,6 +70,11 @@ impl Rules {
         self.schedule.merge(&other.schedule);
         self.paused.merge(&other.paused);
         self.caught_up_on.merge(&other.caught_up_on);
+    }
+
+    /// Grows as those change that can make the site silent. Zero if none ever has.
+    pub fn revision(&self) -> u64 {
+        self.budget.0.saturating_add(self.paused.0).saturating_add(self.schedule.0)
     }
 
     /// Whether they can make the site silent.

@@ -158,3 +158,42 @@ fn a_stranger_aboard_is_told_the_rules_and_cannot_change_them() {
     assert_eq!(Gossip::hear(now, &mut ada, &reply, false), None);
     assert_eq!((stranger.budget(), ada.silence(time(0), wall(1, 0))), (Some(1000), None));
 }
+
+#[test]
+fn laptops_on_different_dates_share_one_contact_a_day() {
+    for days_behind in [1, 3] {
+        let (mut ada, mut bo, now) = (with_budget(1000), Bill::new(&Key([2; 32]), time(0)), Instant::now());
+        let tell_on = |day, from: &mut Bill, to: &mut Bill| {
+            let mut gossip = Gossip::new(now);
+            gossip.set_neighbours(now, vec![Key([2; 32])]);
+            gossip.speak(now, wall(day, 0), from, |_, packet| _ = Gossip::hear(now, to, &packet, true));
+        };
+        ada.count(wall(5, 0), 900);
+        for day in 5..8 {
+            let (start, of_ada, of_bo) = (day * 1000, wall(day, 0), wall(day - days_behind, 0));
+            tell_on(day, &mut ada, &mut bo);
+            assert_eq!([ada.silence(time(start), of_ada), bo.silence(time(start), of_bo)], [None; 2]);
+            [0, 60].into_iter().for_each(|later| bo.follow(time(start + later), of_bo, Contact::CaughtUp));
+            tell_on(day - days_behind, &mut bo, &mut ada);
+            let verdicts = [ada.silence(time(start + 60), of_ada), bo.silence(time(start + 60), of_bo)];
+            assert_eq!(verdicts, [Some(Silence::NearBudget); 2]);
+        }
+    }
+}
+
+#[test]
+fn the_later_word_counts_after_a_clock_has_been_a_month_ahead() {
+    let (mut ada, mut bo) = (with_budget(1), Bill::new(&Key([2; 32]), time(0)));
+    ada.obey(time(0), wall(30, 0), Order::Budget(Some(100)));
+    tell(&mut ada, &mut bo);
+    (1..4).for_each(|minute| ada.obey(time(0), wall(0, minute), Order::Budget(Some(5000))));
+    bo.obey(time(0), wall(0, 5), Order::Budget(Some(50)));
+    tell(&mut ada, &mut bo);
+    tell(&mut bo, &mut ada);
+    assert_eq!([ada.budget(), bo.budget()], [Some(50); 2]);
+}
+
+#[test]
+fn a_rule_of_an_earlier_build_is_read() {
+    assert!(serde_json::from_str::<rules::Dated<bool>>("[1798761600,true]").unwrap().1);
+}

@@ -52,9 +52,9 @@ impl Billing {
         }
     }
 
-    /// What this peer's profile is to say.
-    pub fn is_metered(&self) -> bool {
-        self.is_configured_metered || self.bill.declares_metered()
+    /// What this peer's profile is to say: `metered` and `rules_revision`.
+    pub fn declaration(&self) -> (bool, u64) {
+        if self.is_configured_metered { (true, 0) } else { self.bill.declaration() }
     }
 
     pub fn has_unsaved_rules(&self) -> bool {
@@ -101,9 +101,11 @@ impl Billing {
         if std::mem::replace(&mut self.silence, silence) != silence {
             tracing::info!(?silence, "the site's link");
         }
-        let (metered, is_silent) = (self.is_metered(), silence.is_some());
-        if std::mem::replace(&mut supervisor.config.profile.metered, metered) != metered {
-            supervisor.working().into_iter().for_each(|peer| peer.set_metered(metered));
+        let ((metered, revision), is_silent) = (self.declaration(), silence.is_some());
+        let profile = &mut supervisor.config.profile;
+        if (profile.metered, profile.rules_revision) != (metered, revision) {
+            (profile.metered, profile.rules_revision) = (metered, revision);
+            supervisor.working().into_iter().for_each(|peer| peer.set_metered(metered, revision));
         }
         if std::mem::replace(&mut supervisor.config.is_silent, is_silent) != is_silent {
             supervisor.working().into_iter().for_each(|peer| peer.set_silent(now, is_silent));

@@ -11,7 +11,9 @@ mod directory;
 mod handle;
 mod history;
 mod inviting;
+mod pacing;
 mod rationing;
+mod saturation;
 mod subscribers;
 mod supervisor;
 mod versions;
@@ -45,9 +47,11 @@ use driftline_protocol::ledger::Ledger;
 use driftline_protocol::network::named_shipmates;
 use driftline_protocol::store::DiskError;
 use driftline_protocol::wait::{Cause, Wait, Work};
-use driftline_protocol::{Inspector, Peer};
+use driftline_protocol::{Inspector, Peer, review_load};
 use handle::{Command, Inspection};
 use history::History;
+use pacing::{Admission, Pacing};
+use saturation::Saturation;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use supervisor::Supervisor;
@@ -69,6 +73,10 @@ pub struct Engine {
     clock: Clock,
     billing: Billing,
     clients: Clients,
+    saturation: Saturation,
+    pacing: Pacing,
+    /// The member for whose sake edits were last slowed.
+    overloaded: Option<PeerId>,
     directory: Directory,
     history: History,
     keeper: Keeper,
@@ -189,7 +197,7 @@ impl Engine {
             (profile.address, profile.local_address) = settings.addresses_by_guess(None);
         }
         let billing = Billing::open(folder, settings, &profile.key, &clock);
-        profile.metered = billing.is_metered();
+        (profile.metered, profile.rules_revision) = billing.declaration();
         wire.transport.set_silent(Instant::now(), billing.silence.is_some());
         let config = Config {
             secret,
@@ -225,6 +233,9 @@ impl Engine {
             clock,
             billing,
             clients: Clients::default(),
+            saturation: Saturation::new(Instant::now()),
+            pacing: Pacing::default(),
+            overloaded: None,
             directory,
             commands,
             inspections: Vec::new(),
@@ -280,6 +291,8 @@ impl Engine {
             self.clients.subscribers.deadline(now),
             Some(self.history.deadline),
             self.billing.deadline(),
+            self.pacing.deadline(now),
+            self.pacing.is_limiting().then(|| self.saturation.period_ends()),
         ];
         let deadline = others.into_iter().flatten().fold(self.supervisor.deadline(&self.clock), Instant::min);
         if self.clients.have_asked || self.may_inspect() { now } else { deadline }
@@ -319,8 +332,10 @@ impl Engine {
             true => self.abandon(&Code::Busy.because("the disk was opened again; ask again")),
             false => {}
         }
-        let stirred = self.take_packets(now) || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
-        commands.drain(..).for_each(|command| self.take_command(command));
+        let first_packet = self.take_packets(now);
+        let stirred = first_packet.is_some() || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
+        let stirred = stirred || self.pacing.deadline(now).is_some_and(|at| at <= now);
+        self.take_commands(now, commands);
         self.clients.sweep(&mut self.supervisor, self.clock.now());
         self.guard_restoration(now);
         self.billing.enforce(&self.clock, &mut self.supervisor, &mut self.wire.transport);
@@ -338,13 +353,25 @@ impl Engine {
             }
         }
         self.wire.flush();
+        self.weigh_turn(first_packet.unwrap_or(now).min(self.wake_by));
         Ok(())
     }
 
-    /// Says whether there were any.
-    fn take_packets(&mut self, now: Instant) -> bool {
+    /// Ends a turn that was `due` then. Once a second it sets the pace of edits by how the fleet's processors fare.
+    fn weigh_turn(&mut self, due: Instant) {
+        let now = Instant::now();
+        let Some((period, was_saturated)) = self.saturation.end_turn(due, now) else { return };
+        let load = self.supervisor.working().map(|peer| review_load(peer, self.clock.now(), period, was_saturated));
+        let load = load.unwrap_or_default();
+        self.pacing.review(now, period, load.overloaded.is_some(), load.members);
+        self.pacing.keep_sockets(|socket| self.clients.subscribers.contains(socket));
+        self.overloaded = load.overloaded.or(self.overloaded).filter(|_| self.pacing.is_limiting());
+    }
+
+    /// Says when the first arrived, if there were any.
+    fn take_packets(&mut self, now: Instant) -> Option<Instant> {
         let events = self.wire.receive(now);
-        let any = !events.is_empty();
+        let first = events.iter().map(|&(arrived, _)| arrived).min();
         for (arrived, event) in events {
             let time = self.clock.time(arrived);
             match (event, self.supervisor.working()) {
@@ -365,7 +392,20 @@ impl Engine {
                 (_, Err(_)) => {}
             }
         }
-        any
+        first
+    }
+
+    fn take_commands(&mut self, now: Instant, commands: &mut Vec<Command>) {
+        while let Some(command) = self.pacing.next(now) {
+            self.take_command(command);
+        }
+        for command in commands.drain(..) {
+            match self.pacing.admit(now, command) {
+                Admission::Now(command) => self.take_command(command),
+                Admission::Queued => {}
+                Admission::Refused(socket, message) => self.clients.subscribers.tell(socket, &message),
+            }
+        }
     }
 
     fn take_command(&mut self, command: Command) {
@@ -554,7 +594,8 @@ impl Engine {
             let (address, local_address) = self.settings.addresses_by_guess(guess);
             tracing::info!(address, local_address, "others are to dial this peer here");
             (self.profile.address, self.profile.local_address) = (address.clone(), local_address.clone());
-            self.supervisor.config.profile = Profile { metered: self.billing.is_metered(), ..self.profile.clone() };
+            let (metered, rules_revision) = self.billing.declaration();
+            self.supervisor.config.profile = Profile { metered, rules_revision, ..self.profile.clone() };
             if let Ok(peer) = self.supervisor.working() {
                 peer.set_addresses(address, local_address);
             }
@@ -563,7 +604,12 @@ impl Engine {
     }
 
     fn trouble(&mut self) -> Option<String> {
-        self.supervisor.trouble().or_else(|| self.other_versions.sentence(&self.directory, self.clock.now()))
+        let trouble =
+            self.supervisor.trouble().or_else(|| self.other_versions.sentence(&self.directory, self.clock.now()));
+        trouble.or_else(|| {
+            let name = self.directory.name(self.overloaded?)?;
+            Some(format!("edits are being slowed down, because the processor of {name} could not keep up with them"))
+        })
     }
 
     /// A council that runs another version, or is beyond a silent link, seems lost from here, and to restore it would fork the fleet.

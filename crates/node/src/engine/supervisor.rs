@@ -322,7 +322,7 @@ impl Supervisor {
 }
 
 /// Whether a nearly full disk refuses it. What frees space is let through.
-fn needs_room(request: &Request) -> bool {
+pub fn needs_room(request: &Request) -> bool {
     use Request::*;
     match request {
         InRun { request, .. } => needs_room(request),

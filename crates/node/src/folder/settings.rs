@@ -154,6 +154,7 @@ impl Settings {
             down_kbit: self.down_kbit,
             found_kbit: None,
             metered: self.metered,
+            rules_revision: 0,
             partial: self.folders.is_some(),
             instance: Default::default(),
         }

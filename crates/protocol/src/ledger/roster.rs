@@ -141,6 +141,7 @@ impl Member {
             down_kbit,
             found_kbit,
             metered,
+            rules_revision: 0,
             partial,
             instance,
         };
@@ -224,8 +225,14 @@ impl Roster {
 
     /// The peers whose sites are metered, by their own word or by that of any member there.
     pub fn metered(&self) -> PeerSet {
-        let sites = BTreeSet::from_iter(self.members().filter(|it| it.profile.metered).map(|it| &it.profile.site));
-        self.iter().filter(|it| it.profile.metered || sites.contains(&it.profile.site)).map(|it| it.id).collect()
+        let ruled = Vec::from_iter(self.members().map(|it| &it.profile).filter(|it| it.rules_revision > 0));
+        let is_outdated = |word: &Profile| {
+            word.rules_revision > 0
+                && ruled.iter().any(|it| it.rules_revision > word.rules_revision && it.site == word.site)
+        };
+        let says_so = |peer: &&Member| peer.profile.metered && !is_outdated(&peer.profile);
+        let sites = BTreeSet::from_iter(self.members().filter(says_so).map(|it| &it.profile.site));
+        self.iter().filter(|it| says_so(it) || sites.contains(&it.profile.site)).map(|it| it.id).collect()
     }
 
     /// Whether this peer can only read.

@@ -40,6 +40,7 @@ pub(crate) fn profile(number: u16) -> Profile {
         down_kbit: kbit,
         found_kbit: None,
         metered: false,
+        rules_revision: 0,
         partial: false,
         instance: Default::default(),
     }

@@ -37,6 +37,8 @@ pub struct Link {
     pub relays: bool,
     /// The neighbour's last [`News::WayOut`].
     pub has_way_out: bool,
+    /// Its last [`News::Overloaded`].
+    pub overloaded: Option<PeerId>,
     pub news_sent: NewsSent,
     pub news_heard: NewsHeard,
     /// The last that passed, from the parent to the child.

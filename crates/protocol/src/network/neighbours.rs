@@ -48,6 +48,8 @@ pub struct Neighbours {
     pub unanswered: Unanswered,
     /// Edits would wait at this peer, until it has caught up.
     pub is_behind: bool,
+    /// It is falling behind for want of processor time.
+    pub is_overloaded: bool,
     /// Nothing is sent to another site, or taken from one.
     pub is_silent: bool,
     /// Of a routed message. They are counted only in an observed run, since a relay must decode each for that.
@@ -85,6 +87,7 @@ impl Neighbours {
             links: Links::new(config.profile.caps()[0]),
             unanswered: Unanswered::default(),
             is_behind: false,
+            is_overloaded: false,
             is_silent: config.is_silent,
             signature_bytes: None,
             visitors: VecDeque::new(),
@@ -223,6 +226,7 @@ impl Neighbours {
             beneath: PeerSet::default(),
             relays: false,
             has_way_out: false,
+            overloaded: None,
             news_sent: NewsSent::default(),
             news_heard: NewsHeard::default(),
             advice: None,

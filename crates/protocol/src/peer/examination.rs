@@ -97,6 +97,7 @@ impl Examination {
             down_kbit: 1,
             found_kbit: None,
             metered: false,
+            rules_revision: 0,
             partial: false,
             instance: Default::default(),
         });

@@ -99,8 +99,8 @@ impl Peer {
     }
 
     /// See [`Profile::metered`](crate::identity::Profile::metered).
-    pub fn set_metered(&mut self, metered: bool) {
-        self.config.profile.metered = metered;
+    pub fn set_metered(&mut self, metered: bool, rules_revision: u64) {
+        (self.config.profile.metered, self.config.profile.rules_revision) = (metered, rules_revision);
         self.keep_profile_current();
     }
 

@@ -1,6 +1,7 @@
 //! One neighbour: what each end knows of the other, and what may pass. `speak` and `hear` do the passing.
 
 use super::access::DocAccess;
+use super::arrears::Arrears;
 use super::backlog::Backlog;
 use super::batcher::{Batcher, Medium};
 use super::channel::ChannelReader;
@@ -26,6 +27,7 @@ use crate::time::Time;
 use crate::wait::Cause;
 use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// A link as the network announces it.
 pub struct NewLink {
@@ -87,6 +89,7 @@ pub struct Link {
     pub(super) unsent_talk: Vec<Talk>,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
+    arrears: Arrears,
     pub(super) table_told: TableCoder,
     pub(super) table_heard: TableCoder,
     pub(super) held_back: HeldBack,
@@ -134,6 +137,7 @@ impl Link {
             presumption: Presumption::default(),
             unsent_talk: Vec::new(),
             backlog: Backlog::default(),
+            arrears: Arrears::default(),
             table_told: TableCoder::default(),
             table_heard: TableCoder::default(),
             held_back: HeldBack::default(),
@@ -283,4 +287,13 @@ impl Link {
     pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {
         self.batcher.send(cx.now, cx.network, message);
     }
+}
+
+/// Returns whether the link has been behind for long, either way, while the processor was full.
+pub fn review_arrears(link: &mut Link, network: &Network, period: Duration, was_saturated: bool) -> bool {
+    let undelivered = network.undelivered(link.id(), Channel::Live);
+    let is_late = link.arrears.is_late(period, undelivered, network.heard_at(link.id()));
+    let owes = is_late || link.batcher.has_backlog() || link.feed.as_ref().is_some_and(Feed::has_backlog);
+    let is_behind = link.freshness(network).map(|it| owes || it.is_being_paid() || link.backlog.documents > 0);
+    link.arrears.review(period, is_behind, was_saturated)
 }

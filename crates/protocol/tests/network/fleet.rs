@@ -127,6 +127,7 @@ impl Fleet {
                     down_kbit: site.configured_kbit,
                     found_kbit: None,
                     metered: false,
+                    rules_revision: 0,
                     partial: false,
                     instance: Default::default(),
                 }));

@@ -76,6 +76,7 @@ impl FleetSetup {
             down_kbit,
             found_kbit: None,
             metered,
+            rules_revision: 0,
             partial: !folders.is_all(),
             instance: Default::default(),
         };

@@ -36,6 +36,10 @@ pub struct Load {
 }
 
 impl Load {
+    pub fn may_overload(&self) -> bool {
+        self.traffic.overload
+    }
+
     pub fn new(scenario: &Scenario, timeline: &Timeline) -> Load {
         let Scenario { seed, documents, load: traffic, .. } = scenario;
         let mut rng = generator(*seed, "sizes", 0);

@@ -60,6 +60,10 @@ impl Typist {
         (0..run.edits).map(most).sum()
     }
 
+    pub fn edits_left(&self) -> usize {
+        self.left
+    }
+
     pub fn is_done(&self) -> bool {
         self.left == 0
     }

@@ -89,6 +89,8 @@ pub enum Entry {
         doc: usize,
         ids: Span,
     },
+    /// The edit of that number was refused as `busy`.
+    PutOff(u64),
     Rejected {
         at: Time,
         number: u64,

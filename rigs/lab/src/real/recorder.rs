@@ -103,6 +103,10 @@ impl<'a> Recorder<'a> {
         self.write(Entry::Rejected { at, number, why });
     }
 
+    pub fn put_off(&mut self, number: u64) {
+        self.write(Entry::PutOff(number));
+    }
+
     pub fn turned_away(&mut self, edits: usize) {
         self.write(Entry::TurnedAway(edits));
     }

@@ -261,6 +261,16 @@ impl<'a> User<'a> {
         Some(edit)
     }
 
+    /// After a `busy`, the socket takes no new edit of that document until it has been asked for the text.
+    fn give_up_typing(&mut self, doc: &str, recorder: &mut Recorder) {
+        let ended = self.typing.extract_if(.., |typing| *typing.name == *doc && typing.typist.is_some());
+        recorder.turned_away(ended.filter_map(|typing| typing.typist).map(|typist| typist.edits_left()).sum());
+        if self.answers_due.get(doc) == Some(&0) {
+            let name = Arc::from(doc);
+            self.outbox.push(self.windows.entry(Arc::clone(&name)).or_default().watch(&name));
+        }
+    }
+
     /// Returns false if the error has no excuse.
     pub fn hear_error(&mut self, now: Time, doc: &str, id: Option<&str>, code: Code, recorder: &mut Recorder) -> bool {
         let why = match code {
@@ -270,6 +280,11 @@ impl<'a> User<'a> {
                 self.to_send_again.extend(id.map(String::from));
                 let name = Arc::from(doc);
                 self.outbox.push(self.windows.entry(Arc::clone(&name)).or_default().watch(&name));
+                return true;
+            }
+            Code::Busy if self.load.may_overload() => {
+                id.and_then(|id| self.take_answered(id)).inspect(|edit| recorder.put_off(edit.number));
+                self.give_up_typing(doc, recorder);
                 return true;
             }
             Code::Joining => Rejection::Joining,

@@ -162,6 +162,8 @@ pub struct Traffic {
     pub reopen: Duration,
     /// Whether edits without a base name no run either, and so leave stubs.
     pub bare: bool,
+    /// Whether it is meant to be more than real processors can take, so that a peer may answer `busy`.
+    pub overload: bool,
 }
 
 impl Default for Traffic {
@@ -177,6 +179,7 @@ impl Default for Traffic {
             open: 3,
             reopen: Duration::from_secs(1800),
             bare: false,
+            overload: false,
         }
     }
 }

@@ -243,3 +243,11 @@ fn only_many_seals_get_a_stream_of_their_own() {
     fleet.settle();
     fleet.assert_promises_kept();
 }
+
+#[test]
+#[should_panic(expected = "bytes for each start")]
+fn known_issue_starts_that_have_left_no_text_take_no_memory() {
+    const STARTS: usize = 100_000;
+    let [young, old] = [0, STARTS].map(|starts| fleet_after(starts, Thresholds::USUAL).heap_bytes(SHIP));
+    assert!(old < young + STARTS, "{} bytes for each start", (old - young) / STARTS);
+}

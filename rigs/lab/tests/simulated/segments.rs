@@ -267,3 +267,14 @@ fn a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage() {
     fleet.settle();
     assert!(fleet.losses(ada).iter().any(|it| it.what == Lost::Text(" Crevasse at 12 km.".into())));
 }
+
+#[test]
+#[should_panic(expected = "all its markers were loaded")]
+fn known_issue_a_removed_ship_comes_home_without_loading_all_the_markers() {
+    let mut fleet = with_a_ship_away(THRESHOLDS);
+    fleet.agree(SHORE[0], Order::Remove(vec![SHIP]));
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| !fleet.reports(SHIP).is_empty()));
+    fleet.settle();
+    assert!(count(&mut fleet, "segments joined") == 0, "all its markers were loaded");
+}

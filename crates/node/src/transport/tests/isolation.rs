@@ -39,6 +39,7 @@ fn profile(end: usize) -> Profile {
         down_kbit: kbit,
         found_kbit: None,
         metered: false,
+        rules_revision: 0,
         partial: false,
         instance: Default::default(),
     }

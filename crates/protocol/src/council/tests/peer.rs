@@ -109,6 +109,7 @@ pub fn profile(number: usize, site: usize) -> Profile {
         down_kbit: 352,
         found_kbit: None,
         metered: false,
+        rules_revision: 0,
         partial: false,
         instance: Default::default(),
     }

@@ -46,6 +46,8 @@ pub enum News {
     CrewPath(Vec<CrewRank>),
     /// Another tree can reach this one only at a peer that lacks folders, at or beneath the sender.
     GiveWay,
+    /// A member on the sender's side of this link whose processor cannot keep up, if there is one.
+    Overloaded(Option<PeerId>),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -100,6 +102,7 @@ pub struct NewsSent {
     spent_until: Time,
     contact: PeerSet,
     pub way_out: Option<bool>,
+    pub overloaded: (Option<PeerId>, Time),
     pub crew_path: Vec<CrewRank>,
 }
 

@@ -140,7 +140,7 @@ impl Topology {
         let is_private = roster.iter().all(|peer| peer.standing.is_final() || peer.profile.address.is_none());
         let has_address =
             |profile: &Profile| profile.address.is_some() || (is_private && profile.local_address.is_some());
-        let mut groups = BTreeMap::new();
+        let (mut groups, metered) = (BTreeMap::new(), roster.metered());
         for peer in roster.iter() {
             let profile = &peer.profile;
             let group = groups.entry(profile.site.as_str()).or_insert_with(|| group(peer.id, profile));
@@ -150,7 +150,7 @@ impl Topology {
                     group.found_kbit = profile.found_kbit.filter(|_| profile.caps()[0].is_some());
                 }
                 group.members.push((peer.id, profile));
-                group.is_metered |= profile.metered;
+                group.is_metered |= metered.contains(peer.id);
             }
             group.can_be_dialled |= has_address(profile) && !profile.partial;
         }
@@ -196,7 +196,7 @@ impl Topology {
         self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
         self.here = roster.iter().filter(|it| it.profile.site == self.profile.site).map(|it| it.profile.key).collect();
-        self.metered = roster.metered().iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)).collect();
+        self.metered = metered.iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)).collect();
 
         let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
         self.mates = mates.copied().collect();

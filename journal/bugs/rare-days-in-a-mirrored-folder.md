@@ -1,4 +1,4 @@
-# A few random days in a mirrored folder went wrong
+# A few random days in a mirrored folder still go wrong
 
 - Class: lost
 - State: partly mended
@@ -18,5 +18,15 @@
 | A kill or a full disk left half a base, a base with no file, a mark of an export with no base, or a second file. | Each step is whole, or is noticed by the next look. |
 | A path that was vacated after a stopped import forgot that save. | It keeps the proposed versions. |
 
-**Left.** If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: `known_issue_a_line_that_two_editors_type_is_no_proof`.
+**Left.** About one fresh seed in 1,500 still fails. These were read, and not mended:
+
+| Seeds | What happens |
+|---|---|
+| 5001680, 5014776 | A line is appended between a save and its import, and the editor's next save deletes it: `known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next`. |
+| 5010271, 5010355, 5011197 | One editor's save, or a checkout, takes a line that another save here had typed. |
+| 5008036, 5011648, 5011952 | A change that is repeated on an older text brings an old line in, with no conflict. |
+| 5001524 | After a full disk a file is no longer updated, and is named. Not traced. |
+| 5008570 | A saved line reaches no document. Not traced. |
+
+If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: `known_issue_a_line_that_two_editors_type_is_no_proof`.
 One person who types two lines, saves, and deletes one, saves the very same bytes. The random days excuse that.

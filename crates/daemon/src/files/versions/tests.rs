@@ -58,6 +58,11 @@ fn a_line_from_the_shell_stays_and_shows_nothing() {
 fn a_colleagues_line_that_one_has_saved_can_be_corrected() {
     let mirrored = || Mirrored::of("Log\nOld\n").update("Log\nOld\nWind 10 kn\n");
     mirrored().plain_save("Log\nOld\nWind 10 kn\nMine\n").plain_save("Log\nOld\nWind 12 kn\nMine\n");
+    mirrored().plain_save("Log\nOld\nWind 10 kn\nMine\n").save(
+        "Log\nOld\nMine\n",
+        "Log\nOld\nWind 10 kn\nMine\n",
+        true,
+    );
     mirrored().plain_save("Log\nWind 10 kn\n").plain_save("Log\nWind 12 kn\n");
 }
 

@@ -65,6 +65,13 @@ async fn days_that_once_went_wrong_go_well() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "is gone, though no editor deleted it")]
+async fn known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next() {
+    let [ada] = fleet(["ada"], "-").await;
+    Day::begin(&ada, 5001680).await.live().await.unwrap();
+}
+
 /// Nobody's buffer is ever stale here, so every conflict is needless.
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {

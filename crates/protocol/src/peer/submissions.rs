@@ -41,11 +41,13 @@ pub(super) struct Question {
     pub due: Option<Time>,
     /// The guest has been told that its inviter is out of contact.
     pub is_told: bool,
+    /// The inviter has the ticket, and hands it to the council once that is in reach.
+    pub awaits_council: bool,
 }
 
 impl Question {
     pub fn for_inviter(inviter: PeerId) -> Question {
-        Question { inviter, due: None, is_told: false }
+        Question { inviter, due: None, is_told: false, awaits_council: false }
     }
 
     /// Has it asked soon, for a ticket that the ledger lacks. Says whether the answer could be yes.

@@ -32,6 +32,11 @@ pub(super) fn advance(peer: &mut Peer) {
     let (mut open, mut unanswerable) = (Vec::new(), Vec::new());
     for (&link, applicant) in &mut peer.submissions.applicants {
         let Some(question) = &mut applicant.question else { continue };
+        if question.awaits_council && peer.network.has_quorum() && peer.network.contact().contains(question.inviter) {
+            question.awaits_council = false;
+            let mut cx = LinkContext::new(peer.replica.access(&mut peer.env), &mut peer.network);
+            peer.links.get_mut(link).into_iter().for_each(|link| admission::tell_sponsored(link, &mut cx));
+        }
         let Some(due) = question.due else { continue };
         if Some(question.inviter) == me || peer.network.contact().contains(question.inviter) {
             open.push((due.max(peer.submissions.asking.asks_from), due, link));
@@ -77,7 +82,7 @@ pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {
             let Some(question) = applicant.question.as_mut().filter(|it| it.inviter == from && it.due.is_some()) else {
                 return;
             };
-            question.due = None;
+            (question.due, question.awaits_council) = (None, theirs.is_none() && result == Err(Denial::BadTicket));
             let read = if theirs.is_none_or(|theirs| theirs > ledger.index()) { Index(0) } else { ledger.index() };
             match result {
                 Ok(()) => set_vouched(peer, link, true),

@@ -93,3 +93,8 @@ pub(super) fn name_shipmates(link: &mut Link, ledger: &Ledger, cx: &mut LinkCont
 pub fn deny(link: &mut Link, denial: Denial, read: Index, cx: &mut LinkContext) {
     link.send(&Message::Denied(denial, read), cx);
 }
+
+/// Takes a denial back, since the guest's ticket has gone to the council.
+pub fn tell_sponsored(link: &mut Link, cx: &mut LinkContext) {
+    link.send(&Message::Sponsored, cx);
+}

@@ -229,3 +229,22 @@ fn the_guest_of_a_removed_crew_goes_on_reading() {
     assert!(fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member)));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_guest_whose_ticket_is_with_a_stalled_council_is_not_told_to_wait_for_contact() {
+    let mut fleet = with_no_council(0);
+    fleet.agree(INVITER, Order::Invite(NEWCOMER));
+    fleet.name_inviter(NEWCOMER, INVITER);
+    fleet.stop(INVITER);
+    [INVITER, NEWCOMER].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(120));
+    let files = fleet.backup(VOTER);
+    fleet.restore_copy(VOTER, &files);
+    fleet.start(VOTER);
+    fleet.connect(&[VOTER, INVITER, HOST, NEWCOMER]);
+    fleet.run_for(Duration::from_secs(600));
+    let waits = fleet.waits(NEWCOMER, Work::Join);
+    assert!(matches!(waits[..], [(Cause::Sponsored, _)]), "{waits:?}");
+    fleet.agree(VOTER, Order::RestoreCouncil);
+    assert!(fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member)));
+}

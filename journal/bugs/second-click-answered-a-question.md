@@ -13,3 +13,5 @@
 **Fix.** `parts/gestures.ts` guards the whole page, and the guards of single buttons have gone. A button that is meant to be pressed again and again says so. Enter repeats only in the text in which it went down.
 
 **Cost.** Two meant clicks on one spot, within the time of a double click, count as one.
+
+**Independent test.** A double click on a search hit still selected a word in the editor that had taken its place. Whatever replaces a link or a button now ignores that click too: `the second half of a double click on a search hit selects nothing in the text`.

@@ -11,3 +11,5 @@
 **Fix.** So does typing that joins the word.
 
 **Cost.** Undo also leaves a word alone once a colleague has put a full stop after it.
+
+**Tried.** At first any typing that touched the place counted. An independent test showed that a logger's next line then kept Ctrl Z from bringing a wiped log back. Now it must join one of the user's own letters, with no line break on either side of the change.

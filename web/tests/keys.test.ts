@@ -218,3 +218,16 @@ test("an Enter that begins editing does not go on to split the line, and one tha
   }
   await peer.comesToShow(DOC, "Close valve1\n\n\n2 4.");
 });
+
+test("the second half of a double click on a search hit selects nothing in the text", async () => {
+  const text = `Dense swarm${"\nNothing to report, and nothing in sight on either side of the ship.".repeat(40)}`;
+  const peer = await peerWith(text);
+  const page = await visit(peer);
+  await page.locator("#search").fill("swarm");
+  await page.locator(".hit").click();
+  await comesToSay(page, "To edit, click");
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await press(page, "Space", "ControlOrMeta+End", "Enter", "!");
+  await peer.comesToShow(DOC, `${text}!`);
+});

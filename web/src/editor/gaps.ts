@@ -93,8 +93,14 @@ function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transac
   const word = { from: gap.from - head.split(/\s/).at(-1)!.length, to: gap.to + tail.split(/\s/)[0].length };
   if (part.from === part.to) {
     const typed = newDoc.sliceString(part.after.from, part.after.to);
-    const joinsLeft = word.from < part.from && part.from <= word.to && /^\S/.test(typed);
-    const joinsRight = word.from <= part.from && part.from < word.to && /\S$/.test(typed);
+    if (typed.includes("\n") || gap.deleted.includes("\n")) return false;
+    const isInWord = (at: number) =>
+      word.from <= at &&
+      at < word.to &&
+      /\S/.test(doc.sliceString(at, at + 1)) &&
+      !gap.byOthers.some(({ from, to }) => from <= at && at < to);
+    const joinsLeft = isInWord(part.from - 1) && /^\S/.test(typed);
+    const joinsRight = isInWord(part.from) && /\S$/.test(typed);
     return !gap.isFilled && (joinsLeft || joinsRight);
   }
   // The first deleted character of it that is not one of theirs. Their ranges can overlap.

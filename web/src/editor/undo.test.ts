@@ -50,6 +50,8 @@ test.each([
   ["later typing there", "me|0|2|55,bo|0|2|60,me|2|2|0,undo", "60 psi"],
   ["a step that is left out", "me|6|6|!,me|0|2|55,bo|0|2|60,undo,undo", "60 psi"],
   ["typing that they have taken back", "me|0|2|,bo|0|0|6,bo|0|1|,undo", "45 psi"],
+  ["a line that is appended to a stray key", "me|0|6|c,bo|1|1|Calm\n,undo", "45 psiCalm\n"],
+  ["words that they type behind mine", "me|3|6|bar,bo|6|6| ,bo|7|7|n,bo|8|8|o,undo", "45 psi no"],
   ["a line that is appended to a wiped text", "me|0|6|,bo|0|0|Calm\n,undo", "Calm\n45 psi"],
 ])("undo still works after %s", (_, steps, text) => {
   expect(after("45 psi", steps.split(","))).toBe(text);

@@ -174,7 +174,7 @@ function EmptyDialog({ what, path, seen, onClose }: Doomed & { onClose: () => vo
     const known = new Map(seen.map(({ identity, contents }) => [identity, contents]));
     const isUnseen = ({ identity, contents }: Trashed) =>
       known.has(identity) ? known.get(identity) !== contents : path === WHOLE;
-    if ((await ask<Trashed[]>("GET", LIST)).some(isUnseen))
+    if ((await ask<Trashed[]>("GET", LIST)).some((it) => isUnseen(it) && !(path === WHOLE && it.edited)))
       throw new Problem("busy", "More has been put in the trash since you asked. Cancel, and look at it again.");
     await ask("DELETE", path).then(pollAgain).then(onClose);
   }

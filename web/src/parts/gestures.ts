@@ -15,20 +15,32 @@ function isSecondTap(click: MouseEvent, last: MouseEvent): boolean {
   return isQuick && click.detail > 0 && matchMedia("(any-pointer: coarse)").matches;
 }
 
-/** No button takes the second click of two, unless it has `data-repeats`. Enter repeats only in text that had the focus. */
+/**
+ * No button takes the second click of two, unless it has `data-repeats`. Nor does what has replaced a link or a button.
+ * Enter repeats only in text that had the focus.
+ */
 export function guardGestures(): void {
   let lastClick: MouseEvent | undefined;
   let mayRepeat = false;
+  let lastControl: Element | null = null;
+  const controlAt = ({ target }: Event) => (target as Element).closest("a, button");
+  const isSecond = (event: MouseEvent) =>
+    event.detail > 1 || (lastClick !== undefined && isSecondTap(event, lastClick));
+  const isStray = (event: MouseEvent) =>
+    isSecond(event) &&
+    lastControl !== null &&
+    controlAt(event) !== lastControl &&
+    !controlAt(event)?.matches("[data-repeats]");
   function onClick(click: MouseEvent) {
-    const isSecond = click.detail > 1 || (lastClick !== undefined && isSecondTap(click, lastClick));
-    if (!isSecond) lastClick = click;
-    else if ((click.target as Element).closest("button:not([data-repeats], .cm-button)")) swallow(click);
+    if (!isSecond(click)) [lastClick, lastControl] = [click, controlAt(click)];
+    else if (isStray(click) || controlAt(click)?.matches("button:not([data-repeats], .cm-button)")) swallow(click);
   }
   function onKeyDown(event: KeyboardEvent) {
     if (event.key !== "Enter") return;
     if (!event.repeat) mayRepeat = (event.target as Element).matches(":read-write, [data-repeats]");
     else if (!mayRepeat) swallow(event);
   }
+  addEventListener("mousedown", (event) => isStray(event) && swallow(event), true);
   addEventListener("click", onClick, true);
   addEventListener("keydown", onKeyDown, true);
   for (const type of ["focusin", "submit"]) addEventListener(type, () => (mayRepeat = false), true);

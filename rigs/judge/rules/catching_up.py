@@ -13,8 +13,13 @@ def confirmed_alone(facts: Facts, verdict: Verdict) -> None:
 
 
 def is_destroyed(facts: Facts, character: str, time: float) -> bool:
-    """Every disk that had shown it was lost by then, and the fleet came to rest without it."""
-    are_lost = all(facts.record.lost_disk(*holder, time) for holder in facts.first_shown[character].items())
+    """Each disk that had shown it was by then emptied or put back to before that, and the fleet rested without it."""
+    swaps = [it for it in facts.record.of("disk") if it["how"] in ("empty", "old") and it["t"] < time]
+    written = facts.origin[character].t
+    are_lost = all(
+        any(it["peer"] == holder and it["back_to"] < written and shown < it["t"] for it in swaps)
+        for holder, shown in facts.first_shown[character].items()
+    )
     return are_lost and facts.has_rested and character not in facts.last_text
 
 

@@ -36,4 +36,3 @@ the half minute was added, and left no record to trace. 16 of the 37 had a confi
 **The cure.** After any start, a neighbour's word [counts only with half of the voters in contact](../old-disks-without-guessing.md). That ends the third case above. In the other two the newer text is on no disk in reach, and no program can mend that.
 
 **Reopened.** F2 is still broken. [A council of copies now waits](council-of-copies-answered-with-old-text.md), but a restored laptop among unconfirmed shipmates, or an only voter's copy, answers with old text after four minutes.
-Disks that are lost together are still `confirmed` without what only they had.

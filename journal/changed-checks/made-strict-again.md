@@ -10,7 +10,7 @@
 | The only voter's lost disk | The storm in which damage has taken the heir's ledger is drawn again. [Its bug](../bugs/no-disk-has-the-newest-ledger.md) is open, so such a seed can fail. |
 | A report's text after a write-off | It may lack deleted characters only if the author's disk no longer had that change when it read of a write-off. The checker reads that from the disk. |
 | A bare root | A peer may call a root bare only if damage took that document's list of segments. The checker reads the disk before and after each blow. |
-| The doubt on a refusal | It is looked through only on a peer that has lost a disk, or whose disk is damaged. |
+| The doubt on a refusal | It is looked through only on a peer that has lost a disk, or whose disk is damaged. So it is on a newcomer that was removed before it held a checkpoint: nothing tells that from an emptied disk (`fuzz --folders`, seed 3300600337). |
 | An `emptied` loss in the simulator | Only a peer that was once removed may have one. |
 
 ## Causes of failing by chance

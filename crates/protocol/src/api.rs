@@ -314,7 +314,7 @@ pub enum Rejection {
     #[error("that run is over, and no such edit was saved in the last 24 hours; unless it is older, send it again")]
     RunEnded,
     /// The request is from an earlier run, and the peer may have lost that run's receipts. Otherwise this would be the answer.
-    #[error("this peer's disk was lost, put back or damaged, so it cannot say whether an earlier try was saved")]
+    #[error("this peer's disk may be new, put back or damaged, so it cannot say whether an earlier try was saved")]
     InDoubt(Box<Rejection>),
     /// A retry of an edit that was saved, and is named as lost. To put its text back takes a new id.
     #[error("an earlier try was saved and then lost with a disk; unless another peer brings it back, enter it anew")]

@@ -128,6 +128,8 @@ pub struct Record {
     pub renumberings: Renumberings,
     /// Whether it says that it is removed.
     pub is_removed: bool,
+    /// It read of its removal before it held any checkpoint, which is just what an emptied disk sees.
+    pub has_seemed_emptied: bool,
 }
 
 impl Record {
@@ -175,6 +177,7 @@ impl Record {
             forgotten_targets: Version::default(),
             renumberings: Renumberings::default(),
             is_removed: false,
+            has_seemed_emptied: false,
         }
     }
 
@@ -240,8 +243,9 @@ impl Record {
     /// Why an edit is refused now. The grounds must be the same if an earlier try is in doubt, as it can be after harm.
     pub fn ground_of<'a>(&self, refusal: &'a Rejection) -> &'a Rejection {
         use Rejection::*;
+        let may_doubt = self.has_had_harm() || self.has_seemed_emptied;
         match refusal {
-            InDoubt(why) if self.has_had_harm() && !matches!(**why, NoSuchEdit | RunEnded | BaseTooOld) => why,
+            InDoubt(why) if may_doubt && !matches!(**why, NoSuchEdit | RunEnded | BaseTooOld) => why,
             _ => refusal,
         }
     }

@@ -94,6 +94,11 @@ impl Host {
         those(Standing::Retired).for_each(|&(peer, ..)| setup.fleet_record.retired(peer));
         those(Standing::Revoked).for_each(|&(peer, ..)| setup.fleet_record.revoked(peer));
         self.epoch = Some(epoch);
+        let name = &setup.profiles[self.number].name;
+        let seems_emptied = |it: &mut Inspector| {
+            it.held() == Index(0) && it.ledger().is_some_and(|it| removals(it, &setup).contains(name))
+        };
+        self.record.has_seemed_emptied |= self.inspect(seems_emptied) == Some(true);
     }
 
     /// Once all that the peer holds is on its disk, it answers for that.

@@ -48,3 +48,10 @@ Three of the runs had reached the list, as exceptions to S3, T3 and A1. Those ar
 | 34 | M10, C3 | A newcomer waits for the fleet's past. A return leaves 1 KB for good. | 8529ecbf | Owned up | [Measuring an old fleet](old-streams.md) showed both. The wait is [mended beside a shipmate](bugs/newcomer-waits-for-the-past.md), and [open with none](bugs/first-at-a-site-waits-for-the-past.md). |
 | 35 | F1, W1, R5 | With folders, one storm in 200 fails, advice is wrong, and a reason is doubtful. | 5f85e987, e68fdb15, 2f645ba2 | **Run** | [Those storms](bugs/untraced-failures-with-folders.md), [the advice](bugs/advice-to-reach-a-partial-peer.md) and [the reason](bugs/provisional-report-gives-another-reason.md) are mended. [A denser storm](bugs/dense-storms-fail-after-a-write-off.md) has failed since. |
 | 36 | X4 | A page from another program can get into later runs. | 17fd710a | Design | It is [an older bug](bugs/browser-gave-away-the-token.md), reworded when [the browser began to keep a key](what-the-page-says.md#a-bookmark-after-a-restart). |
+
+## Later, by design
+
+| Line | What changed | Grounds |
+|---|---|---|
+| R3 | After an erasure, a report has "…" for the part of its edit that is deleted. | [It quoted the secret](bugs/erased-secret-stayed-in-the-store.md). |
+| D6 | Other operators' laptops keep erased versions in their files for seven days, unlisted. | [A thief's erasure must not make its wipe final](erasures-and-thieves.md). |

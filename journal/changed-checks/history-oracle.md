@@ -6,3 +6,5 @@
   So `a_voyage_that_arrives_after_an_untold_compaction_and_before_a_kill_keeps_its_versions` sends the note that a peer now sends.
 - **The two tests that were expected to fail** are plain tests now, and their seeds are among those that must hold.
 - `the_time_that_history_prints_undoes_all_of_a_scripts_work` took the newest version for the first bad one, and failed if it ran across a fifth minute. It now takes the script's oldest, as the guide says.
+- **After a clock was set back**, no answer is owed for a time whose note of the clock a crash or damage has taken.
+- `work_that_a_fast_clock_has_dated_after_a_wipe_is_not_taken_out_with_it` waits a second before the wipe, since the time that `history` prints is rounded down, and could lie before the step. It tries an hour's step besides that of 50 seconds.

@@ -166,8 +166,14 @@ async fn with_a_clock(names: &[&str]) -> Station {
 
 #[tokio::test]
 async fn work_that_a_fast_clock_has_dated_after_a_wipe_is_not_taken_out_with_it() {
+    for seconds in [50, 3600] {
+        wipe_after_a_fast_clock(seconds).await;
+    }
+}
+
+async fn wipe_after_a_fast_clock(seconds: i64) {
     let mut ada = with_a_clock(&["log", "manual", "obsolete"]).await;
-    set_clock(&ada, 3600).await;
+    set_clock(&ada, seconds).await;
     edit(&ada, "manual", 7, 0, "Do not open valve 3.\n").await;
     ada.says("rm obsolete");
     set_clock(&ada, 0).await;

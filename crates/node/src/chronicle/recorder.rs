@@ -47,6 +47,8 @@ pub struct Recorder {
     uptime_ms: u64,
     /// No note has been lost since then.
     started_ms: u64,
+    /// The documents that the disk has lost from its trash, each with the last time at which it is known to have been there.
+    awaited: FxHashMap<DocKey, u64>,
     typing: FxHashMap<DocKey, Typing>,
     /// The stamps that further keys may join. They are recorded at the next write.
     open_stamps: FxHashMap<DocKey, Stamp>,
@@ -81,6 +83,7 @@ impl Recorder {
         })?;
         documents.extend(intake.progress_of(&undone));
         let mut recorder = Recorder {
+            awaited: FxHashMap::default(),
             typing: FxHashMap::default(),
             open_stamps: FxHashMap::default(),
             uptime_ms: started.uptime_ms,
@@ -157,6 +160,9 @@ impl Recorder {
 
     pub fn take(&mut self, now_ms: u64, note: Note) {
         let now = Moment::at_serial(now_ms);
+        if !self.awaited.is_empty() {
+            self.note_returns(now_ms, &note);
+        }
         match note {
             Note::Opened { docs, may_be_old } => self.begin(now_ms, docs, may_be_old),
             Note::Arrived(doc, arrival) => self.stamp(now_ms, key_of(&doc), arrival),
@@ -189,6 +195,21 @@ impl Recorder {
         }
     }
 
+    /// No note says that a document has come back live. Whether it was in the trash meanwhile is not known.
+    fn note_returns(&mut self, now_ms: u64, note: &Note) {
+        let docs = match note {
+            Note::Arrived(doc, _) => vec![doc],
+            Note::Shown(shown) => vec![&shown.doc],
+            Note::Filed(docs) => docs.iter().map(|(doc, _)| doc).collect(),
+            _ => return,
+        };
+        for key in docs.into_iter().map(|doc| key_of(doc)) {
+            if let Some(known_ms) = self.awaited.remove(&key) {
+                self.file(key, false, Moment::default().spanning(known_ms.min(now_ms), now_ms));
+            }
+        }
+    }
+
     /// Notes have been dropped, the last of them at this time.
     pub fn note_loss(&mut self, at_ms: u64) {
         self.started_ms = self.started_ms.max(at_ms);
@@ -209,8 +230,8 @@ impl Recorder {
             self.intake.timeline.begin_at_any_time();
             self.intake.push_head_with_timeline();
         }
-        // A document that the disk has lost is no longer in its trash, and no note will say so if it comes back live.
-        let mut trash = BTreeMap::from_iter(self.documents.keys().map(|&key| (key, false)));
+        let mut trash = BTreeMap::from_iter(self.documents.keys().map(|&key| (key, None)));
+        self.awaited.clear();
         for Held { doc, level, tips, is_trashed } in docs {
             let key = key_of(&doc);
             if lacks_compactions && self.progress(key).end.is_some() && level > self.progress(key).told.level {
@@ -237,15 +258,16 @@ impl Recorder {
                     self.note_unknown(key, since(last_ms));
                 }
             }
-            trash.insert(key, is_trashed);
+            trash.insert(key, Some(is_trashed));
         }
         for (key, is_trashed) in trash {
-            let filed_ms = self.progress(key).filings.last().map_or(0, |(moment, _)| moment.at_ms());
-            self.file(
-                key,
-                is_trashed,
-                since(if is_old || self.intake.damaged_ms >= last_ms || last_ms > now_ms { filed_ms } else { last_ms }),
-            );
+            let (filed, was_trashed) = self.progress(key).filings.last().copied().unwrap_or_default();
+            let may_lack_notes = is_old || self.intake.damaged_ms >= last_ms || last_ms > now_ms;
+            let known_ms = if may_lack_notes { filed.at_ms() } else { last_ms };
+            match is_trashed {
+                Some(is_trashed) => self.file(key, is_trashed, since(known_ms)),
+                None => self.awaited.extend(was_trashed.then_some((key, known_ms))),
+            }
         }
     }
 

@@ -440,3 +440,14 @@ fn versions_are_listed_once_though_damage_and_a_failed_open_come_together() {
     fs::remove_dir(&shelves[0]).and_then(|()| fs::rename(&aside, &shelves[0])).unwrap();
     desk.assert_has_every_text();
 }
+
+#[test]
+fn a_document_that_the_disk_has_lost_from_its_trash_is_not_taken_for_live_until_it_is_back() {
+    let mut desk = Desk::new(18, "Obsolete.", 1 << 30);
+    let [trashed, started, refilled] = [1, 2, 3].map(|minutes| desk.now + minutes * MINUTE);
+    desk.recorder.take(trashed, Note::Filed(vec![("log".into(), true)]));
+    desk.recorder.take(started, Note::Opened { docs: Vec::new(), may_be_old: false });
+    desk.recorder.take(refilled, Note::Filed(vec![("log".into(), true)]));
+    assert_eq!(desk.recorder.was_trashed("log", started + 1000), None);
+    assert_eq!(desk.recorder.was_trashed("log", refilled + 1000), Some(true));
+}

@@ -1,15 +1,15 @@
 # Undo made "45." of a colleague's "5.5"
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: an independent test of the page
 - Cases: a colleague corrects a number by typing alone
 - Test: `undo and redo put nothing beside %s`
 
 **Cause.** Only a colleague's delete counted as a change to the word.
 
-**Fix.** So does typing that joins the word.
+**Fix.** So does typing inside the word.
 
-**Cost.** Undo also leaves a word alone once a colleague has put a full stop after it.
+**Left.** A digit at either end: "550" becomes "450". Counting that too failed three browser tests, since two people who had replaced one number while apart could then not undo. The editor cannot tell the two by their patches. It would have to be told what the colleague had seen. See `known issue: undo leaves a number alone after a colleague has added a digit to it`.
 
-**Tried.** At first any typing that touched the place counted. An independent test showed that a logger's next line then kept Ctrl Z from bringing a wiped log back. Now it must join one of the user's own letters, with no line break on either side of the change.
+**Tried.** At first any typing that touched the place counted. An independent test showed that a logger's next line then kept Ctrl Z from bringing a wiped log back. Now it must lie between two of the user's own letters, with no line break on either side of the change.

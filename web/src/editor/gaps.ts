@@ -99,9 +99,8 @@ function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transac
       at < word.to &&
       /\S/.test(doc.sliceString(at, at + 1)) &&
       !gap.byOthers.some(({ from, to }) => from <= at && at < to);
-    const joinsLeft = isInWord(part.from - 1) && /^\S/.test(typed);
-    const joinsRight = isInWord(part.from) && /\S$/.test(typed);
-    return !gap.isFilled && (joinsLeft || joinsRight);
+    // At either end it may be their own replacement of the same text, made unseen, which undo must get past.
+    return !gap.isFilled && isInWord(part.from - 1) && isInWord(part.from);
   }
   // The first deleted character of it that is not one of theirs. Their ranges can overlap.
   let first = Math.max(word.from, part.from);

@@ -16,7 +16,8 @@ export function addLogEntry(view: EditorView, name: string): void {
   const gap = doc.length === 0 ? "" : ending.endsWith("\n") && !isEntryEmpty ? "\n" : "\n\n";
   const insert = gap + heading;
   view.dispatch({
-    changes: { from: doc.length, insert },
+    // A first entry has no gap before it, so it ends its own line. A colleague may be writing another, unseen.
+    changes: { from: doc.length, insert: doc.length === 0 ? `${insert}\n` : insert },
     selection: { anchor: doc.length + insert.length },
     annotations: isolateHistory.of("full"),
     scrollIntoView: true,

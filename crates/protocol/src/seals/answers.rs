@@ -168,7 +168,11 @@ fn due(
     let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));
     // Its author has seen every prompt edit, so no third peer takes it for a rival.
     let objection = |seal| Seal { is_answer: false, seen: UNCUT, follows: Vec::new(), ..seal };
-    for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
+    for (cut, ours) in kept
+        .iter()
+        .rev()
+        .filter(|(cut, it)| !it.is_retired() && (may_object(*cut) || !clashes.is_empty() || it.is_gone_from(text)))
+    {
         // Few come so far, and to bring one up to date takes a pass through the others.
         let latest = consider(ours, *cut, &given, &marked).map(|_| up_to_date(ours, *cut, kept, seals));
         let new = latest.and_then(|it| consider(&it, *cut, &given, &marked)).map(|due| match due {
@@ -191,10 +195,13 @@ fn due(
 /// `ours`, which lies in this `cut`, with those of its author's later edits that crossed the same `seals`.
 fn up_to_date(ours: &Seal, cut: Index, kept: &[(Index, Seal)], seals: &[&Seal]) -> Seal {
     let rivals = Vec::from_iter(seals.iter().filter(|seal| may_have_crossed(ours, cut, seal)));
-    let given = seals.iter().copied().filter(|seal| seal.is_answer || is_an_objection(seal));
-    let mut later = Vec::from_iter(kept.iter().map(|(_, it)| it).chain(given).filter(|it| it.is_later_than(ours)));
-    later.retain(|it| it.demand != Demand::Swap);
-    later.sort_by_key(|it| it.edit);
+    // Each start begins a stream, and those come in the order in which they were kept.
+    let mut streams = Vec::from_iter(kept.iter().map(|(_, it)| it.edit.stream));
+    streams.dedup();
+    let order = |seal: &Seal| (streams.iter().position(|&it| it == seal.edit.stream), seal.edit);
+    let own = kept.iter().map(|(_, it)| it).filter(|it| it.demand != Demand::Swap && order(it) > order(ours));
+    let mut later = Vec::from_iter(own);
+    later.sort_by_key(|it| order(it));
     later.into_iter().fold(ours.clone(), |ours, later| {
         let is_informed = || rivals.iter().any(|theirs| has_met(later, theirs));
         latest::after(&ours, later).filter(|_| !is_informed()).unwrap_or(ours)
@@ -264,9 +271,7 @@ impl Candidate<'_> {
                         || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end)
                     && !self.is_superseded(text, clash, all)
                     && seals.any(|seal| {
-                        self.may_have_crossed(seal)
-                            || is_late && is_an_objection(seal)
-                            || self.has_changed_the_subject_of(seal)
+                        self.may_have_crossed(seal) || is_late && is_an_objection(seal) || self.goes_on_from(seal)
                     })
             }
         }
@@ -396,9 +401,16 @@ impl Candidate<'_> {
         !seal.is_answer && seal.is_later_than(self.ours)
     }
 
-    /// An import's seal has the line above it, as that was then.
-    fn has_changed_the_subject_of(&self, seal: &Seal) -> bool {
-        seal.bounds.has_subject && self.ours.is_later_than(seal) && !self.ours.has_seen(seal.edit)
+    /// Whether its author made it after `seal`, and before that was broken. Then `seal` may be out of date.
+    fn goes_on_from(&self, seal: &Seal) -> bool {
+        let is_in_its_paste = || {
+            let pasted = Version::from_iter(seal.passage.added());
+            self.ours.passage.found().all(|ids| pasted.covers(ids))
+        };
+        let is_of_another_start = seal.author() == self.ours.author() && seal.edit.stream != self.ours.edit.stream;
+        (self.ours.is_later_than(seal) || is_of_another_start && seal.newest().is_some_and(|ids| names(self.ours, ids)))
+            && !self.ours.has_seen(seal.edit)
+            && !is_in_its_paste()
     }
 
     fn is_published_as(&self, seal: &Seal) -> bool {
@@ -419,6 +431,15 @@ fn may_have_crossed(ours: &Seal, cut: Index, seal: &Seal) -> bool {
         && !has_met(ours, seal)
         && !seal.has_seen(ours.edit)
         && !ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
+}
+
+/// Whether the edit of `theirs` seems to have brought back what that of `ours` deleted.
+pub fn may_have_undone(text: Text, theirs: &Seal, ours: &Seal) -> bool {
+    !theirs.demand.only_adds()
+        && may_have_crossed(ours, UNCUT, theirs)
+        && Gone::of(text, ours).is_some_and(|gone| {
+            theirs.place(text).is_some_and(|place| gone.dispute_with(text, theirs, &place).is_some())
+        })
 }
 
 /// Whether `ours` shows that its author had the edit of `theirs`.

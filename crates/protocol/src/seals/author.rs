@@ -2,8 +2,6 @@
 
 use super::afterwards;
 use super::changed::Changed;
-use super::copies;
-use super::disputes;
 use super::kept::{OwnWordings, UNCUT};
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
@@ -12,6 +10,7 @@ use super::seal::{Demand, Seal};
 use super::sealing::{Sealed, Sealing, Word, sketch_of_edit};
 use super::sketch::Sketch;
 use super::text::Text;
+use super::{copies, disputes, dormant};
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, Patches, shows};
@@ -207,11 +206,18 @@ impl Author {
             env.now
         };
 
+        let may_bring_back = patches.splices.iter().any(|it| it.inserted.chars().nth(1).is_some());
         let (revision, ids) = recovery.issue(env, documents, doc, patches, Some(edit_id))?;
 
         let (seen, now) = (documents.shown(doc).index, env.now);
         pending.catch_up(documents, doc);
         let last_seen = last_seen(documents, doc, intent, &published);
+        // A seal that takes the place of one of these answers for a late edit, though its own may be prompt.
+        let is_uncut = |edit: Span| documents.is_ours(edit) && !is_in_a_cut(documents, edit);
+        let uncut = Vec::from_iter(published.iter().map(|seal| is_uncut(seal.edit.into())));
+        let is_settling = matches!(intent, Intent::Settling(_));
+        let mut woken =
+            if may_bring_back && !is_settling { self.kept.dormant(&mut env.store, doc) } else { Vec::new() };
         let after = |text: Text| {
             let passages = if let Intent::Late(passages) | Intent::Undoing(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
@@ -222,18 +228,21 @@ impl Author {
                 Intent::Undoing(_) => Word::Undoes(&as_meant),
                 _ => Word::Vouches(&as_meant),
             };
-            let Sealed { mut new, continued, removed } = sealing.after(text, ids, seen, &published, word);
+            let Sealed { mut new, continued, removed, dormant } = sealing.after(text, ids, seen, &published, word);
             for seal in new.iter_mut().filter(|_| !last_seen.is_empty()) {
                 seal.follows.extend(&last_seen);
                 seal.bounds.names_the_seen = true;
             }
             new.extend(checked.into_iter().filter_map(Result::err));
+            woken.retain(|old| dormant::wake(text, old, ids).map(|dispute| new.push(dispute)).is_some());
             let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
-            let disputed = add_pending(pending, new, &continued, intent, now, due);
+            let is_late = removed.iter().any(|&at| uncut[at]);
+            let disputed = add_pending(pending, new, &continued, intent, is_late, [now, due]);
             pending.follow_own(text);
-            (removed, disputed)
+            (removed, disputed, dormant)
         };
-        if let Ok((removed, disputed)) = look_at(env, documents, doc, |text| text.focus(around.new, after)) {
+        if let Ok((removed, disputed, dormant)) = look_at(env, documents, doc, |text| text.focus(around.new, after)) {
+            self.kept.replace_dormant(env, doc, &woken, if is_settling { &[] } else { &dormant });
             pending.typists = Some(PeerSet::default());
             pending.save(&mut env.store, doc);
             publish(editor, doc, removed.iter().map(|&at| lines[at]).collect(), &disputed);
@@ -406,10 +415,11 @@ fn add_pending(
     new: Vec<Seal>,
     continued: &[Own],
     intent: Intent,
-    now: Time,
-    due: Time,
+    is_late: bool,
+    [now, due]: [Time; 2],
 ) -> Vec<Seal> {
-    let is_late = matches!(intent, Intent::Settling(_) | Intent::Undoing(_) | Intent::Restoring)
+    let is_late = is_late
+        || matches!(intent, Intent::Settling(_) | Intent::Undoing(_) | Intent::Restoring)
         || continued.iter().any(|own| own.is_late);
     let mut disputed = Vec::new();
     for seal in new {

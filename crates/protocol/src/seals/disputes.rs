@@ -85,6 +85,8 @@ pub struct Touched {
     is_typed_anew: bool,
     /// It does so with one or more whole lines.
     is_whole_line: bool,
+    /// All that it takes to show it again, if the edit deletes all of it.
+    pub dormant: Option<Seal>,
 }
 
 impl Touched {
@@ -104,9 +106,15 @@ impl Touched {
             let replaces =
                 |it: &Stretch| it.new.len() > 1 && !it.old.is_empty() && it.old.start < end && start < it.old.end;
             let parties = Vec::from_iter(clash.seals.iter().map(|&at| seals[at]));
+            let sides = clash.sides(text, seals);
+            let is_deleted =
+                start < end && changed.touching(&clash.extent).iter().any(|it| covers(&it.old, &clash.extent));
+            let is_garbled = sides.iter().all(|side| side.text != text.slice(start..end));
             Touched {
+                dormant: (is_deleted && is_garbled)
+                    .then(|| dispute(text, start..end, sides.clone(), parties[0].edit, UNCUT)),
                 garbled: garbled_words(text, start..end, &parties),
-                sides: clash.sides(text, seals),
+                sides,
                 words: [old.start..start, start..end, end..old.end].map(|range| text.slice(range)),
                 new,
                 is_typed_anew: changed.touching(&clash.extent).iter().any(replaces),
@@ -122,8 +130,16 @@ impl Touched {
 
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.
     pub fn after(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
-        let Touched { seals, mut sides, words: [before, merged, after], garbled, new, is_typed_anew, is_whole_line } =
-            self;
+        let Touched {
+            seals,
+            mut sides,
+            words: [before, merged, after],
+            garbled,
+            new,
+            is_typed_anew,
+            is_whole_line,
+            ..
+        } = self;
         let now = text.slice(new.clone());
         let middle = now.strip_prefix(&before).and_then(|rest| rest.strip_suffix(&after));
         // Where a side's seals say nothing, it reads as the merged text does, garbled words and all.

@@ -24,6 +24,8 @@ const KEPT_SECONDS: u64 = 30 * DAY_SECONDS;
 const MOST_IN_A_DOCUMENT: usize = 1000;
 /// Stands for the checkpoint of an edit that none has yet.
 pub const UNCUT: Index = Index(u64::MAX);
+/// Stands for that of a conflict whose text was deleted here. No review reads such an entry.
+const DORMANT: Index = Index(0);
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
@@ -40,6 +42,7 @@ struct Summary {
     newest_cut: Index,
     /// The last edit that no checkpoint had.
     uncut: Option<Id>,
+    has_dormant: bool,
 }
 
 #[derive(Default)]
@@ -83,11 +86,33 @@ impl OwnWordings {
         all.into_iter().filter(|it| it.cut > checkpoint).map(|it| (it.cut, it.line)).collect()
     }
 
-    /// These have been published, and must not raise their conflict again once it is settled.
-    pub fn forget(&mut self, store: &mut Store, doc: DocId, published: &[Seal]) {
+    /// These have been published, and must not raise their conflict again once it is settled. They stay, since each says what
+    /// became of the wordings before it.
+    pub fn retire(&mut self, store: &mut Store, doc: DocId, published: &[Seal]) {
         let keys = BTreeSet::from_iter(published.iter().map(Seal::key));
         if !keys.is_empty() {
-            self.rewrite(store, doc, |entry| line::read(&entry.line).is_some_and(|seal| !keys.contains(&seal.key())));
+            self.rewrite(store, doc, |entry| {
+                if let Some(seal) = line::read(&entry.line).filter(|seal| keys.contains(&seal.key())) {
+                    entry.line = line::write(&Seal { seen: UNCUT, ..seal });
+                }
+                true
+            });
+        }
+    }
+
+    /// See [`super::dormant`].
+    pub fn dormant(&self, store: &mut Store, doc: DocId) -> Vec<Seal> {
+        let all = if self.docs.get(&doc).is_some_and(|it| it.has_dormant) { entries(store, doc) } else { Vec::new() };
+        all.iter().filter(|it| it.cut == DORMANT).filter_map(|it| line::read(&it.line)).collect()
+    }
+
+    pub fn replace_dormant(&mut self, env: &mut Env, doc: DocId, woken: &[Seal], new: &[Seal]) {
+        let woken = BTreeSet::from_iter(woken.iter().map(line::write));
+        if !woken.is_empty() {
+            self.rewrite(&mut env.store, doc, |entry| !woken.contains(&entry.line));
+        }
+        for seal in new {
+            self.push(&mut env.store, doc, &Entry { at: env.wall, cut: DORMANT, line: line::write(seal) });
         }
     }
 
@@ -147,9 +172,10 @@ impl OwnWordings {
     }
 
     fn count(&mut self, doc: DocId, entry: &Entry) {
-        let none = Summary { count: 0, oldest: entry.at, newest_cut: entry.cut, uncut: None };
+        let none = Summary { count: 0, oldest: entry.at, newest_cut: entry.cut, uncut: None, has_dormant: false };
         let summary = self.docs.entry(doc).or_insert(none);
         (summary.count, summary.newest_cut) = (summary.count + 1, summary.newest_cut.max(entry.cut));
+        summary.has_dormant |= entry.cut == DORMANT;
         if entry.cut == UNCUT {
             summary.uncut = line::read(&entry.line).map(|seal| seal.edit);
         }

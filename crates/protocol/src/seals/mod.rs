@@ -16,6 +16,7 @@ mod conflicts;
 mod copies;
 mod crossing;
 mod disputes;
+mod dormant;
 mod entries;
 mod kept;
 mod latest;

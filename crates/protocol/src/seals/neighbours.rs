@@ -27,7 +27,9 @@ pub struct Mending {
 
 /// Mends those of `seals` that nothing has broken but this author's changes to whole lines beside them.
 pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)]) -> Mending {
-    let swaps = Vec::from_iter(kept.iter().filter(|(_, it)| matches!(it.demand, Demand::Swap | Demand::Lines)));
+    let swaps = Vec::from_iter(
+        kept.iter().filter(|(_, it)| !it.is_retired() && matches!(it.demand, Demand::Swap | Demand::Lines)),
+    );
     let (mut mending, mut gone, mut left) = (Mending::default(), Vec::new(), Vec::new());
     for clash in clashes.iter().filter(|_| !swaps.is_empty()) {
         let broken = clash.seals.iter().filter(|&&at| !seals[at].is_answer);

@@ -203,13 +203,25 @@ impl Review {
         let judge = |text: Text| {
             let clashes = conflicts::find(text, &seals);
             let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
-            let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || !clashes.is_empty();
+            let is_gone = |seal: &Seal| is_own(seal) && seal.is_gone_from(text);
+            // It may be gone because a rival has typed its text anew, and is then the only sign of that.
+            let has_a_rival = seals.iter().any(|seal| !is_crew(seal.author()) && !seal.demand.only_adds());
+            let may_be_undone = |own: &Seal| {
+                has_a_rival && seals.iter().any(|it| !is_crew(it.author()) && answers::may_have_undone(text, it, own))
+            };
+            let is_at_odds =
+                !clashes.is_empty() || has_a_rival && seals.iter().any(|it| is_gone(it) && may_be_undone(it));
+            let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || is_at_odds;
             let wordings =
                 Vec::from_iter(wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?))));
-            let response = answers::respond(text, &seals, &clashes, &wordings, is_crew);
-            let is_gone = |seal: &Seal| !is_fresh && is_own(seal) && seal.is_gone_from(text);
-            let gone =
-                BTreeSet::from_iter(lines.iter().zip(&seals).filter(|(_, it)| is_gone(it)).map(|(&line, _)| line));
+            let response = answers::respond(text, &seals, &clashes, &wordings, &is_crew);
+            let gone = BTreeSet::from_iter(
+                lines
+                    .iter()
+                    .zip(&seals)
+                    .filter(|(_, it)| !is_fresh && is_gone(it) && !may_be_undone(it))
+                    .map(|(&line, _)| line),
+            );
             let repeated = copies::spare(text, &seals, is_own);
             (in_conflict, response, repeated, gone)
         };
@@ -228,7 +240,7 @@ impl Review {
                 false => next = next.min(since + SERVED_AFTER),
             }
         }
-        kept.forget(&mut env.store, doc, &response.spent);
+        kept.retire(&mut env.store, doc, &response.spent);
         let count = if response.replaced.is_empty() { "conflict answered" } else { "seal mended" };
         response.new.iter().for_each(|_| env.counts.bump(count));
         served.extend(response.replaced.iter().map(|&at| lines[at]));

@@ -87,6 +87,8 @@ pub struct Sealed {
     pub continued: Vec<usize>,
     /// Those of the published seals that go.
     pub removed: Vec<usize>,
+    /// The conflicts that have gone with their text.
+    pub dormant: Vec<Seal>,
 }
 
 impl Sealing {
@@ -202,11 +204,13 @@ impl Sealing {
         };
         let is_anew = matches!(occasion, Occasion::Undo | Occasion::Settlement);
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
-        for conflict in conflicts {
-            if let Some((seals, dispute)) = conflict.after(text, published, edit, seen) {
-                removed.extend(seals);
-                new.extend(dispute);
-            }
+        let mut dormant = Vec::new();
+        for mut conflict in conflicts {
+            let deleted = conflict.dormant.take();
+            let (seals, dispute) = conflict.after(text, published, edit, seen).unwrap_or_default();
+            dormant.extend(deleted.filter(|_| dispute.is_none()));
+            removed.extend(seals);
+            new.extend(dispute);
         }
         let broken = near.iter().filter(|(at, it)| !published[*at].is_answer && matches!(it, Verdict::Broken(_)));
         let follows = Vec::from_iter(broken.map(|&(at, _)| published[at].edit).take(MOST_FOLLOWED));
@@ -298,7 +302,7 @@ impl Sealing {
         }
         let swaps = swaps.into_iter().filter(|(lines, _)| text.is_line_start(lines.end));
         new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
-        Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed }
+        Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed, dormant }
     }
 }
 

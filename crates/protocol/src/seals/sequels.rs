@@ -7,6 +7,7 @@ use super::passage::{Origin, Run};
 use super::seal::Seal;
 use super::text::{Text, covers, hull, touch};
 use super::wording::{self, Wording};
+use crate::identity::PeerId;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
@@ -76,6 +77,13 @@ fn typed_since(text: Text, seal: &Seal, extent: &Range<usize>) -> Vec<Range<usiz
     let ranges = others.ranges(stream);
     let later = ranges.iter().filter(|it| it.end > first);
     let mut typed = Vec::from_iter(later.flat_map(|it| text.stretches(Span::new(stream, it.start.max(first)..it.end))));
+    // Nothing orders the streams of two starts. But the seal would name any earlier text that lies within it.
+    if let Some(reach) = hull(seal.all_runs().flat_map(|run| text.stretches(run.ids))) {
+        let [has_start, has_end] = seal.has_text_ends();
+        let reach = if has_start { 0 } else { reach.start }..if has_end { text.len() } else { reach.end };
+        let is_own = |ids: &Span| ids.start.stream != stream && PeerId::author_of(ids.start.stream) == seal.author();
+        typed.extend(others.spans().filter(is_own).flat_map(|ids| text.stretches(ids)).filter(|it| covers(&reach, it)));
+    }
     typed.sort_by_key(|it| it.start);
     typed.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
     typed

@@ -65,7 +65,7 @@ impl Desk {
             self.next = self.edits.last().unwrap().span().end();
         }
         let ids = Span::new(first.stream, first.counter..self.next.counter);
-        let Sealed { new, continued, removed } =
+        let Sealed { new, continued, removed, .. } =
             sealing.after(self.text(), ids, self.seen, &published, Word::Vouches(&[]));
         continued.iter().rev().for_each(|&at| drop(self.pending.remove(at)));
         BTreeSet::from_iter(removed).iter().rev().for_each(|&at| drop(self.published.remove(at)));

@@ -27,6 +27,8 @@ const SHIP: usize = 2;
 const AUTHORS: [usize; 2] = [1, SHIP];
 /// Around the times after which an edit is late, and a seal has served.
 const OUTAGE_SECONDS: [u64; 6] = [20, 85, 95, 125, 310, 900];
+/// Longer than live typing takes to arrive.
+const HELD_BACK: Duration = Duration::from_secs(5);
 /// For every author to have answered.
 const REVIEWS: Duration = Duration::from_secs(120);
 
@@ -42,6 +44,7 @@ enum Absence {
 
 struct Crossing {
     rng: SmallRng,
+    restarts: SmallRng,
     absence: Absence,
     fleet: Fleet,
     words: Words,
@@ -69,12 +72,13 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     fleet.agree(READER, Order::SetVoters(voters.into()));
     let absence = match more.random_range(0..8) {
         0..4 if voters == [READER] => Absence::Removed,
-        4..8 if is_metered && sequels.iter().all(Vec::is_empty) && deeds.iter().all(|it| it.way != Way::Keys) => {
+        4..8 if is_metered && sequels.iter().all(Vec::is_empty) && deeds[1].way != Way::Keys && had[0] != base => {
             Absence::Metered
         }
         _ => Absence::CutOff,
     };
-    let mut crossing = Crossing { rng, absence, fleet, words, base, deeds, sequels, had, counts: BTreeMap::new() };
+    let mut crossing =
+        Crossing { rng, restarts: more, absence, fleet, words, base, deeds, sequels, had, counts: BTreeMap::new() };
     let failure = crossing.play().err().map(|failure| {
         let Crossing { absence, base, deeds, sequels, fleet, .. } = &mut crossing;
         let shown = fleet
@@ -102,13 +106,27 @@ fn settled(text: &str, conflict: &Conflict, wording: &str) -> String {
 impl Crossing {
     fn play(&mut self) -> Result<(), String> {
         self.meet()?;
-        if self.absence != Absence::Metered {
+        if self.absence == Absence::Metered {
+            // A document counts as open for a minute after it is read.
+            self.fleet.run_for(REVIEWS);
+            self.deeds[0].carry_out(&mut self.fleet, AUTHORS[0]);
+            self.fleet.run_for(HELD_BACK);
+            if self.fleet.text(SHIP) != self.base {
+                return Ok(());
+            }
+        } else {
             self.fleet.isolate(&[SHIP]);
+            self.deeds[0].carry_out(&mut self.fleet, AUTHORS[0]);
         }
-        std::iter::zip(&self.deeds, AUTHORS).for_each(|(deed, peer)| deed.carry_out(&mut self.fleet, peer));
+        self.deeds[1].carry_out(&mut self.fleet, SHIP);
         for (deeds, peer) in std::iter::zip(&self.sequels, AUTHORS) {
             for deed in deeds {
                 self.fleet.run_for(Duration::from_secs([0, 5, 200][self.rng.random_range(0..3)]));
+                if self.restarts.random_bool(0.1) {
+                    self.fleet.crash(peer, Crash::PowerLoss);
+                    self.fleet.start(peer);
+                    self.fleet.run_for(REVIEWS);
+                }
                 deed.carry_out(&mut self.fleet, peer);
             }
         }

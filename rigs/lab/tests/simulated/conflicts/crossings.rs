@@ -292,9 +292,11 @@ fn a_step_that_both_add_in_different_places_is_a_conflict_and_a_tick_is_none() {
 }
 
 #[test]
-fn a_long_paste_does_not_undo_a_delete_unmarked() {
-    let tally = fuzz::run(7002202..7002203, fuzz::run_crossings, &AtomicU64::new(0));
-    assert!(tally.failures.is_empty(), "{tally}");
+fn neither_a_restart_nor_a_removal_nor_a_short_outage_hides_a_crossing() {
+    for seed in [7002202, 8000138, 8000513, 8001710, 8003275, 8003722, 8004170, 8005723, 8007155, 8007275] {
+        let tally = fuzz::run(seed..seed + 1, fuzz::run_crossings, &AtomicU64::new(0));
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
 }
 
 #[test]
@@ -470,7 +472,36 @@ fn known_issue_a_reader_alone_brings_a_last_key_home_unsealed() {
 
 #[test]
 #[should_panic(expected = "it is unmarked")]
-fn known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict() {
+fn known_issue_a_garbled_word_that_one_wipes_and_another_restores_has_lost_its_conflict() {
+    let mut fleet = corrected_apart(|_| {});
+    let text = fleet.text(SHORE);
+    fleet.splice(SHORE, 0..text.len(), "");
+    meet(&mut fleet);
+    fleet.restore_text(SHIP, 0..0, &text);
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER).len(), 1, "it is unmarked");
+}
+
+#[test]
+fn a_garbled_line_that_is_cut_and_pasted_keeps_its_conflict_until_that_is_settled() {
+    let mut fleet = apart(MANUAL, |fleet| {
+        [(SHIP, 12..13, "5"), (SHORE, 13..14, "8")]
+            .into_iter()
+            .for_each(|(peer, old, new)| fleet.splice(peer, old, new))
+    });
+    for expected in [vec![["58", "48", "55"]], vec![]] {
+        fleet.delete(SHORE, "1. Set 58 psi.\n");
+        fleet.splice(SHORE, 0..0, "1. Set 58 psi.\n");
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER), expected);
+        for conflict in fleet.conflicts(SHORE).unwrap() {
+            fleet.settle_conflict(SHORE, &conflict, None).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again() {
     let mut fleet = corrected_apart(|_| {});
     wipe_and_restore(&mut fleet, SHORE);
     meet(&mut fleet);

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent test of conflicts
 - Cases: `restore_undoes_a_ships_deletion`, `k29_invented_word_has_no_conflict`
-- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`
+- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `known_issue_a_delete_is_undone_unmarked_if_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`
 
 **How it showed.** The step was back on every peer, with no conflict. So was a last line that one person deleted and another pasted anew.
 
@@ -15,4 +15,14 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 
 **Cost.** It shows only once one of the two authors is in contact.
 
-**What is left.** A few seeds still fail, such as 7002202: a paste of the whole text brings back a deleted word, unmarked. They were not traced.
+**More causes**, which the oracle found once it drew undo, removals, metered links and several changes by each author:
+
+| Cause | Fix |
+|---|---|
+| An undo of a wipe was sealed as added lines, which undo nothing. So was one that came with `passages`, since the peer dropped its `undo`. | Every undo is sealed as a replacement. |
+| A peer that was not fresh removed its seal, all of whose characters were gone, before anyone had compared it. | It stays while a rival seems to have typed that text anew. |
+| A prompt edit took over the seal of its author's late one, and published nothing. | It is late too. |
+| A paste over several words passed for live typing. | Its seal is published if another's change names what it deleted. Counting pastes amid typing too filled the link of `small-and-busy`. |
+| Lines that were added afterwards stood between the new text and the markers. | They are passed over. |
+
+**What is left.** A seal that is mended over a neighbouring line takes its mender's wording out of use, with any delete that was part of that.

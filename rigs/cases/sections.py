@@ -93,11 +93,12 @@ def import_fills_in_a_form_whose_name_has_grown(trigger=True):
 
 
 def import_fills_in_a_part_of_another_form(trigger=True):
-    """A colleague rewords the upper of two headings, or as a control the lower. Only the line right above is checked."""
+    """A colleague rewords the upper of two headings, or as a control the lower."""
     with fleet("a") as (a,):
         base = "# Boat\n## Engine\nfuel: ok\n"
         text, ran = merged(a, base, [[2, 4, "Crane"] if trigger else [10, 6, "Stove"]], base.replace("ok", "LEAK"))
-        expect(text == "# Crane\n## Engine\nfuel: LEAK\n" if trigger else not is_silent(ran), repr(text))
+        expect(not trigger or text == "# Crane\n## Engine\nfuel: LEAK\n", repr(text))
+        expect(not is_silent(ran), f"nothing is said of {text!r}")
 
 
 CASES = [

@@ -110,3 +110,21 @@ test("a box in which nothing was typed does not come back with a later conflict"
   await comesToSay(page, "bo had");
   expect(await page.getByLabel("How it should read").count()).toBe(0);
 });
+
+test.each([
+  ["", 1],
+  ["Day 1.\n", 0],
+])("two entries that are begun apart after %j each stay whole", async (text, count) => {
+  const { station, ship, apart } = await sharing(text);
+  const pages = [await openDoc(station, DOC), await openDoc(ship, DOC)] as const;
+  await apart(async () => {
+    for (const page of pages) {
+      await page.keyboard.press("F2");
+      await page.keyboard.type("Swell 3 m.");
+    }
+    for (const peer of [station, ship]) await expect.poll(() => peer.text(DOC)).toContain("3 m.");
+  });
+  await expect.poll(() => station.text(DOC)).toMatch(/^## .*\n\nSwell 3 m\.\n+## .*\n\nSwell 3 m\.$/m);
+  // Two first texts are a conflict if they were apart for long enough.
+  expect((await conflicts(station)).length).toBeLessThanOrEqual(count);
+});

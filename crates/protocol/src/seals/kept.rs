@@ -120,7 +120,7 @@ impl OwnWordings {
         self.docs.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Wordings.slot(doc.0)));
     }
 
-    /// In the wordings that are `chosen` by the checkpoint that this peer had seen.
+    /// In the wordings that are `chosen` by the checkpoint that this peer had seen, and those that no longer name one.
     pub fn forget_deleted_text(
         &mut self,
         env: &mut Env,
@@ -131,7 +131,8 @@ impl OwnWordings {
         let all = entries(&mut env.store, doc).into_iter().filter_map(|it| Some((line::read(&it.line)?, it.line)));
         let changed = look_at(env, documents, doc, |text| {
             let unquoted = |(mut seal, old): (Seal, _)| {
-                (chosen(seal.seen) && unquote(&mut seal, text)).then(|| (old, line::write(&seal)))
+                ((seal.seen == UNCUT || chosen(seal.seen)) && unquote(&mut seal, text))
+                    .then(|| (old, line::write(&seal)))
             };
             BTreeMap::from_iter(all.filter_map(unquoted))
         });

@@ -44,8 +44,11 @@ impl<'a> Gone<'a> {
         let is_likely_there =
             || is_a_restored_section() || shares_an_end && !anew.demand.only_adds() || has_its_words();
         let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids));
-        let is_after_its_text =
-            |at| place.end < at && text.authors(place.end..at) == [anew.author()] && has_its_words();
+        let is_after_its_text = |at| {
+            place.end < at
+                && text.authors(place.end..at) == [anew.author()]
+                && (anew.bounds.has_cut_the_end || has_its_words())
+        };
         let is_at = |at| {
             had_end && anew.bounds.has_cut_the_end
                 || touch(&sequels::with_what_follows(text, anew, place.clone()), &(at..at))

@@ -51,3 +51,32 @@ fn two_who_each_choose_another_copy_of_a_paragraph_leave_both() {
     assert!([55, 48].into_iter().all(|psi| text.contains(&paragraph(psi))), "{text:?}");
     assert_eq!(shown(&mut fleet, READER).len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_a_delete_is_undone_unmarked_if_its_author_has_also_replaced_the_next_line() {
+    let mut fleet = apart("Mast up\nBoat out\nHut shut\n", |fleet| {
+        fleet.splice(SHIP, 0..8, "Mast down\n");
+        (0..8).for_each(|_| fleet.splice(SHORE, 0..1, ""));
+        fleet.splice(SHORE, 0..9, "Boat in\n");
+    });
+    assert!(!shown(&mut fleet, READER).is_empty(), "it is unmarked");
+}
+
+#[test]
+#[should_panic(expected = "it lacks a word")]
+fn known_issue_a_side_lacks_words_that_lie_in_a_second_conflict() {
+    for [restorer, typist] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart("Mast up\nBoat out\n", |fleet| {
+            (0..6).for_each(|n| fleet.splice(typist, 8 + n..8 + n, &"Small "[n..=n]));
+            fleet.run_for(HOUR / 10);
+            fleet.splice(typist, 19..19, "still ");
+            fleet.splice(restorer, 8..17, "");
+            fleet.restore_text(restorer, 8..8, "Boat out\n");
+            fleet.splice(restorer, 17..17, "Hut shut\nFlag down\n");
+        });
+        let first = fleet.conflicts(READER).unwrap().remove(0);
+        let keeps_it = first.sides.iter().all(|side| side.is_partial || side.text.contains("out"));
+        assert!(keeps_it || !first.text.contains("out"), "it lacks a word");
+    }
+}

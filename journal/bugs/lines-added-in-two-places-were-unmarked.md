@@ -12,4 +12,6 @@
 
 **Fix.** Readers find an exact copy at any shift. An author disputes one copy if a rival has added a third of its lines, 30 characters at least, and they stand nowhere else (`seals/twins.rs`).
 
+At first the other author's side was empty. An independent test deleted that author's copy by hand, and the side then deleted the last one. So it is now the other copy, as a partial wording.
+
 **Cost.** A long line that two people mean in two places is a conflict. No good merge of those that we tried became one.

@@ -46,7 +46,17 @@ pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
         }
     }
     clashes.retain(|clash| clash.seals.iter().any(|&at| !seals[at].is_answer));
-    clashes.iter_mut().for_each(|clash| clash.seals.sort_unstable());
+    for Clash { extent, seals } in &mut clashes {
+        seals.sort_unstable();
+        // Where two deletes have taken the end of a line, the space that is left shows which line it is.
+        if extent.start == extent.end
+            && extent.start > 0
+            && text.is_line_end(extent.end)
+            && text.slice(extent.start - 1..extent.end) == " "
+        {
+            extent.start -= 1;
+        }
+    }
     clashes
 }
 

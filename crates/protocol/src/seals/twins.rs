@@ -39,14 +39,12 @@ impl<'a> AddedLines<'a> {
         let mut both = [ours, theirs];
         both.sort_by_key(|seal| (seal.demand.only_adds(), seal.edit));
         let [first, second] = both;
-        let place = added(text, second)?;
-        let is_whole = second.demand.only_adds() && text.is_whole_lines(place.clone());
-        let place = text.without_half_words(place);
+        let place = text.without_half_words(added(text, second)?);
+        // The other copy may be deleted at any time, so no side that can be chosen may rely on it.
+        let elsewhere = format!("…{}…", text.slice(added(text, first)?));
         let sides = vec![
             Side { author: Some(second.author()), text: text.slice(place.clone()), is_partial: false },
-            Side {
-                author: Some(first.author()), text: if is_whole { "" } else { "…" }.into(), is_partial: !is_whole
-            },
+            Side { author: Some(first.author()), text: elsewhere, is_partial: true },
         ];
         Some((dispute(text, place.clone(), sides, second.edit, UNCUT).brief(), place))
     }

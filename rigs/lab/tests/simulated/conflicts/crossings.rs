@@ -281,13 +281,22 @@ fn a_section_that_both_add_is_a_conflict_though_each_begins_it_at_another_line()
 }
 
 #[test]
+fn two_deletes_that_take_the_end_of_a_line_mark_that_line() {
+    let mut fleet = apart("Carry rope, flares\nEnd\n", |fleet| {
+        fleet.delete(SHIP, "rope, ");
+        fleet.delete(SHORE, ", flares");
+    });
+    assert_eq!(shown(&mut fleet, READER), [[" ", " flares", " rope"]]);
+}
+
+#[test]
 fn a_step_that_both_add_in_different_places_is_a_conflict_and_a_tick_is_none() {
     for (line, conflicts) in [("Bleed the air from the suction hose.\n", 1), ("  Done.\n", 0)] {
         let mut fleet = apart(MANUAL, |fleet| {
             fleet.splice(SHIP, 5..5, line);
             fleet.splice(SHORE, 40..40, line);
         });
-        assert_eq!(shown(&mut fleet, READER), vec![[line, "", line]; conflicts]);
+        assert_eq!(shown(&mut fleet, READER), vec![[line, line, &format!("…{line}…")]; conflicts]);
     }
 }
 

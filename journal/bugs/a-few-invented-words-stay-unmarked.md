@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: `fuzz --corrections`, seeds 2541274180, 2541276163 and 2541276511, which fail at d8b544b4 and at f3032c91
 - Cases: none
-- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` in `crates/protocol/src/seals/tests/voyages.rs`
+- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` and `known_issue_a_few_invented_words_stay_unmarked` in `crates/protocol/src/seals/tests/voyages.rs`
 
 **How it showed.** In 3,000 seeds, merges made 1,438 words that nobody wrote. Three of those lay under no conflict in the end.
 
@@ -22,7 +22,7 @@
 
 **Seen.** `fuzz --corrections --seeds 20000 --first 3860507463` passes, with 9,702 invented words, on the seals of 0713a064. 139 times one was unmarked while a laptop was still shut.
 
-**What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them.
+**What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them, and now finds 12 of 118,202.
 They were not read. In the run before, those that were not mended had several people editing inside one unsettled conflict, while apart. A conflict's extent follows from characters that each of them may delete.
 Giving a conflict a seal of its own at the first edit inside it should end that, and would cost bytes.
 

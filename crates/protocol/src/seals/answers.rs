@@ -162,7 +162,7 @@ fn due(
         }
         let mut undone =
             gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));
-        undone.find_map(|it| it.dispute_with(text, ours, place)).map(Due::Objection)
+        undone.find_map(|it| it.placed_by(kept, ours, place).dispute_with(text, ours, place)).map(Due::Objection)
     };
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
     let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));

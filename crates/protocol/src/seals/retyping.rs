@@ -10,6 +10,8 @@ use super::seal::{Demand, Seal};
 use super::sequels;
 use super::text::{Text, hull, touch};
 use crate::api::Side;
+use crate::change::Index;
+use driftline_text::Version;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -25,6 +27,22 @@ impl<'a> Gone<'a> {
         let has_only_deleted = matches!(seal.demand, Demand::Words | Demand::Settled) && seal.newest().is_none();
         (has_only_deleted && seal.passage.place(text).is_none())
             .then(|| Gone { seal, at: seal.passage.all_runs().find_map(|run| text.marker_position(run.ids.start)) })
+    }
+
+    /// The same, at the `place` of the wording `ours`, if its author's `kept` note of that edit says that it replaced this passage.
+    pub fn placed_by(&self, kept: &[(Index, Seal)], ours: &Seal, place: &Range<usize>) -> Gone<'a> {
+        let swaps = kept.iter().filter(|(_, it)| it.demand == Demand::Swap && it.edit == ours.edit);
+        let is_replaced = || {
+            let replaced = Version::from_iter(swaps.flat_map(|(_, it)| &it.passage.runs).map(|run| run.ids));
+            self.seal.passage.all_runs().any(|run| replaced.touches(run.ids))
+        };
+        Gone {
+            at: self.at.or_else(|| {
+                (!ours.demand.only_adds() && ours.newest().is_some_and(|it| it.len > 1) && is_replaced())
+                    .then_some(place.start)
+            }),
+            ..*self
+        }
     }
 
     /// A dispute over the `place` of a seal, if its author has typed text `anew` where this passage was.

@@ -64,19 +64,8 @@ fn known_issue_a_delete_is_undone_unmarked_if_its_author_has_also_replaced_the_n
 }
 
 #[test]
-#[should_panic(expected = "it lacks a word")]
-fn known_issue_a_side_lacks_words_that_lie_in_a_second_conflict() {
-    for [restorer, typist] in [[SHIP, SHORE], [SHORE, SHIP]] {
-        let mut fleet = apart("Mast up\nBoat out\n", |fleet| {
-            (0..6).for_each(|n| fleet.splice(typist, 8 + n..8 + n, &"Small "[n..=n]));
-            fleet.run_for(HOUR / 10);
-            fleet.splice(typist, 19..19, "still ");
-            fleet.splice(restorer, 8..17, "");
-            fleet.restore_text(restorer, 8..8, "Boat out\n");
-            fleet.splice(restorer, 17..17, "Hut shut\nFlag down\n");
-        });
-        let first = fleet.conflicts(READER).unwrap().remove(0);
-        let keeps_it = first.sides.iter().all(|side| side.is_partial || side.text.contains("out"));
-        assert!(keeps_it || !first.text.contains("out"), "it lacks a word");
-    }
+#[should_panic(expected = "a whole side lacks a word")]
+fn known_issue_a_side_can_lack_words_after_several_changes_by_both() {
+    let tally = fuzz::run_crossings(594498436, false);
+    assert!(tally.failures.is_empty(), "{tally}");
 }

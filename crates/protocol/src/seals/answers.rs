@@ -171,7 +171,7 @@ fn due(
     for (cut, ours) in kept
         .iter()
         .rev()
-        .filter(|(cut, it)| !it.is_retired() && (may_object(*cut) || !clashes.is_empty() || it.is_gone_from(text)))
+        .filter(|(cut, it)| it.seen != UNCUT && (may_object(*cut) || !clashes.is_empty() || it.is_gone_from(text)))
     {
         // Few come so far, and to bring one up to date takes a pass through the others.
         let latest = consider(ours, *cut, &given, &marked).map(|_| up_to_date(ours, *cut, kept, seals));

@@ -87,7 +87,7 @@ impl OwnWordings {
     }
 
     /// These have been published, and must not raise their conflict again once it is settled. They stay, since each says what
-    /// became of the wordings before it.
+    /// became of the wordings before it, and are known by a `seen` of [`UNCUT`].
     pub fn retire(&mut self, store: &mut Store, doc: DocId, published: &[Seal]) {
         let keys = BTreeSet::from_iter(published.iter().map(Seal::key));
         if !keys.is_empty() {

@@ -7,6 +7,7 @@
 
 use super::conflicts::Clash;
 use super::entries::{self, is_among};
+use super::kept::UNCUT;
 use super::passage::{Origins, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict, share_a_line};
 use super::text::{Text, hull, touch};
@@ -28,7 +29,7 @@ pub struct Mending {
 /// Mends those of `seals` that nothing has broken but this author's changes to whole lines beside them.
 pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)]) -> Mending {
     let swaps = Vec::from_iter(
-        kept.iter().filter(|(_, it)| !it.is_retired() && matches!(it.demand, Demand::Swap | Demand::Lines)),
+        kept.iter().filter(|(_, it)| it.seen != UNCUT && matches!(it.demand, Demand::Swap | Demand::Lines)),
     );
     let (mut mending, mut gone, mut left) = (Mending::default(), Vec::new(), Vec::new());
     for clash in clashes.iter().filter(|_| !swaps.is_empty()) {

@@ -1,7 +1,6 @@
 //! One author's word on how a passage should read, and how a reader checks it.
 
 use super::entries;
-use super::kept::UNCUT;
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
 use crate::api::Side;
@@ -130,11 +129,6 @@ impl Seal {
 
     pub fn author(&self) -> PeerId {
         PeerId::author_of(self.edit.stream)
-    }
-
-    /// Of a kept wording: whether it has had its say.
-    pub fn is_retired(&self) -> bool {
-        self.seen == UNCUT
     }
 
     /// Whether it is of a later edit by the same author.

@@ -26,4 +26,35 @@ The simulated test of a link that is too thin has ships minutes behind, and 10,0
 With 200, later changes took the last figure to 30.3, over that test's limit of 30. So the two ends of a long sentence are not compared.
 
 `fuzz --crossings` aims both changes at one line. There, 4,781 of 14,946 merges that equal one change after the other show a conflict. That counts each pair within one sentence, which is meant.
-It says nothing of real merges: `rigs/merges.py` has [those rates](neighbouring-changes.md#results) only for the earlier rules.
+
+Seals for undo, for pastes that cross, and answers with an author's later edits made the first table's figures 1,332, 9.60 and 29.0. Other changes to the protocol came at the same time.
+When every key that took over an unconfirmed seal was late, `small-and-busy` published 450 seals and filled its link. Leaving typing out, it publishes one.
+
+## The oracle
+
+It also draws undo, removals, metered links, and several changes by each author with restarts between them. Of 20,000 seeds from 849747411, 12 fail, and each has more than one change by some author:
+six sides that nobody had, one that lacks a word, four deleted words that are back unmarked, and one unmarked line. 2,502 of its 7,948 good merges show a conflict.
+
+## Real merges
+
+`rigs/merges.py` on real peers, all in contact. `rigs/release_merges.py` made the merges from source releases: a maintenance release and the next major one, or the releases before and after a base.
+
+| Merges | Edits | Garbled, found | Good, flagged |
+|---|---|--:|--:|
+| 467 that we worked on: pytest, Flask, Celery, aiohttp, go-git's fixtures, this project | Words | 179 of 186 | 1 of 196 |
+| | Characters | 172 of 179 | 2 of 197 |
+| | Two imports apart | 98 of 105 | 6 of 192 |
+| | An import after an edit | 64 of 72 | 4 of 217 |
+| 356 held out: Sphinx, Scrapy, libgit2's fixtures | Words | 221 of 222 | 2 of 77 |
+| | Characters | 209 of 221 | 2 of 78 |
+| | Two imports apart | 106 of 107 | 3 of 82 |
+| | An import after an edit | 98 of 100 | 1 of 94 |
+| 81 held out until after that: Werkzeug, urllib3, Tornado | Words | 22 of 23 | 0 of 41 |
+| | Characters | 23 of 24 | 0 of 41 |
+| | Two imports apart | 5 of 8 | 0 of 41 |
+| | An import after an edit | 4 of 6 | 0 of 41 |
+
+**That misses the aim of 99%**, and keeps within 6%. Ten misses of the second set had a conflict of no width at the end of a line. It now takes in the space before it, which makes 219 of 221.
+
+Four misses of the first set were read, and are sound merges (model-labelled): each side added a common line such as `else:` in another place, which the rig counts as a repeat where it has no merge to compare with.
+The rig is unchanged. The other misses were not traced, and some have a section twice.

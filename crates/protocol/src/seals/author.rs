@@ -236,7 +236,8 @@ impl Author {
             new.extend(checked.into_iter().filter_map(Result::err));
             woken.retain(|old| dormant::wake(text, old, ids).map(|dispute| new.push(dispute)).is_some());
             let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
-            let is_late = removed.iter().any(|&at| uncut[at]);
+            // Amid typing, each late key would make the next one late, and fill a thin link.
+            let is_late = due == now && removed.iter().any(|&at| uncut[at]);
             let disputed = add_pending(pending, new, &continued, intent, is_late, [now, due]);
             pending.follow_own(text);
             (removed, disputed, dormant)

@@ -14,5 +14,6 @@ And text that was put back has new ids, so the second ship's edits found no plac
 
 **Fix.** The text that is put aside comes with the ids that stranded changes have deleted. They count when it is compared with the emptying, and they are claimed but not typed.
 The second ship finds the new ids in the first one's notes. It makes its deletes there, and moves its own new text between its old neighbours.
+Those notes also prove the emptying, if somebody has restored the document meanwhile, and so replaced its line.
 
 **Cost.** For the seconds that its claim takes, the second ship's new text stands at one end.

@@ -1,7 +1,7 @@
 # Checks of later holders, readers and the older log
 
 - The simulator's checker fails any change that no client asked for. For [later holders](../putting-text-back.md) it now allows three more, each counted by character: a delete of text that was put back, as far as
-  a person had deleted the original; a delete of a client's text that is then typed again; and a delete, by itself, of what a written-off edit had deleted.
+  a person had deleted the original; a delete of a client's stranded text, once, if that is then typed again; and a delete, by itself, of what a written-off edit had deleted.
 - It let only a damaged peer finish a delete. Now any peer may, if a person's delete named those targets and damage took them from some disk, since [a reader hands them over](../bugs/reader-cannot-finish-a-delete.md).
 - The rule `PutBackOnce` is now shown by `text_goes_back_once_though_its_winner_is_cut_off_as_it_types`. In `fuzz --deletions` the notes alone now stop the second holder.
   Those holders now also correct words while they are away.

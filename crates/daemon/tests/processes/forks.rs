@@ -152,27 +152,6 @@ async fn neither_a_retyped_passage_nor_a_blank_document_undoes_work_on_this_side
 }
 
 #[tokio::test]
-async fn text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too() {
-    let [mut ada, mut ship, mut tender, mut hut] = fleet(["ada", "ship", "tender", "hut"], "Wind 40.").await;
-    ada.says("voters ada");
-    for peer in [&ship, &tender, &hut] {
-        crate::council::hears_of(peer, &["ada"]).await;
-    }
-    [&mut ada, &mut hut].into_iter().for_each(Station::stop);
-    replace(&ship, "40", "55").await;
-    tender.shows("Wind 55.").await;
-    ship.stop();
-    tender.append("ice", " Ice.").await.unwrap();
-    tender.stop();
-    ada.start().await;
-    hut.start().await;
-    ada.says("retire ship");
-    ada.says(&bring_home(&ship));
-    tender.start().await;
-    ada.shows("Wind 55. Ice.").await;
-}
-
-#[tokio::test]
 async fn a_silent_site_does_not_restore_a_council_that_it_has_not_asked() {
     let [ada, _bo] = fleet(["ada", "bo"], "wind").await;
     ada.says("pause");

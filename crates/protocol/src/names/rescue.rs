@@ -10,7 +10,8 @@ use super::table::Place;
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, look_at, stranded};
 use crate::env::Env;
-use crate::naming::is_hidden;
+use crate::naming::{FORKS, is_hidden};
+use crate::retyped::Retyped;
 use crate::store::{Kind, Slot, Store};
 use driftline_rules::Rule;
 use driftline_text::{Document, Edit, Span, Version};
@@ -93,7 +94,8 @@ impl Rescuer {
             && source.map_or(documents.progress.held().index >= stable, |doc| documents.is_current(doc));
         let edited = documents.stranded.docs().filter(|&doc| {
             let identity = documents.identity(doc);
-            let may_be_emptied = !knows_the_lines || names.place(identity).is_some_and(Place::has_an_emptying);
+            // Any line may have taken the place of an emptying's.
+            let may_be_emptied = !knows_the_lines || names.place(identity).is_some_and(|it| !it.entries.is_empty());
             // Until it has caught up, its old copy has the text.
             may_be_emptied && !is_hidden(identity) && documents.shown(doc).index >= stable
         });
@@ -132,7 +134,8 @@ impl Rescuer {
             }
             let home_at = *aside.home_at.get_or_insert(documents.progress.newest().index);
             let (is_settled, shown) = (documents.progress.purged().index > home_at, documents.shown(doc).index);
-            let is_due = aside.is_crossed && (aside.checked_at.replace(shown) != Some(shown) || is_settled);
+            let is_due = (aside.checked_at.replace(shown) != Some(shown) || is_settled)
+                && (aside.is_crossed || !put_back_among(env, documents, names, doc, &aside.shared).is_empty());
             let is_gone = |it: &Document| aside.shared.iter().all(|&ids| it.stretches_of(ids).is_empty());
             let is_emptied = is_due && look_at(env, documents, doc, is_gone) == Ok(true);
             if is_emptied || is_settled {
@@ -154,6 +157,15 @@ impl Rescuer {
         }
         emptied
     }
+}
+
+/// Those of `ids` that another peer has put back or has deleted, after an emptying.
+pub fn put_back_among(env: &mut Env, documents: &mut Documents, names: &Names, doc: DocId, ids: &[Span]) -> Version {
+    let (notes, identity) = (documents.catalog.find(names.closings().current(FORKS)), documents.identity(doc).clone());
+    let retyped = notes.and_then(|notes| Retyped::read(env, documents, notes, &identity).ok());
+    let found = retyped.map(|it| it.settled().intersection(&ids.to_vec().into())).unwrap_or_default();
+    let write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index);
+    write_offs.iter().fold(found, |found, it| found.without(&it.ids))
 }
 
 fn kept_by_stranded_lines(documents: &Documents, names: &Names) -> Vec<DocId> {

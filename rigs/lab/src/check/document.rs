@@ -155,7 +155,9 @@ impl Case<'_> {
             for edit in &original.entry.edits {
                 let Edit::Insert { id, text, .. } = edit else { continue };
                 for (id, character) in (0..).map(|at| id.plus(at)).zip(text.chars()) {
-                    typed.insert(id, (character, is_a_persons(original)));
+                    if !is_a_persons(original) || self.history.claims_of(original).next().is_some() {
+                        typed.insert(id, (character, is_a_persons(original)));
+                    }
                     if unwanted.contains(id) && (void.contains(id) || emptied.contains(id)) {
                         *deletable.entry(character).or_default() += 1;
                     }
@@ -204,7 +206,7 @@ struct Taken {
     undeleted: Version,
     /// How many of each of those characters a person had deleted. So many may go again once they have been put back.
     deletable: BTreeMap<char, usize>,
-    /// Every character, and whether a client asked for it.
+    /// The characters that may go, each once: those that no client asked for, and with `true` those that were stranded.
     typed: BTreeMap<Id, (char, bool)>,
     /// A client's characters that have been deleted in order to be typed in their place.
     moving: BTreeMap<char, usize>,
@@ -229,7 +231,7 @@ impl Taken {
     }
 
     fn may_go(&mut self, id: Id) -> bool {
-        self.typed.get(&id).is_some_and(|&(character, was_asked_for)| {
+        self.typed.remove(&id).is_some_and(|(character, was_asked_for)| {
             *self.moving.entry(character).or_default() += usize::from(was_asked_for);
             was_asked_for || spend(&mut self.deletable, character)
         })

@@ -9,6 +9,8 @@ use driftline_rules::Rule;
 use std::time::Duration;
 
 const BASE: usize = SHORE[0];
+/// If two ships return so many seconds apart, the shore restores their document in between.
+const TIME_TO_RESTORE: u64 = 7200;
 
 fn empty(fleet: &mut Fleet, peer: usize, doc: &str) {
     trash(fleet, peer, doc);
@@ -201,9 +203,15 @@ fn emptied_manual_after_the_return_of(peers: &[usize], seconds_apart: u64) -> St
     for &peer in peers {
         fleet.start(peer);
         fleet.run_for(Duration::from_secs(seconds_apart));
+        if seconds_apart == TIME_TO_RESTORE && peer == peers[0] {
+            file(&mut fleet, BASE, Filing::Restore { doc: "log".into() });
+            fleet.settle();
+        }
     }
     fleet.run_for(Duration::from_secs(3600));
-    assert!(matches!(&handed_back(&mut fleet, SHIP)[..], [Lost::Emptied(it)] if it.starts_with("Set 60 psi. Drain.")));
+    let (back, as_it_read) = (handed_back(&mut fleet, SHIP), |end| [Lost::Emptied(format!("Set 60 psi. Drain.{end}"))]);
+    let may_have_met = peers.contains(&MATE) && seconds_apart < 60;
+    assert!(back == as_it_read("") || may_have_met && back == as_it_read(" Note."), "{back:?}");
     let text = fleet.text(BASE);
     fleet.assert_promises_kept();
     text
@@ -217,7 +225,7 @@ fn a_ship_puts_back_its_corrected_text_after_the_trash_was_emptied() {
 #[test]
 fn the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first() {
     for peers in [[SHIP, MATE], [MATE, SHIP]] {
-        for seconds in [0, 2, 5, 3600] {
+        for seconds in [0, 2, 5, 3600, TIME_TO_RESTORE] {
             assert_eq!(emptied_manual_after_the_return_of(&peers, seconds), "Set 60 psi. Drain. Note.");
         }
     }
@@ -241,4 +249,18 @@ fn an_emptied_document_is_put_back_though_a_reader_has_brought_the_ships_edits_h
     fleet.run_for(Duration::from_secs(3600));
     assert_eq!(fleet.text(base), "Set 60 psi.");
     fleet.assert_promises_kept();
+}
+
+/// Nobody else has touched the text, so it should have no conflict.
+#[test]
+fn known_issue_a_correction_in_text_that_was_put_back_is_a_conflict() {
+    let mut fleet = at_sea("Set to 45 psi.\nOpen the bypass.\n");
+    fleet.agree(BASE, driftline_lab::host::Order::Remove(vec![SHIP, MATE]));
+    empty(&mut fleet, BASE, "log");
+    fleet.splice(SHIP, 7..9, "55");
+    meet(&mut fleet);
+    file(&mut fleet, BASE, Filing::Restore { doc: "log".into() });
+    fleet.settle();
+    assert_eq!(fleet.text(BASE), "Set to 55 psi.\nOpen the bypass.\n");
+    assert_eq!(fleet.conflicts(BASE).unwrap().len(), 1);
 }

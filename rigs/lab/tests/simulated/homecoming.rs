@@ -167,3 +167,20 @@ fn a_damaged_voters_text_comes_back_and_what_it_had_deleted_does_not() {
 fn random_write_offs_leave_each_word_that_a_disk_had_just_once() {
     (0..40).for_each(deletions::write_offs);
 }
+
+#[test]
+fn text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too() {
+    let (mut fleet, [base, ship, tender, _hut]) = Fleet::with_text([0, 1, 1, 2], "Wind 40.");
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship, tender]);
+    fleet.splice(ship, 5..7, "55");
+    fleet.settle();
+    fleet.agree(base, Order::Retire(vec![ship]));
+    fleet.settle();
+    fleet.bring_home(ship, base);
+    assert_eq!(fleet.text(base), "Wind 55.");
+    fleet.append(tender, " Ice.");
+    fleet.heal();
+    fleet.run_for(Duration::from_secs(3600));
+    assert_eq!([base, tender].map(|peer| fleet.text(peer)), ["Wind 55. Ice."; 2]);
+}

@@ -10,6 +10,8 @@ The judge's own tests were run, and so were 304 seeds of crossings, at f1b03049.
 | Crossings. No other file here names this change. | Half of the seeds now draw further edits, and then skip rules 2, 4 and 6. So a lost change, a needless conflict or a missing side can pass there. The kept seeds 7002202 and 7005421 are among them, and no longer play the stories that failed. With 10f5f885, a metered seed whose change arrives passes unjudged. | Play each seed as before, and again with the new draws. Demand that some are held back: 8 of the first 300 were. |
 | [`busy` under overload](busy-under-overload.md) | Any number of refusals, in `headroom`, `headroom-steps` and both `overload` scenarios. Refused edits do not count in `all_p99`, so a fleet can seem to hold a rate by refusing it. | A least number of `saved` edits in each. A rate is held only if nothing was refused at it. |
 
+Since this reading, each seed of crossings is played both ways, and `headroom` and `headroom-steps` allow no `busy` again. The two `overload` scenarios still have no least number of saved edits.
+
 ## Weaker, with a reason
 
 | Check | Was the old one wrong? | What now passes |

@@ -101,3 +101,7 @@ test("whatever undo leaves out, the peer is told what the editor shows", () => {
 test.fails("known issue: undo leaves a number alone after a colleague has added a digit to it", () => {
   expect(after("45 psi", "me|0|2|55,bo|2|2|0,undo".split(","))).toBe("550 psi");
 });
+
+test.fails("known issue: so it does after a digit in front", () => {
+  expect(after("45 psi", "me|1|2|,bo|0|0|1,undo".split(","))).toBe("14 psi");
+});

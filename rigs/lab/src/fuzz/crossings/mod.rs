@@ -57,20 +57,39 @@ struct Crossing {
     counts: BTreeMap<&'static str, u64>,
 }
 
+/// What a seed draws besides its two changes. Rules 2, 4 and 6 can judge only those alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Besides {
+    Nothing,
+    SequelsAndOtherAbsences,
+}
+
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+    let (mut failures, mut counts) = run_with(seed, Besides::Nothing, trace);
+    let (more_failures, more_counts) = run_with(seed, Besides::SequelsAndOtherAbsences, trace);
+    failures.extend(more_failures);
+    more_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    (failures, counts)
+}
+
+fn run_with(seed: u64, besides: Besides, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+    let is_plain = besides == Besides::Nothing;
     let (mut rng, mut words) = (generator(seed, "crossings", 0), Words::default());
     let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
     let (base, focus) = (words.lines(&mut rng, lines), rng.random_range(0..lines + lines / 3).min(lines - 1));
     let deeds = [(); 2].map(|()| Deed::draw(&mut rng, &mut words, &base, focus));
     let (mut had, mut more) = (deeds.each_ref().map(|deed| deed.done_to(&base)), generator(seed, "crossings", 1));
-    let sequels = had.each_mut().map(|text| Deed::draw_sequels(&mut more, &mut words, text, focus));
-    let metered_sites = Vec::from_iter(AUTHORS.into_iter().filter(|_| more.random_bool(0.2)));
+    let sequels = had
+        .each_mut()
+        .map(|text| if is_plain { Vec::new() } else { Deed::draw_sequels(&mut more, &mut words, text, focus) });
+    let metered_sites = Vec::from_iter(AUTHORS.into_iter().filter(|_| !is_plain && more.random_bool(0.2)));
     let is_metered = metered_sites.contains(&SHIP);
     let mut fleet = Fleet::new(Plan { metered_sites, seed, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
     let voters = [&[0][..], &[1], &[0, 1, 2], &[1, 2]][rng.random_range(0..4)];
     fleet.agree(READER, Order::SetVoters(voters.into()));
     let absence = match more.random_range(0..8) {
+        _ if is_plain => Absence::CutOff,
         0..4 if voters == [READER] => Absence::Removed,
         4..8 if is_metered && sequels.iter().all(Vec::is_empty) && deeds[1].way != Way::Keys && had[0] != base => {
             Absence::Metered

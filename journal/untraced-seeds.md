@@ -12,3 +12,5 @@ A change to the protocol gives each seed a new history. So these replay only on 
 | Shortly before bfdb181a | 790500, with `--folders` | Two trees never met. |
 
 Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.
+
+Of 20 soaks near 3e0c48a2, on a very busy machine, two hung with the peers that ran `mirror` spinning. The others broke no promise of history, but some broke S5, T2, T5, W3 or M7. None of these is traced.

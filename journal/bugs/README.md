@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-604 mended, 49 partly mended, 38 open, and 6 that no program can mend.
+625 mended, 54 partly mended, 35 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,22 +9,20 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | open | `known_issue_a_line_that_two_editors_type_is_no_proof` |
-| [A gap in a history goes unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | open | `known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same` |
-| [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | open | `known_issue_a_garbled_word_that_is_wiped_and_restored_has_lost_its_conflict` |
-| [A dense storm with folders fails after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | open | see its file |
+| [A restore to a wipe within the second of a clock step takes out good work](restore-within-the-second-of-a-clock-step.md) | lost | open | see its file |
 | [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | open | `import_fills_in_a_part_of_another_form` |
-| [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | open | see its file |
-| [Versions are listed twice after damage and a failed `open`](versions-are-listed-twice-after-two-faults.md) | wrong | open | `known_issue_versions_are_listed_once_though_damage_and_a_failed_open_come_together` |
+| [A correction in text that was put back has a false conflict](put-back-text-has-a-false-conflict.md) | wrong | open | `known_issue_a_correction_in_text_that_was_put_back_is_a_conflict` |
+| [Over one garbled real merge in 100 shows no conflict](real-merges-can-go-unmarked.md) | wrong | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | see its file |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
-| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
 | [A member can make a peer believe that it has been reverted](member-forges-a-revert.md) | security | open | see its file |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
 | [A shipmate's changes are not held to the size of one batch](shipmates-changes-have-no-bound.md) | security | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
+| [After four people have typed letters all over one document, a list stops the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | promise | open | see its file |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
+| [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | open | see its file |
@@ -33,16 +31,15 @@ Tests that are expected to fail have "known issue" in their names.
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
 | [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | open | see its file |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |
-| [A site stays metered after its last rule is lifted, while its former gateway is shut](metered-outlives-its-rule.md) | promise | open | `known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | promise | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
+| [A newcomer at a paused ship never links to its shipmate](newcomer-at-a-paused-site-links-to-nobody.md) | promise | open | see its file |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
-| [With everyone in contact, a whole peer takes more than four times its text](peers-outgrow-their-text.md) | promise | open | `make test` |
-| [Renaming a top-level folder empties the list of each laptop that chose it](renamed-folder-leaves-the-camps.md) | promise | open | `known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
+| [A return loads all the markers of a document](returns-load-all-markers.md) | promise | open | `known_issue_a_removed_ship_comes_home_without_loading_all_the_markers` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | see its file |
-| [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | see its file |
+| [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Two sites that hold only some folders exchange nothing without a full peer](two-camps-exchange-nothing.md) | promise | open | `known_issue_two_camps_exchange_their_folder_with_no_full_peer` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | see its file |
@@ -50,28 +47,32 @@ Tests that are expected to fail have "known issue" in their names.
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | partly mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [A forced write-off took text that an absent peer still had](forced-write-off-took-an-absent-peers-text.md) | lost | partly mended | `a_replacement_and_a_whole_document_come_back` |
+| [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | partly mended | `days_that_once_went_wrong_go_well` |
 | [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | partly mended | `a_second_editor_does_not_delete_what_the_first_has_added` |
+| [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | partly mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
+| [The text of sound segments went with a damaged root or segment](sound-segments-went-with-a-damaged-one.md) | lost | partly mended | `a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage` |
 | [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | partly mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | partly mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | partly mended | `known_issue_a_reader_alone_brings_a_last_key_home_unsealed` |
-| [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | partly mended | `a_council_of_copies_answers_no_read_until_an_operator_restores_it` |
+| [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
+| [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
-| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
+| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
+| [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | partly mended | `undo and redo put nothing beside %s` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
-| [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | partly mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | partly mended | `one_host_s_announcements_push_out_no_other_s` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
-| [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
+| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | partly mended | `one_member_can_change_no_part_of_a_signed_ledger` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
@@ -84,15 +85,16 @@ Tests that are expected to fail have "known issue" in their names.
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
+| [Past its highest rate, a fleet's backlog and memory had no bound](nothing-slowed-authors-down.md) | promise | partly mended | `make real-overload` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | promise | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
 | [Fleet, Link, the report and the list of documents left out what mattered](page-left-out-reasons.md) | promise | partly mended | `a paused ship is named as soon as there are markers, though the council gives it time` |
 | [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
+| [With everyone in contact, a whole peer took more than four times its text](peers-outgrow-their-text.md) | promise | partly mended | `what_is_kept_for_reports_takes_under_a_hundred_bytes_an_edit` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | partly mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | see its file |
-| [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | partly mended | see its file |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
@@ -101,7 +103,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
-| [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
@@ -111,8 +112,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
 | [After a write-off, backspaces were done again though the text typed in their place was lost](backspaces-were-done-again-without-their-new-text.md) | lost | mended | `nor_are_backspaces_whose_new_text_was_typed_after_them` |
 | [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
+| [A person deleted one of two equal copies while a peer deleted the other](both-equal-copies-were-deleted.md) | lost | mended | `one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other` |
 | [The CodeMirror binding stopped saving, and said that all was saved](bound-editor-stopped-saving.md) | lost | mended | `a bound editor goes on saving after %s` |
 | [`bring-home` left out a newcomer's text, the deletes of a trashed document, and a retired laptop](bring-home-left-out-edits.md) | lost | mended | `a_newcomer_is_not_taken_for_a_revoked_peer_of_its_number_and_its_trashed_correction_comes_whole` |
+| [`bring-home` took an emptying for a delete, and restored text for new](bring-home-took-retyped-text-for-new.md) | lost | mended | `neither_a_retyped_passage_nor_a_blank_document_undoes_work_on_this_side` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
 | [`git clean` took a logger's kept file, and its later lines were lost](cleaned-kept-file-lost-a-logger.md) | lost | mended | `a_logger_goes_on_though_its_kept_file_is_cleaned_away` |
 | [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
@@ -183,7 +186,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [The second half of a gesture acted on what the first had brought up](second-click-answered-a-question.md) | lost | mended | `typing whose line is gone is listed in every tab, until its user discards it` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
-| [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
 | [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
 | [A new file took a stale base, and replaced another document](stale-base-led-a-new-file-into-an-old-document.md) | lost | mended | `a_new_file_never_goes_into_the_document_of_an_old_one` |
 | [A stale buffer wiped a new document of the same name](stale-buffer-wiped-a-namesake.md) | lost | mended | `a_stale_buffer_deletes_nothing_of_a_new_document_that_has_taken_its_name` |
@@ -207,6 +209,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A typed wording vanished after a rename, and an untouched one came back and took the keys](wording-was-tied-to-a-name.md) | lost | mended | `a wording that is being typed outlasts a rename of its document` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
+| [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
@@ -218,6 +221,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The bill and the silence go by the roster, which may not know who is aboard](bill-goes-by-the-roster.md) | wrong | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
+| [`bring-home` doubled edits that an absent member carried](bring-home-doubled-what-a-member-carried.md) | wrong | mended | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
 | [After a change of folders, status speaks of a new name, site or address](change-of-folders-is-called-a-new-name.md) | wrong | mended | see its file |
@@ -237,6 +241,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A delete was `exact`, though the shore and a shipmate between them had deleted all of it](delete-that-did-nothing-called-exact.md) | wrong | mended | `a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not` |
 | [An edit that was deleted with its anchor followed a moved passage, unreported](deleted-edit-followed-a-move-unreported.md) | wrong | mended | `an_edit_that_is_deleted_before_its_passage_changes_sides_has_not_moved` |
 | [A revoked peer's text showed again on the laptop that had deleted it](deleted-text-shows-again.md) | wrong | mended | `a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete` |
+| [A dense storm with folders failed after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | mended | `rigs/lab/histories/name-comes-back-before-a-start.txt` |
 | [`doctor` and `export` passed off a damaged document as whole](doctor-misses-an-incomplete-document.md) | wrong | mended | `neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_as_whole` |
 | [The doctor called a folder damaged after a plain power cut, and exited with 0 on damage if it salvaged](doctor-took-a-power-cut-for-damage.md) | wrong | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
 | [A document that vanished together with both copies of the store's head was never fetched again](document-vanished-with-the-head.md) | wrong | mended | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
@@ -275,6 +280,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
 | [A guest never gets a renamed folder, and at a camp cannot list](guest-lacks-moved-documents.md) | wrong | mended | `a_guest_gets_the_documents_that_were_moved_into_its_folder` |
+| [A guest was told to wait for contact that it had](guest-was-told-to-wait-for-contact.md) | wrong | mended | `a_guest_whose_ticket_is_with_a_stalled_council_is_not_told_to_wait_for_contact` |
 | [A logger's half line was imported, and then doubled](half-line-of-a-logger-was-imported.md) | wrong | mended | `a_loggers_half_line_waits_for_its_end_and_holds_up_no_update` |
 | [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [The History page showed another document, and offered to erase it](history-page-showed-another-document.md) | wrong | mended | `the page stays with its document through a rename, a reload, an erasure and the trash` |
@@ -316,10 +322,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [A late give-up puts back text that somebody else has put back too](late-give-up-doubles-its-text.md) | wrong | mended | `giving_up.py late_give_up_doubles_its_text` |
 | [A give-up that is agreed after the command has timed out leaves the document empty](late-give-up-leaves-it-empty.md) | wrong | mended | `the_name_never_reads_empty_whenever_a_give_up_is_cut_short` |
 | [A line between two added lines was a conflict](line-between-two-added-lines.md) | wrong | mended | `a_line_may_come_between_two_that_were_added_one_after_the_other` |
+| [A section that two people added in different places stood twice, unmarked](lines-added-in-two-places-were-unmarked.md) | wrong | mended | `a_step_that_both_add_in_different_places_is_a_conflict_and_a_tick_is_none` |
 | [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | mended | `an_edit_that_the_carrier_lacked_is_moved_with_its_passage` |
 | [A line of a log vanished from the preview](log-line-vanished-as-a-link-definition.md) | wrong | mended | `nor is %j, which nothing links to, left out` |
 | [An edit is `moved` because another part of its anchor's edit has moved](move-spread-through-an-edit-of-several-patches.md) | wrong | mended | `an_edit_does_not_follow_a_move_that_another_part_of_its_anchors_edit_has_made` |
 | [An edit was called `moved` though its anchor had moved before it was typed](moved-after-the-move.md) | wrong | mended | `an_edit_is_exact_though_text_came_and_went_before_its_passage` |
+| [`export` could succeed without a document that had just been moved into a chosen folder](moved-document-was-not-arriving.md) | wrong | mended | `a_document_that_is_moved_into_a_chosen_folder_is_arriving_until_it_has_come` |
 | [A laptop that moved to a cut-off ship made all its text `fresh`](moved-laptop-makes-a-ship-fresh.md) | wrong | mended | `a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there` |
 | [An edit that died twice is `moved` with an anchor that its author never saw](moved-with-an-anchor-from-its-first-issue.md) | wrong | mended | `an_edit_that_dies_twice_is_not_moved_with_an_anchor_that_its_author_never_saw` |
 | [A stranded edit that was written off was called `moved` or `exact`](moved-without-being-issued-again.md) | wrong | mended | `a_stranded_edit_that_is_written_off_is_absent_though_cleanup_has_passed` |
@@ -408,10 +416,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
 | ["55 psi" and "45 bar" gave "55 bar", unmarked](two-changes-to-one-sentence-merged-unmarked.md) | wrong | mended | `changes_within_one_sentence_are_a_conflict_after_a_short_outage_too` |
+| [Two first entries of a log ran together](two-first-entries-ran-together.md) | wrong | mended | `web/tests/conflict-sides.test.ts` |
 | [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |
 | [Two restores of a long text stood twice](two-long-restores-stood-twice.md) | wrong | mended | `the_second_copy_of_a_long_settlement_goes` |
 | [A correction was undone when two removed ships returned to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | mended | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
+| [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | mended | `give_up` |
 | [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
 | [The page put typing in the wrong place, if its peer came back without the text beside it](typing-beside-text-that-an-old-disk-lacks.md) | wrong | mended | `typing %s text that an old disk lacks is listed` |
 | [Typing within a run of control characters was saved backwards](typing-in-a-box-went-backwards.md) | wrong | mended | `what is typed within a run of zeros is saved in its order` |
@@ -420,10 +430,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [An open tab sent its typing to another peer that had taken the address](typing-went-to-another-peer.md) | wrong | mended | `typing is not sent to another peer that has taken the address` |
 | [With no receipt, `import` guessed wrongly whether a failed import was saved](unanswered-import-is-guessed-at.md) | wrong | mended | `a_file_that_changed_after_an_unanswered_import_is_left_to_the_peer_that_has_the_receipt` |
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
-| [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [Undo put a number back beside the one that had replaced it](undo-joined-two-numbers.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
 | [Storms with folders fail in ways that are not traced](untraced-failures-with-folders.md) | wrong | mended | `rigs/lab/histories` |
+| [Versions were listed twice after damage and a failed `open`](versions-are-listed-twice-after-two-faults.md) | wrong | mended | `versions_are_listed_once_though_damage_and_a_failed_open_come_together` |
 | [`voters` named another laptop when the operator's roster was old](voters-by-an-old-roster.md) | wrong | mended | `an_operator_with_an_old_roster_names_the_present_bearer_as_a_voter` |
 | [A document that was watched but not open was called fresh while a paste was on its way](watched-but-not-open-called-fresh.md) | wrong | mended | `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` |
 | [The last columns of a wide table were not on the paper](wide-table-cut-off-on-paper.md) | wrong | mended | `a table of a month's days fits on paper` |
@@ -451,6 +461,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Small changes to many documents never crossed in short contacts](dates-held-up-their-batch.md) | hang | mended | `small_changes_to_many_documents_do_not_wait_for_all_their_dates` |
 | [With a cut full of holes, catching up stops the sender](delta-over-holes-is-quadratic.md) | hang | mended | `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` |
 | [`import` took quadratic time on lines that repeat](diff-of-repeating-lines.md) | hang | mended | `a_million_readings_that_repeat_are_all_found_again` |
+| [A peer that was retired just as it linked never heard of that](expelled-on-a-new-link-never-heard.md) | hang | mended | `rigs/lab/histories/retired-while-fetching-old-streams.txt` |
 | [`join --find-again` ignored the ticket's address for a member that it knew](find-again-ignored-new-addresses.md) | hang | mended | `a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address` |
 | [A folder is `leaving` for ever once the only base has dropped one](folder-leaves-for-ever.md) | hang | mended | `a_camp_drops_a_folder_though_the_only_voter_has_chosen_few` |
 | [A fork went unnamed, and the peers of one side lost each other](fork-not-named.md) | hang | mended | `two_sides_that_have_removed_each_other_both_name_the_fork` |
@@ -479,6 +490,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An older copy did not reach a damaged leader through a peer that was damaged too](remnant-stops-at-a-damaged-peer.md) | hang | mended | `an_older_copy_passes_through_a_peer_that_is_damaged_too` |
 | [One voter that kept restarting stopped cleanup](restarting-voter-stops-cleanup.md) | hang | mended | `markers_go_while_one_voter_keeps_restarting` |
 | [A quorum that came and went put a restoration off for good](restless-quorum-put-off-a-restoration.md) | hang | mended | `a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good` |
+| [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
 | [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
 | [With short contacts, a ship never left a dead parent](ship-never-leaves-a-dead-parent.md) | hang | mended | `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` |
@@ -493,8 +505,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
+| [Damage could leave an order obeyed, and its secret in the files](damage-undid-half-an-erasure.md) | security | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
+| [An erased secret stayed in freed pages, conflicts, reports and kept wordings](erased-secret-stayed-in-the-store.md) | security | mended | `an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings` |
 | [An erasure was not carried out on a document that was not there yet, or no longer](erasure-missed-an-absent-document.md) | security | mended | `an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
 | [An expired ticket worked again when a clock was put back, and wrote an entry at each knock](expired-ticket-lives-on.md) | security | mended | `a_ticket_expires_by_either_clock_and_stays_dead` |
@@ -503,6 +517,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A forged ledger at the last index left no room to restore the council, so the liar could never be revoked](forged-ledger-leaves-no-room-to-restore.md) | security | mended | `however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council` |
 | [Forged ledgers could revive a dead ticket or a withdrawn order, hide a thief's name, or make `revoke` say "done"](forged-ledger-revives-a-signature.md) | security | mended | `crates/protocol/src/ledger/tests/forgeries.rs` |
 | [One member with a changed program could revoke the founder, or put a motion in an operator's name](forged-motion-or-ledger-changes-the-roster.md) | security | mended | `no_forged_ledger_admits_or_appoints_anyone` |
+| [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [Idle connections locked the owner out under a low limit on open files](idle-connections-under-a-low-limit.md) | security | mended | `idle_strangers_do_not_lock_the_owner_out_under_a_low_limit_on_open_files` |
 | [`import` published a peer's key and token](import-published-a-peers-key.md) | security | mended | `an_import_leaves_out_a_peers_own_folder` |
 | [Any link could sign the browser out](link-signed-the-browser-out.md) | security | mended | `a link with a bad token signs nobody out` |
@@ -514,6 +529,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stranger that never acknowledged made a peer keep every packet that it was sent](stranger-fills-the-memory.md) | security | mended | `a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten` |
 | [The reason for a retirement could command the terminal of whoever read it](text-commands-the-terminal.md) | security | mended | `nobody_s_text_commands_the_terminal` |
 | [A thief escaped `revoke` by changing the name or the site of the laptop, or turned it on another](thief-escapes-by-renaming.md) | security | mended | `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` |
+| [A thief's order to erase history took the means of undoing its wipe](thiefs-erasure-took-the-means-of-undoing.md) | security | mended | `a_thiefs_wipe_is_undone_though_it_has_erased_the_history_and_emptied_the_trash` |
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
 | [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
@@ -548,10 +564,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [One damaged document in the trash stopped all emptying](damaged-document-blocked-the-emptying.md) | promise | mended | `a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied` |
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | mended | `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` |
 | [The demo now and then did not start, because a port was taken](demo-loses-its-port.md) | promise | mended | `no_port_is_one_that_another_program_could_be_handed` |
+| [Laptops on different dates made the daily contact every quarter of an hour](different-dates-defeated-the-daily-contact.md) | promise | mended | `laptops_on_different_dates_share_one_contact_a_day` |
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |
 | [A folder could not be dropped while one voter of three was away](drop-waits-for-an-absent-voter.md) | promise | mended | `a_camp_drops_a_folder_while_one_of_two_voters_that_have_chosen_all_is_away` |
 | [A folder that is dropped as it arrives is fetched in full](dropped-folder-is-fetched-in-full.md) | promise | mended | `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` |
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
+| [Settings that were edited while the peer ran had no spare](edited-settings-had-no-spare.md) | promise | mended | `settings_that_were_edited_while_the_peer_ran_come_back_from_their_spare` |
 | [An emptied `data` that was a link was never filled again](emptied-data-behind-a-link.md) | promise | mended | `an_emptied_data_folder_behind_a_link_is_filled_again` |
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
 | [A document that two operators emptied was kept for ever, out of sight](emptied-twice-was-kept-for-ever.md) | promise | mended | `a_document_that_two_operators_empty_apart_loses_its_text_whoever_had_more_of_it` |
@@ -605,6 +623,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With no council, status said that a member in contact held up cleanup](member-in-contact-named-without-a-council.md) | promise | mended | `a_member_that_is_back_is_not_named_for_want_of_a_council` |
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
 | [Two crews in reach of each other took four minutes to link](metered-crews-are-slow-to-find-each-other.md) | promise | mended | `a_removed_crew_soon_finds_a_ship_that_comes_into_reach_after_a_long_outage` |
+| [A site stayed metered after its last rule was lifted, while its former gateway was shut](metered-outlives-its-rule.md) | promise | mended | `a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` |
 | [After a start at sea, no new file became a document](mirror-refused-new-files-at-sea.md) | promise | mended | `a_new_file_becomes_a_document_after_a_start_at_sea` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
 | [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
@@ -653,6 +672,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | mended | see its file |
 | [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | mended | `a_pause_shortens_when_the_link_proves_faster_and_never_grows` |
 | [A colleague's rename opened a private folder to all users](rename-opened-a-private-folder.md) | promise | mended | `a_private_folder_stays_private_through_a_rename` |
+| [Renaming a top-level folder emptied the list of each laptop that chose it](renamed-folder-leaves-the-camps.md) | promise | mended | `a_camp_keeps_a_chosen_folder_that_is_renamed` |
 | [Renaming a hub cut off the ships that dialled it by `[addresses]`](renamed-hub-is-not-dialled.md) | promise | mended | `an_address_from_the_settings_is_still_tried_when_its_peer_is_renamed` |
 | [Renaming a hub cut off the ships that reached it by `[addresses]` and TCP](renamed-hub-is-not-tunnelled-to.md) | promise | mended | `a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed` |
 | [After a folder was added at sea, nothing could be renamed or deleted](renames-wait-for-another-folder.md) | promise | mended | `only_the_names_in_a_folder_that_is_yet_to_come_wait_for_it` |
@@ -678,6 +698,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [At a silent site, a laptop that had lost its data did not talk to its shipmate](silent-to-its-shipmate-after-a-lost-disk.md) | promise | mended | `a_laptop_that_loses_its_data_at_a_paused_site_fetches_it_from_its_shipmate` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Small faults of the editor and the Fleet page](small-faults-of-the-editor-and-fleet-pages.md) | promise | mended | `Ctrl E works with Caps Lock on` |
+| [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | mended | `a restore says what the document is called, if its name has been used again` |
 | [`start` gave up on a folder that was busy for a moment, or whose settings were damaged](start-started-nothing.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
 | [`status` stopped saying that a peer syncs through a tunnel](status-forgets-its-tunnel.md) | promise | mended | `a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep` |
@@ -706,3 +727,4 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off waits for good for an empty partial peer beneath another](write-off-waits-for-an-empty-partial-peer.md) | promise | mended | `rigs/lab/histories/lost-cut-above-an-empty-partial-peer.txt` |
 | [A cut was written off while a member that held it was away](write-off-went-by-an-old-word.md) | promise | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
 | [One laptop's clock defeats the budget](wrong-clock-defeats-the-budget.md) | promise | mended | `a_clock_that_is_a_month_out_spends_nothing_that_its_shipmates_would_not` |
+| [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | mended | `it_takes_two_voters_clocks_to_end_a_ticket` |

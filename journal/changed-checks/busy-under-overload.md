@@ -2,4 +2,4 @@
 
 The lab fails a run in which a valid edit is refused. A fleet past its rate now refuses a client that sends ahead, as the lab's users do.
 So a scenario can say `overload = true`, and `busy` then counts as a rejected edit, after which the user asks for the text again.
-`headroom` and `headroom-steps` say so. Their rates and their gates of memory, cleanup and delivery are as before. In any other scenario `busy` still fails the run.
+Only the two `overload` scenarios say so. In any other scenario `busy` still fails the run.

@@ -312,6 +312,7 @@ fn neither_a_restart_nor_a_removal_nor_a_short_outage_hides_a_crossing() {
 fn the_first_seeds_of_crossings_pass() {
     let tally = fuzz::run(0..300, fuzz::run_crossings, &AtomicU64::new(0));
     assert!(tally.failures.is_empty() && tally.counts["crossings: conflicts"].1 > 100, "{tally}");
+    assert!(tally.counts["crossings: held back by a metered link"].1 > 0, "{tally}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-625 mended, 54 partly mended, 35 open, and 5 that no program can mend.
+625 mended, 54 partly mended, 34 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -27,7 +27,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | open | see its file |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | see its file |
-| [Two first entries in an empty log run together](first-entries-run-together.md) | promise | open | see its file |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
 | [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | open | see its file |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |

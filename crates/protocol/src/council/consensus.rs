@@ -11,7 +11,6 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::{Entry, Evidence, Ledger, Position, Record, certify};
 use crate::store::encode;
-use crate::time::Wall;
 use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
 use raft::{RawNode, StateRole};
 
@@ -82,8 +81,8 @@ impl Consensus {
     }
 
     /// Where the entry will stand, if it is committed.
-    pub fn propose(&mut self, turn: &mut Turn, wall: Wall, (record, evidence): (Record, Evidence)) -> Index {
-        let entry = Entry { leader: turn.me, age: turn.age, wall, record };
+    pub fn propose(&mut self, turn: &mut Turn, (record, evidence): (Record, Evidence)) -> Index {
+        let entry = Entry { leader: turn.me, age: turn.age, wall: turn.cx.wall, record };
         let _only_if_leading = self.node.propose(Vec::new(), encode(&(entry, evidence)));
         let index = Index(self.node.raft.raft_log.last_index());
         self.settle(turn);

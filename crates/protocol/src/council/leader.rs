@@ -2,7 +2,6 @@
 
 use super::answers;
 use super::checkpoints::Checkpoints;
-use super::clocks::Clocks;
 use super::consensus::Consensus;
 use super::election::LOOK;
 use super::lost_cut::LostCut;
@@ -52,7 +51,6 @@ enum Subject {
 pub(super) struct Leader {
     pub checkpoints: Checkpoints,
     pub seconding: Option<Seconding>,
-    pub clocks: Clocks,
     /// The members that have said so, until that is proposed.
     pub catching_up: BTreeSet<PeerId>,
     /// Where the ledger stood when an operator last listened for a sign of life.
@@ -77,7 +75,6 @@ impl Leader {
         let mut leader = Leader {
             checkpoints: Checkpoints::default(),
             seconding: None,
-            clocks: Clocks::default(),
             catching_up: BTreeSet::new(),
             doubted_at: None,
             answers_at: turn.now,
@@ -154,9 +151,7 @@ impl Leader {
             }
             return;
         }
-        if !self.clocks.ask(turn) {
-            self.propose_batches(turn, consensus);
-        }
+        self.propose_batches(turn, consensus);
 
         let removes = overdue.iter().any(|peer| !turn.ledger.voters().contains(peer));
         let warns = judges && !turn.ledger.silence().to_warn(turn.age).is_empty();
@@ -190,7 +185,7 @@ impl Leader {
         let is_held_up = turn.ledger.stable().index < turn.ledger.news();
         let is_age_stale = is_held_up && turn.age.since(turn.ledger.age()) >= TICK;
         let is_doubted = self.doubted_at == Some(turn.ledger.index());
-        let wants_tick = is_age_stale || is_doubted || turn.ledger.has_expired_ticket(self.clocks.date(turn), turn.age);
+        let wants_tick = is_age_stale || is_doubted || turn.ledger.has_expired_ticket(turn.cx.wall, turn.age);
         if self.undecided.is_empty() && wants_tick {
             self.propose(turn, consensus, Subject::Review, Record::Tick);
         }
@@ -236,7 +231,7 @@ impl Leader {
         subject: Subject,
         entry: (Record, Evidence),
     ) {
-        self.undecided.push((consensus.propose(turn, self.clocks.date(turn), entry), subject));
+        self.undecided.push((consensus.propose(turn, entry), subject));
         self.resend(turn, consensus);
     }
 

@@ -8,7 +8,6 @@ use crate::ledger::{
     Attestation, Certificate, Entry, Evidence, MotionBatch, Position, Record, SignedRow, Signer, Uptime,
 };
 use crate::store::encode;
-use crate::time::Wall;
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -64,9 +63,6 @@ pub(super) enum Message {
     /// From the leader to one voter. See `seconding`.
     AskToSecond(Box<(Record, Evidence)>),
     Seconded(Signer),
-    /// From the leader to the other voters, before it ends a ticket. See `clocks`.
-    AskTheTime,
-    TheTime(Wall),
 }
 
 /// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.

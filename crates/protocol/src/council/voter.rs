@@ -167,10 +167,6 @@ impl Voter {
         match (message, &mut self.confirmation, &mut self.leader) {
             (Message::ConfirmRequest(ask), ..) => self.answer_confirmation(turn, from, ask),
             (Message::Uptime(uptime), ..) => self.presence.note_uptime(turn.now, from, uptime),
-            (Message::AskTheTime, ..) => turn.send(from, Message::TheTime(turn.cx.wall)),
-            (Message::TheTime(wall), _, Some(leader)) if turn.ledger.voters().contains(&from) => {
-                leader.clocks.hear(from, wall)
-            }
             (Message::FetchWaiting { above }, ..) => self.waiting.answer(turn, from, above),
             (Message::WaitingCut { above, kept }, ..) => self.waiting.receive(turn, above, kept),
             (Message::ConfirmReply(answer, _), Some(confirmation), _) => confirmation.receive(from, answer),

@@ -105,29 +105,9 @@ fn a_founder_that_is_put_back_to_before_anyone_joined_is_found_by_its_fleet() {
     fleet.assert_promises_kept();
 }
 
-/// The newcomer comes after so many voters' clocks, the leader's first, have been a year ahead for a while.
-fn is_admitted_after_clocks_were_ahead(clocks: usize) -> bool {
-    let (mut fleet, newcomer) = (Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") }), 3);
-    fleet.seat(0, &[0, 1, 2]);
-    fleet.agree(0, Order::Invite(newcomer));
-    let leader = usize::from(fleet.inspect(0, |it| it.ledger().unwrap().leader().unwrap().0).unwrap());
-    for off_by_days in [400, 0] {
-        (leader..leader + clocks).for_each(|voter| fleet.set_clock(voter % 3, off_by_days * 86_400));
-        fleet.append(0, ".");
-        fleet.settle();
-    }
-    fleet.start(newcomer);
-    fleet.run_until(|fleet| fleet.standing(0, newcomer).is_some())
-}
-
-#[test]
-fn it_takes_two_voters_clocks_to_end_a_ticket() {
-    assert_eq!([1, 2].map(is_admitted_after_clocks_were_ahead), [true, false]);
-}
-
 #[test]
 #[should_panic(expected = "its ticket has days to run")]
-fn known_issue_an_only_voters_clock_that_is_far_ahead_for_a_moment_ends_open_tickets() {
+fn known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets() {
     let (mut fleet, [base, newcomer]) = (Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") }), [0, 1]);
     fleet.agree(base, Order::Invite(newcomer));
     for off_by_days in [400, 0] {

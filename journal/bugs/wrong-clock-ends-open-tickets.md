@@ -14,3 +14,5 @@
 It sees the same in both. In the first the ticket has expired and must stay dead (X2), and in the second it must work. To go by the fleet's age alone, or to drop only by that, lets the expired one in. We keep the choice that refuses.
 
 A larger council could ask a majority of its clocks, and so outvote one that is wrong. That would be a new step in the protocol, and was not built.
+
+**A second attempt.** In b89b526f the leader asked another voter the time before it let a ticket expire. `promises-short` then admitted a newcomer on an expired ticket. By reading, the leader went by an answer that was up to two minutes old. That is the worse fault, so it was taken out.

@@ -10,7 +10,7 @@ use crate::seals::{self, Editor, Seals};
 use crate::store::{Kind, Room, Slot, Store};
 use driftline_text::Id;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// To lose it only has the work done again.
 const SLOT: Slot = Kind::Erased.slot(0);
@@ -30,6 +30,8 @@ pub struct Traces {
     done: Option<BTreeMap<DocId, Done>>,
     /// The lines of the orders whose work is not final.
     owed: BTreeMap<DocId, Vec<Id>>,
+    /// Those of them whose seals have been rewritten for the last time. Each rewriting takes one more compaction.
+    resealed: BTreeSet<DocId>,
     awaits_a_flush: bool,
 }
 
@@ -86,11 +88,16 @@ impl Traces {
         if !is_ready || cut.is_some() && !may_be_final {
             return false;
         }
+        if cut.is_none() {
+            self.resealed.remove(&doc);
+        }
         let (cut, me) = (cut.unwrap_or(documents.level(doc).index), documents.me());
         let (Editor { env, documents, .. }, predates) = (&mut *editor, |seen| seen < cut);
         reports.forget_deleted_text(env, documents, doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
-        let _damaged = seals::forget_deleted_text(editor, doc, |author, seen| Some(author) == me && predates(seen));
+        if !may_be_final || self.resealed.insert(doc) {
+            let _damaged = seals::forget_deleted_text(editor, doc, |author, seen| Some(author) == me && predates(seen));
+        }
         let Editor { env, documents, .. } = editor;
         for doc in [doc].into_iter().chain(seals::companion(documents, doc)) {
             if documents.catalog.is_listed(doc) && documents.is_whole(doc) {

@@ -33,7 +33,7 @@ async fn a_revocation_names_a_thief_s_guests_and_can_take_them_too() {
     guest.says("status --wait");
     let third = join("third", &guest.says("invite"), "").await;
     third.says("status --wait");
-    assert!(!guest.says("revoke thief --preview").contains("third"), "whoever gives the order is spared");
+    assert!(!guest.says("revoke thief --preview").contains("still in the fleet"), "whoever gives the order is spared");
     assert!(ada.says("revoke thief").contains("still in the fleet: guest and third"));
     assert!(ada.says("revoke thief --with-invited").contains("guest and third"));
     ada.reaches("it is alone", |status| status.member_count == 1).await;

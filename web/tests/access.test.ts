@@ -32,7 +32,7 @@ test.each(["light", "dark"] as const)("all is done by keyboard, on a small %s sc
   await page.locator(".cm-content:focus").waitFor();
   await page.keyboard.press("F2");
   await page.keyboard.type("All *well*.");
-  const entry = /^## \d{4}-\d\d-\d\d \d\d:\d\d UTC, ada\n\nAll \*well\*\.$/;
+  const entry = /^## \d{4}-\d\d-\d\d \d\d:\d\d UTC, ada\n\nAll \*well\*\.\n$/;
   await expect.poll(() => peer.text("logs/day one?.md")).toMatch(entry);
   await isUsable(page);
 

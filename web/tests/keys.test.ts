@@ -11,6 +11,7 @@ import {
   openDoc,
   PHONE,
   shown,
+  testInChromium,
   visit,
 } from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
@@ -219,7 +220,8 @@ test("an Enter that begins editing does not go on to split the line, and one tha
   await peer.comesToShow(DOC, "Close valve1\n\n\n2 4.");
 });
 
-test("the second half of a double click on a search hit selects nothing in the text", async () => {
+// Firefox's driver sends only single clicks.
+testInChromium("the second half of a double click on a search hit selects nothing in the text", async () => {
   const text = `Dense swarm${"\nNothing to report, and nothing in sight on either side of the ship.".repeat(40)}`;
   const peer = await peerWith(text);
   const page = await visit(peer);

@@ -9,7 +9,8 @@ export function addLogEntry(view: EditorView, name: string): void {
   const heading = `## ${utc(Date.now() / 1000)}, ${name}\n\n`;
   const { head } = view.state.selection.main;
   // A second press finds the cursor in the entry that the first has made.
-  if (head === doc.length && doc.sliceString(head - heading.length, head) === heading) return view.focus();
+  const isAtTheEnd = ["", "\n"].includes(doc.sliceString(head, head + 2));
+  if (isAtTheEnd && doc.sliceString(head - heading.length, head) === heading) return view.focus();
   const ending = doc.sliceString(Math.max(0, doc.length - 4)).replaceAll("\r", "");
   // A colleague may be about to type at the very end, and needs a line for it.
   const isEntryEmpty = ending.endsWith("\n\n") && doc.line(doc.lines - 2).text.startsWith("## ");

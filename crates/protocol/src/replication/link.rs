@@ -91,7 +91,9 @@ pub struct Link {
     pub(super) backlog: Backlog,
     arrears: Arrears,
     pub(super) table_told: TableCoder,
+    pub(super) update_told: super::echo::LastUpdate,
     pub(super) table_heard: TableCoder,
+    pub(super) update_heard: super::echo::LastUpdate,
     pub(super) held_back: HeldBack,
     /// The neighbour has come to want a document, since [`Replication`](super::Replication) last looked.
     pub(super) has_new_wish: bool,
@@ -139,7 +141,9 @@ impl Link {
             backlog: Backlog::default(),
             arrears: Arrears::default(),
             table_told: TableCoder::default(),
+            update_told: Default::default(),
             table_heard: TableCoder::default(),
+            update_heard: Default::default(),
             held_back: HeldBack::default(),
             has_new_wish: false,
         };

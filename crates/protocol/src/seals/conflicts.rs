@@ -1,7 +1,7 @@
 //! The conflicts of a text: a pure function of its live characters and its seals, and so the same on every peer.
 
 use super::seal::{Demand, Seal, Verdict};
-use super::sequels;
+use super::sequels::{self, Sequels};
 use super::text::{IdSet, Text, covers, hull, touch};
 use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
@@ -76,6 +76,10 @@ fn may_have_deleted(text: Text, seal: &Seal) -> Range<usize> {
 impl Clash {
     /// Each author's wording for all of its extent, in the order in which they were published.
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
+        text.for_judging(self.seals.len(), |text| self.read_sides(text, seals))
+    }
+
+    fn read_sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
         let additions = self.only_additions(text, seals);
         let unsealed = additions.as_ref().map(|it| it.unsealed.clone()).unwrap_or_default();
         let around = IdSet::of(text.ids(self.extent.start.saturating_sub(1)..self.extent.end + 1).into_iter());
@@ -155,7 +159,8 @@ impl Clash {
         let changed = deleters.clone().map(|seal| may_have_deleted(text, seal)).collect();
         let intact = near.iter().filter(|seal| seal.author() != author && !seals.contains(seal));
         let unseen = Unseen { added, changed, disputed: intact.flat_map(|seal| seal.passage.added()).collect() };
-        let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &self.extent, near));
+        let sequels = Sequels::of(text, author, self.extent.clone(), near);
+        let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &sequels));
         let wording = wording::join(text, wordings.collect(), self.extent.clone(), &unseen);
         // A rival's new end can land among lines that this author put above the old one, which would then be lost with it.
         let has_replaced_the_end = |seal: &&Seal| {

@@ -11,16 +11,35 @@ use crate::identity::PeerId;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
-/// What `seal` says of `extent`, as far as its author's later edits have left that true. Their seals are among `all`, if any are.
-pub fn wording(text: Text, seal: &Seal, extent: &Range<usize>, all: &[&Seal]) -> Option<Wording> {
-    let mut seal = seal.clone();
-    let mut typed = typed_since(text, &seal, extent);
+/// What one author has done within a conflict. A large conflict has thousands of its seals, so this is looked up once for all.
+pub struct Sequels<'a> {
+    extent: Range<usize>,
+    /// Its characters from left to right, each run with its position.
+    runs: Vec<(Span, usize)>,
+    /// Its seals that may have deleted, each with its place.
+    changes: Vec<(&'a Seal, Range<usize>)>,
+}
+
+impl<'a> Sequels<'a> {
+    /// The seals of the `author`'s later edits are among `all`, if any are.
+    pub fn of(text: Text, author: PeerId, extent: Range<usize>, all: &[&'a Seal]) -> Sequels<'a> {
+        let place = |at: &mut usize, ids: Span| Some((ids, std::mem::replace(at, *at + ids.len as usize)));
+        let runs = text.ids(extent.clone()).into_iter().scan(extent.start, place);
+        let runs = runs.filter(|(ids, _)| PeerId::author_of(ids.start.stream) == author).collect();
+        let deleters = all.iter().filter(|seal| seal.author() == author && !seal.demand.only_adds());
+        Sequels { extent, runs, changes: deleters.filter_map(|&seal| Some((seal, seal.place(text)?))).collect() }
+    }
+}
+
+/// What `seal` says of a conflict, as far as its author's `sequels` have left that true.
+pub fn wording(text: Text, seal: &Seal, sequels: &Sequels) -> Option<Wording> {
+    let (mut seal, extent) = (seal.clone(), &sequels.extent);
+    let mut typed = typed_since(text, &seal, &sequels.runs);
     let Some(place) = seal.place(text).filter(|_| !seal.demand.is_of_lines()).or(seal.passage.remains(text)) else {
         return wording::of_seal(text, &seal, extent).filter(|_| typed.is_empty());
     };
     typed.retain(|it| !covers(&place, it));
-    let deleters = all.iter().filter(|it| it.is_later_than(&seal));
-    let changed = Vec::from_iter(deleters.filter(|it| !it.demand.only_adds()).filter_map(|it| it.place(text)));
+    let changed = Vec::from_iter(sequels.changes.iter().filter(|it| it.0.is_later_than(&seal)).map(|it| it.1.clone()));
     for (side, beyond) in [extent.start..place.start, place.end..extent.end].into_iter().enumerate() {
         // Who has deleted from the context cannot be told then.
         let has_gone_on = typed.iter().chain(&changed).any(|it| touch(it, &beyond));
@@ -30,15 +49,17 @@ pub fn wording(text: Text, seal: &Seal, extent: &Range<usize>, all: &[&Seal]) ->
     }
     let mut runs = Vec::from_iter(seal.all_runs().cloned());
     let mut is_partial = false;
+    let mut reach = hull(runs.iter().flat_map(|run| text.stretches(run.ids)).chain([place]))?;
+    let mut first_ends = Vec::from_iter(runs.iter().map(|run| first_end(text, run)));
     for stretch in typed {
-        let reach = hull(runs.iter().flat_map(|run| text.stretches(run.ids)).chain([place.clone()]))?;
         let is_lines =
             text.is_line_start(stretch.start) && stretch.end == extent.end || text.is_whole_lines(stretch.clone());
         let [has_start, has_end] = seal.has_text_ends();
         let is_beyond = has_start && stretch.end <= reach.start || has_end && reach.end <= stretch.start;
         if is_beyond || covers(&reach, &stretch) {
             is_partial |= is_beyond && !is_lines && !touch(&reach, &stretch);
-            let next = insert(text, &mut runs, stretch, &reach);
+            let next = insert(text, &mut runs, &mut first_ends, stretch.clone(), &reach);
+            reach = hull([reach, stretch])?;
             // It may belong after characters that have been deleted since.
             is_partial |= runs.get(next).is_some_and(|run| text.position(run.ids.start).is_none());
         }
@@ -69,42 +90,66 @@ fn first_edit(seal: &Seal) -> Id {
     seal.passage.added().map(|ids| ids.start).filter(|id| id.stream == seal.edit.stream).min().unwrap_or(seal.edit)
 }
 
-/// Where characters stand in `extent` that the author of `seal` has added after its edit, from left to right.
-fn typed_since(text: Text, seal: &Seal, extent: &Range<usize>) -> Vec<Range<usize>> {
+/// Where those of its author's `runs` stand that it has added after the edit of `seal`, from left to right.
+fn typed_since(text: Text, seal: &Seal, runs: &[(Span, usize)]) -> Vec<Range<usize>> {
     let named = Version::from_iter(seal.all_runs().map(|run| run.ids));
-    let others = Version::from(text.ids(extent.clone())).without(&named);
     let (stream, first) = (seal.edit.stream, first_edit(seal).counter + 1);
-    let ranges = others.ranges(stream);
-    let later = ranges.iter().filter(|it| it.end > first);
-    let mut typed = Vec::from_iter(later.flat_map(|it| text.stretches(Span::new(stream, it.start.max(first)..it.end))));
     // Nothing orders the streams of two starts. But the seal would name any earlier text that lies within it.
-    if let Some(reach) = hull(seal.all_runs().flat_map(|run| text.stretches(run.ids))) {
-        let [has_start, has_end] = seal.has_text_ends();
-        let reach = if has_start { 0 } else { reach.start }..if has_end { text.len() } else { reach.end };
-        let is_own = |ids: &Span| ids.start.stream != stream && PeerId::author_of(ids.start.stream) == seal.author();
-        typed.extend(others.spans().filter(is_own).flat_map(|ids| text.stretches(ids)).filter(|it| covers(&reach, it)));
+    let [has_start, has_end] = seal.has_text_ends();
+    let reach = hull(seal.all_runs().flat_map(|run| text.stretches(run.ids)))
+        .map(|it| if has_start { 0 } else { it.start }..if has_end { text.len() } else { it.end });
+    let mut typed = Vec::new();
+    for &(run, at) in runs {
+        let position = |counter: u64| at + (counter - run.start.counter) as usize;
+        let later = |ids: Span| match ids.start.stream == stream {
+            true => {
+                (ids.end().counter > first).then(|| position(ids.start.counter.max(first))..position(ids.end().counter))
+            }
+            false => Some(position(ids.start.counter)..position(ids.end().counter))
+                .filter(|it| reach.as_ref().is_some_and(|reach| covers(reach, it))),
+        };
+        match named.touches(run) {
+            true => typed.extend(Version::from(vec![run]).without(&named).spans().filter_map(later)),
+            false => typed.extend(later(run)),
+        }
     }
     typed.sort_by_key(|it| it.start);
     typed.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
     typed
 }
 
-/// Puts the characters of `stretch` after the last of `runs` that stands before them. Those have this `reach`. Returns which run
-/// comes next.
-fn insert(text: Text, runs: &mut Vec<Run>, stretch: Range<usize>, reach: &Range<usize>) -> usize {
+/// Where the leftmost stretch of `run` ends.
+fn first_end(text: Text, run: &Run) -> Option<usize> {
+    text.stretches(run.ids).into_iter().map(|it| it.end).min()
+}
+
+/// Puts the characters of `stretch` after the last of `runs` that stands before them. Those have this `reach`, and these
+/// `first_ends`, which spare looking each of them up in the text again. Returns which run comes next.
+fn insert(
+    text: Text,
+    runs: &mut Vec<Run>,
+    first_ends: &mut Vec<Option<usize>>,
+    stretch: Range<usize>,
+    reach: &Range<usize>,
+) -> usize {
     let last_before = |run: &Run| text.stretches(run.ids).into_iter().rfind(|it| it.end <= stretch.start);
-    let at = match runs.iter().enumerate().rev().find_map(|(at, run)| Some((at, last_before(run)?))) {
+    let last = first_ends.iter().rposition(|end| end.is_some_and(|end| end <= stretch.start));
+    let mut splice = |runs: &mut Vec<Run>, old: Range<usize>, new: Vec<Run>| {
+        first_ends.splice(old.clone(), new.iter().map(|run| first_end(text, run)));
+        runs.splice(old, new);
+    };
+    let at = match last.and_then(|at| Some((at, last_before(&runs[at])?))) {
         _ if reach.end <= stretch.start => runs.len(),
         None => 0,
         Some((at, before)) => {
             let len = text.ids(before).pop().map_or(0, |ids| ids.end().counter - runs[at].ids.start.counter);
             let halves = runs[at].split(len);
-            runs.splice(at..=at, halves.into_iter().filter(|run| run.ids.len > 0));
+            splice(runs, at..at + 1, halves.into_iter().filter(|run| run.ids.len > 0).collect());
             at + 1
         }
     };
     let new = text.ids(stretch).into_iter().map(|ids| Run { ids, origin: Origin::Typed, text: None });
     let next = at + new.len();
-    runs.splice(at..at, new);
+    splice(runs, at..at, new.collect());
     next
 }

@@ -38,8 +38,7 @@ async fn nor_is_whatever_held_the_port_before_the_peer() {
     let command = ada.command("ls").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let client = first_to_speak(&impostor);
     drop(impostor);
-    // A process that another test is just starting has a copy of the socket, until it runs its program.
-    until("the port is free", async || TcpStream::connect(usual).err()).await;
+    ada.port_is_free().await;
     ada.start().await;
     pass_on(client, usual, command, &token);
 }

@@ -161,7 +161,9 @@ async fn a_start_waits_for_whoever_still_has_the_folder() {
     for _ in ["before it looks at the lock", "after that"] {
         drop(last.accept().await.unwrap());
     }
-    drop((last, lock));
+    drop(last);
+    ada.port_is_free().await;
+    drop(lock);
     assert!(start.wait().unwrap().success());
 }
 

@@ -12,7 +12,7 @@ use rustix::process::Pid;
 use serde_json::json;
 use std::fs;
 use std::io::Write;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::sync::LazyLock;
@@ -152,6 +152,12 @@ impl Station {
             self.client().get::<Status>("/v1/status").await.ok()
         })
         .await;
+    }
+
+    /// For a test that has listened there itself. A process that another test is just starting has a copy of that socket,
+    /// until it runs its program.
+    pub async fn port_is_free(&self) {
+        until("the port is free", async || TcpStream::connect(self.settings.http).err()).await;
     }
 
     pub fn pid(&self) -> Pid {

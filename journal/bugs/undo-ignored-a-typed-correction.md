@@ -8,8 +8,8 @@
 
 **Cause.** Only a colleague's delete counted as a change to the word.
 
-**Fix.** So does typing inside the word.
+**Fix.** So does typing inside the word. So do a sign, decimals or a few digits at either end of a number.
 
-**Left.** A digit at either end: "550" becomes "450". Counting that too failed three browser tests, since two people who had replaced one number while apart could then not undo. The editor cannot tell the two by their patches. It would have to be told what the colleague had seen. See `known issue: undo leaves a number alone after a colleague has added a digit to it`.
+**Left.** As many digits at one end as the user had replaced: "5500" becomes "4500". Counting that too failed three browser tests, since two people who had replaced one number while apart could then not undo. The editor cannot tell the two by their patches. It would have to be told what the colleague had seen. See `known issue: undo leaves a number alone after a colleague has doubled its length`.
 
 **Tried.** At first any typing that touched the place counted. An independent test showed that a logger's next line then kept Ctrl Z from bringing a wiped log back. Now it must lie between two of the user's own letters, with no line break on either side of the change.

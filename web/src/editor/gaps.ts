@@ -99,8 +99,10 @@ function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transac
       at < word.to &&
       /\S/.test(doc.sliceString(at, at + 1)) &&
       !gap.byOthers.some(({ from, to }) => from <= at && at < to);
-    // At either end it may be their own replacement of the same text, made unseen, which undo must get past.
-    return !gap.isFilled && isInWord(part.from - 1) && isInWord(part.from);
+    // At either end of the gap it may be their own replacement of the same text, made unseen, which undo must get past.
+    const joinsANumber = (at: number) => isInWord(at) && /^\d+$/.test(doc.sliceString(at, at + 1) + typed);
+    const sides = [part.from - 1, part.from];
+    return !gap.isFilled && (sides.every(isInWord) || (!touch(part, gap) && sides.some(joinsANumber)));
   }
   // The first deleted character of it that is not one of theirs. Their ranges can overlap.
   let first = Math.max(word.from, part.from);

@@ -36,6 +36,10 @@ test.each([
   ["their word where I deleted one", "me|0|3|,bo|0|0|60 ,undo", "60 psi"],
   ["their second correction", "me|0|2|5,bo|1|1|0,bo|1|2|1,bo|0|2|60,undo", "60 psi"],
   ["a point that they typed into my number", "me|0|2|55,bo|1|1|.,undo", "5.5 psi"],
+  ["a digit that they added to my number", "me|0|2|55,bo|2|2|0,undo", "550 psi"],
+  ["decimals that they added to it", "me|0|2|55,bo|2|2|.,bo|3|3|5,undo", "55.5 psi"],
+  ["a sign that they put before it", "me|0|2|55,bo|0|0|-,undo", "-55 psi"],
+  ["a digit that they put before what I left", "me|1|2|,bo|0|0|1,undo", "14 psi"],
   ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
   ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
 ])("undo and redo put nothing beside %s", (_, steps, text) => {
@@ -98,10 +102,6 @@ test("whatever undo leaves out, the peer is told what the editor shows", () => {
   }
 });
 
-test.fails("known issue: undo leaves a number alone after a colleague has added a digit to it", () => {
-  expect(after("45 psi", "me|0|2|55,bo|2|2|0,undo".split(","))).toBe("550 psi");
-});
-
-test.fails("known issue: so it does after a digit in front", () => {
-  expect(after("45 psi", "me|1|2|,bo|0|0|1,undo".split(","))).toBe("14 psi");
+test.fails("known issue: undo leaves a number alone after a colleague has doubled its length", () => {
+  expect(after("45 psi", "me|0|2|55,bo|2|2|00,undo".split(","))).toBe("5500 psi");
 });

@@ -5,7 +5,14 @@
 // that two people deleted is in both their histories, and must come back only once. `gaps` has what is needed for both.
 
 import { history } from "@codemirror/commands";
-import { type ChangeSet, type ChangeSpec, MapMode, Transaction, type TransactionSpec } from "@codemirror/state";
+import {
+  type ChangeSet,
+  type ChangeSpec,
+  MapMode,
+  type Text,
+  Transaction,
+  type TransactionSpec,
+} from "@codemirror/state";
 import { signal } from "@preact/signals";
 import type { Range } from "../sync/runs";
 import { DEPTH, type Gap, gaps, gapsOf, isFromHistory, partsOf, touch } from "./gaps";
@@ -36,7 +43,8 @@ export function correctionOf(step: Transaction): Correction | undefined {
     // Lines may stand beside others' lines, as when a logger appends to a text that was deleted by mistake.
     const filled = here.find((gap) => insert && gap.isFilled && ![gap.deleted, ...piecesOf(gap)].join().includes("\n"));
     const isFollowed = filled && /^\s/.test(piecesOf(filled)[0]) && !/^\s/.test(filled.deleted);
-    const isOvertaken = here.some((gap) => gap.isRewritten) || (!!filled && !isFollowed);
+    const isOvertaken =
+      here.some((gap) => gap.isRewritten || hasGainedDigits(gap, startState.doc)) || (!!filled && !isFollowed);
     return { ...part, insert, here, filled, isOvertaken };
   });
   // Moved text that cannot go back must stay where it is.
@@ -62,6 +70,20 @@ export function correctionOf(step: Transaction): Correction | undefined {
     changes: startState.changes(made),
     isOvertaken: parts.some(({ isOvertaken }) => isOvertaken),
   };
+}
+
+/**
+ * Whether a colleague has made another number of the one that the user typed, as "550" or "55.5" of "55". A whole number
+ * that is as long as the deleted one may instead be their own replacement of that, made unseen, which undo must get past.
+ */
+function hasGainedDigits({ from, to, deleted, byOthers, isFilled }: Gap, doc: Text): boolean {
+  if (isFilled || deleted.includes("\n")) return false;
+  const isTheirs = (at: number) => byOthers.some((it) => it.from <= at && at < it.to);
+  return [...doc.sliceString(from, to).matchAll(/-?\d+([.,]\d+)*/g)].some(({ 0: number, index }) => {
+    const theirs = number.replace(/./g, (character, at: number) => (isTheirs(from + index + at) ? character : ""));
+    const mayReplace = /^-?\d(.*\d)?$/.test(theirs) && theirs.length >= deleted.length;
+    return theirs !== "" && theirs !== number && !mayReplace;
+  });
 }
 
 /**

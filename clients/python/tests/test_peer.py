@@ -125,6 +125,14 @@ class Client(unittest.TestCase):
             self.assertEqual(refusal.exception.code, code)
         self.assertRaises(driftline.Error, driftline.Peer, ada.folder / "elsewhere")
 
+    def test_a_name_that_no_url_can_hold_is_a_bad_name(self):
+        peer = Station(self, "ada").peer
+        for name in ("x" * 70_000, "x" * 20_000_000, "\N{PENGUIN}" * 4096, "log\udcff"):
+            for call in (peer.read, lambda name: peer.append(name, "one"), lambda name: next(peer.watch(name))):
+                with self.assertRaises(driftline.Refused) as refusal:
+                    call(name)
+                self.assertEqual(refusal.exception.code, "bad-name")
+
     def test_far_too_much_is_refused_like_a_little_too_much(self):
         with self.assertRaises(driftline.Refused) as refusal:
             Station(self, "ada").peer.append("log", "12:00,-21.4\n" * 5_000_000)

@@ -77,7 +77,7 @@ class Connection:
             self._http.request(method, path, data, {"Authorization": f"Bearer {self.token}"})
             with self._http.getresponse() as answer:
                 status, reply = answer.status, json.loads(answer.read())
-        except (OSError, HTTPException) as error:
+        except (OSError, HTTPException, json.JSONDecodeError) as error:
             raise NoAnswer(f"the peer did not finish its answer: {error}") from error
         if status >= 400:
             raise Refused(reply)

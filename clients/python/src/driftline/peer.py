@@ -22,6 +22,8 @@ PAUSE_SECONDS = 0.1
 PING_SECONDS = 1
 # How long a peer can be trusted to know an edit's id, with an hour to spare.
 ID_MEMORY_SECONDS = 23 * 3600
+# In characters, each of which may take 12 bytes of a URL. The peer's HTTP server reads no URL of over 64 KiB.
+LONGEST_SENDABLE_NAME = 4096
 
 
 @dataclass(frozen=True)
@@ -115,7 +117,7 @@ class Peer:
                     ping_interval=None,
                     close_timeout=PAUSE_SECONDS,
                 ) as live:
-                    live.send(json.dumps({"type": "watch", "doc": name}))
+                    live.send(json.dumps({"type": "watch", "doc": _sendable(name)}))
                     document, is_whole = Document("", "", False), False
                     for message in _messages(live, peer.timeout):
                         if message is not None:
@@ -150,7 +152,14 @@ def _messages(live: ClientConnection, timeout: float) -> Iterator[dict[str, Any]
 
 
 def _path(name: str) -> str:
-    return f"/v1/docs/{quote(name, safe='')}"
+    return f"/v1/docs/{quote(_sendable(name), safe='')}"
+
+
+def _sendable(name: str) -> str:
+    """The peer judges names. These would not reach the part of it that does."""
+    if len(name) > LONGEST_SENDABLE_NAME or any("\ud800" <= character <= "\udfff" for character in name):
+        raise Refused({"code": "bad-name", "status": 400, "detail": "the name is far too long, or is not Unicode"})
+    return name
 
 
 def _pause_or_give_up(error: Error, deadline: float, doubtful_text: str | None = None) -> None:

@@ -42,3 +42,6 @@ where it had in 852, always with a warning. In 1,848 of them the file had not to
 But "1. Pump, 2. Pump, 3. Stop" made "1. Pump, 2. Stop" was not, though a late edit to either "Pump" is as unsure.
 
 **Now.** [Import by lines](../import-by-lines.md) knows by ids which step a colleague has renumbered. A file still cannot say which of two equal lines is which, so a step that it renumbers to its twin's very text counts as unchanged: see docs/limits.md.
+
+**Marked.** A colleague's change to such a step is now a conflict, if the file has renumbered a list in which it has a twin. So is one to a line of whose equal neighbours the file has dropped one.
+See `a_change_to_a_line_that_the_file_cannot_tell_from_its_twin_is_a_conflict`.

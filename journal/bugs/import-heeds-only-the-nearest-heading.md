@@ -1,10 +1,10 @@
 # `import` does not name a change if a heading further up has been reworded
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: an independent tester of the page's last fixes
 - Cases: `import_fills_in_a_part_of_another_form`
-- Test: `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`
+- Test: `a_change_under_a_heading_that_the_other_side_has_reworded_is_named` in `crates/daemon/src/files/merge/tests.rs`, and `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`
 
 **How it showed.** A colleague made "# Crane" of "# Boat", and the file made "fuel: LEAK" of "fuel: ok" under "## Engine" below it. Nothing was named.
 Nor is it if the form's name is a field, as in "name: Boat", or has no `#` and an empty or a ruled line below it, or if the changed line is just a figure under an item.
@@ -24,3 +24,6 @@ One line is no longer named: a field below an empty first line that the other si
 **Now.** [Import by lines](../import-by-lines.md) knows no headings, and has given up this warning on purpose. The text is as before, and as typing in the page would leave it. It is in docs/limits.md, and the case demands only that text.
 
 **Reopened.** The fix was taken out, so the fault is back as first described. The expected failure under "Left" went with it. The case must demand a warning or a conflict again.
+
+**Mended again.** `merge/context.rs` compares what a changed line stands under in the three texts: every Markdown heading above it, and for a field the title or first field of its form. If only the other side has changed that, `import` names the line.
+No text changes, and it is no conflict, since a typo in a title would then make one of every change below.

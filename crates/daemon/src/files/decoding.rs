@@ -2,8 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use encoding_rs::{Decoder, Encoding, ISO_2022_JP, UTF_8};
+use encoding_rs::{Decoder, Encoding, ISO_2022_JP, UTF_8, UTF_16LE};
 use std::collections::HashSet;
+
+/// In bytes. A few characters of UTF-16 can pass for a shorter line of UTF-8.
+const SHORTEST_PLAIN_LINE: usize = 7;
 
 #[derive(Args, Clone, Copy)]
 pub struct Decoding {
@@ -52,7 +55,7 @@ impl Decoding {
         if as_utf8.is_ok() && !is_escaped || self.encoding == UTF_8 {
             return as_utf8;
         } else if !self.encoding.is_ascii_compatible() {
-            return self.of_file(bytes, nuls);
+            return self.of_lines_behind_utf8(bytes, was);
         }
         let old = HashSet::<_>::from_iter(was.chars());
         let decode = |line: &[u8]| match str::from_utf8(line) {
@@ -64,6 +67,28 @@ impl Decoding {
         let text = bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(decode).collect::<Result<String>>();
         // Only the whole file tells the number of a bad line.
         text.or_else(|error| self.of_file(bytes, nuls).and(Err(error)))
+    }
+
+    /// Such an encoding cannot be told line by line. So it begins after the lines that still stand as they `were`.
+    fn of_lines_behind_utf8(self, bytes: &[u8], were: &str) -> Result<String> {
+        let same = bytes.iter().zip(were.as_bytes()).take_while(|(a, b)| a == b).count();
+        let is_an_end = |&end: &usize| end == were.len() || b"\r\n".contains(&bytes[end - 1]);
+        // One byte alone may be half a character.
+        let (old, added) = bytes.split_at((2..=same).rfind(is_an_end).unwrap_or(0));
+        let known = HashSet::<_>::from_iter(were.lines());
+        let pieces = added.split(|&byte| byte == b'\n');
+        let is_utf8 = |(piece, next): (&[u8], &[u8])| {
+            let line = str::from_utf8(piece).unwrap_or_default().trim_start_matches('\0').trim_end_matches('\r');
+            let is_plain = line.len() >= SHORTEST_PLAIN_LINE && !line.contains(|c: char| c.is_control() && c != '\t');
+            !(self.encoding == UTF_16LE && next.starts_with(&[0]))
+                && (is_plain || line.len() > 1 && known.contains(line))
+        };
+        ensure!(
+            self.encoding == ISO_2022_JP || !pieces.clone().zip(pieces.skip(1)).any(is_utf8),
+            "it has changes in UTF-8 and others in {}; save all of it in one encoding",
+            self.encoding.name()
+        );
+        Ok(Decoding::default().of_file(old, usize::MAX)? + &self.of_file(added, were.matches('\0').count())?)
     }
 
     pub fn of_stream(self) -> StreamDecoder {
@@ -121,6 +146,20 @@ mod tests {
                 assert!(pieces.iter().all(|(_, complaint)| complaint.is_none()));
                 assert_eq!(String::from_iter(pieces.into_iter().map(|(text, _)| text)), TEXT);
             }
+        }
+    }
+
+    #[test]
+    fn lines_in_utf_16_garble_none_that_are_in_utf_8() {
+        for (name, spell) in [("utf-16le", u16::to_le_bytes as fn(_) -> _), ("utf-16be", u16::to_be_bytes)] {
+            let decode = |plain: &str, wide: &str, was: &str| {
+                let bytes = Vec::from_iter(plain.bytes().chain(wide.encode_utf16().flat_map(spell)));
+                Decoding { encoding: by_name(name).unwrap() }.of_file_that_was_utf8(&bytes, was).ok()
+            };
+            assert_eq!(decode("-21.5\n", "-22\n", "-21.5\n").unwrap(), "-21.5\n-22\n");
+            assert_eq!(decode("-21.5\n", "-22\n上\n", "-21.5\n-22\n").unwrap(), "-21.5\n-22\n上\n");
+            assert_eq!(decode("", "-21.5\n-22\n", "-21.5\n").unwrap(), "-21.5\n-22\n");
+            assert_eq!(decode("Log\n-21.5\n", "-22\n", "-21.5\n"), None);
         }
     }
 

@@ -10,10 +10,11 @@ use super::import::{Destination, Importer, Options, Source, Walk};
 use super::names::document_of;
 use super::saved::{Save, end_of_whole_lines};
 use super::stamp::{PAUSE, Stamp};
+use super::writes::{Stage, Writes};
 use super::{Bases, FILES_AT_ONCE, Outcome, tell, warn};
 use crate::client::Client;
 use crate::http::documents::Listed;
-use crate::platform::{Tripwire, has_writer};
+use crate::platform::{Tripwire, has_other_names, has_writer};
 use anyhow::{Context, Result};
 use cap_std::fs::Dir;
 use driftline_node::Folder;
@@ -38,6 +39,7 @@ pub struct Watch {
     options: Options,
     root: Dir,
     files: BTreeMap<PathBuf, File>,
+    writes: Writes,
     /// By identity: the name that each document had at the last look, and its file if it could be given one.
     documents: HashMap<String, (String, Option<PathBuf>)>,
     /// What was left out or could not be read at the last look, so that each is told once.
@@ -76,6 +78,10 @@ struct File {
     unfinished_since: Option<Instant>,
     /// It counts as imported without that, for as long as a program has it open.
     has_half_a_line: bool,
+    /// Of the writes that are not imported.
+    stage: Option<Stage>,
+    /// One was taken back before its import, so an editor may have lines that the next will seem to be the first with.
+    has_missed_a_save: bool,
 }
 
 impl Watch {
@@ -90,6 +96,7 @@ impl Watch {
             options,
             root,
             files,
+            writes: Writes::new(),
             documents,
             notes,
             troubles: (troubles, Instant::now()),
@@ -139,7 +146,11 @@ impl Watch {
             (self.files, self.documents) = Default::default();
         }
         self.notice_saves(self.is_new || !has_bases).with_context(|| format!("cannot read {}", self.path.display()))?;
-        self.import_saves(peer).await?;
+        let imported = self.import_saves(peer).await;
+        self.writes.forget(|path| {
+            self.files.get(path).is_some_and(|file| file.is_imported && Stamp::of(&self.root, path) == file.stamp)
+        });
+        imported?;
         self.remove_spent_files()?;
         self.export_changes(peer).await?;
         self.is_new = false;
@@ -169,10 +180,21 @@ impl Watch {
             } else {
                 let (restless, tripwire) = (file.restless + 1, file.tripwire.take());
                 let (was_gone, unfinished_since) = (file.was_gone || stamp.is_none(), file.unfinished_since);
-                *file = File { stamp, restless, tripwire, was_found, was_gone, unfinished_since, ..File::default() };
+                *file = File {
+                    stamp,
+                    restless,
+                    tripwire,
+                    was_found,
+                    was_gone,
+                    unfinished_since,
+                    has_missed_a_save: file.has_missed_a_save,
+                    ..File::default()
+                };
             }
             stamp.is_some() || wanted.contains(path)
         });
+        self.writes.follow(&self.root, &walk.folders, &walk.files);
+        self.files.iter_mut().for_each(|(path, file)| file.stage = self.writes.stage_of(path));
         Ok(())
     }
 
@@ -192,6 +214,7 @@ impl Watch {
                     file.is_imported = false;
                 } else {
                     (file.tripwire, file.unfinished_since) = (tripwire, None);
+                    file.has_missed_a_save |= file.stage == Some(Stage::WrittenAgain);
                 }
             }
         }
@@ -218,6 +241,7 @@ impl Watch {
                 && file.tell(outcome)
             {
                 (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire, false);
+                file.has_missed_a_save = false;
                 file.unfinished_since.take_if(|_| is_whole || file.restless > 0);
             }
         };
@@ -286,6 +310,8 @@ impl Watch {
             // That save may have emptied the file just before the tripwire was laid.
             file.tripwire.take_if(|_| !is_as_written && is_new_file);
             let has_succeeded = (is_as_written || outcome.is_ok()) && file.tell(outcome);
+            // A file with no base may have been left to this export, as the start of a text that has changed since.
+            file.is_imported &= has_succeeded || exporter.bases.knows(&path);
             if has_succeeded && is_as_written {
                 (file.stamp, file.version, file.is_imported) = (stamp, Some(version), true);
                 (file.was_gone, file.unfinished_since) = (false, None);
@@ -346,6 +372,12 @@ impl File {
         let root = &bases.root;
         let mut save = Save { is_new_work: !self.was_found, was_gone: self.was_gone, ..Save::read(root, path)? };
         save.is_appended = self.tripwire.as_ref().is_some_and(|it| it.is_intact(root, path));
+        save.was_written_again = matches!(self.stage, Some(Stage::WrittenAgain | Stage::Unknown));
+        // A write by way of a hard link is announced only in the folder of that link.
+        save.may_be_several = save.was_written_again
+            || save.is_unfinished
+            || self.has_missed_a_save
+            || root.metadata(path).is_ok_and(|it| has_other_names(&it));
         save.former_file = self.tripwire.as_ref().map(Tripwire::file_number);
         save.may_be_appended = self.tripwire.is_none() && (takes_a_tripwire || save.is_unfinished);
         if self.restless == 0 && Stamp::of(root, path) != self.stamp {

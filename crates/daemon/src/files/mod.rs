@@ -22,6 +22,7 @@ pub mod probe;
 mod saved;
 mod stamp;
 mod versions;
+mod writes;
 
 pub use bases::Bases;
 pub use edit::edit;

@@ -26,6 +26,10 @@ pub struct Save {
     pub(super) is_appended: bool,
     /// Nothing tells whether it has.
     pub(super) may_be_appended: bool,
+    /// It has been closed, and written to again, since its last import.
+    pub(super) was_written_again: bool,
+    /// Another program may have changed it after the save, so that no editor has had all of it.
+    pub(super) may_be_several: bool,
     /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.
     pub(super) is_new_work: bool,
     /// Its path has been empty since its base, so its writer may have begun with nothing.

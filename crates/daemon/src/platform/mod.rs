@@ -1,5 +1,7 @@
 //! What the commands need that differs between Unix and Windows. The node has [its own](driftline_node::platform).
 
+#[cfg(target_os = "linux")]
+mod notices;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -7,11 +9,31 @@ mod windows;
 #[cfg_attr(not(target_os = "linux"), path = "unknown_writers.rs")]
 mod writers;
 
+#[cfg(target_os = "linux")]
+pub use notices::Notices;
 #[cfg(unix)]
 pub use unix::*;
 #[cfg(windows)]
 pub use windows::*;
+#[cfg(not(target_os = "linux"))]
+pub use writers::Notices;
 pub use writers::{Tripwire, has_writer};
+
+use std::path::PathBuf;
+
+/// What has happened to a file that is [watched](Notices::watch).
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux announces writes"))]
+pub enum Notice {
+    Written(PathBuf),
+    /// By a program that had it open for writing.
+    Closed(PathBuf),
+    /// It has no `from` if it comes from a folder that is not watched.
+    Moved {
+        from: Option<PathBuf>,
+        to: PathBuf,
+    },
+    SomeAreLost,
+}
 
 /// The editor that the user has chosen. It may have options too, as in "code --wait".
 fn chosen_editor() -> Option<String> {

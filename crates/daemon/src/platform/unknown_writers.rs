@@ -34,3 +34,19 @@ impl Tripwire {
         match *self {}
     }
 }
+
+pub enum Notices {}
+
+impl Notices {
+    pub fn open() -> Option<Notices> {
+        None
+    }
+
+    pub fn watch(&mut self, _: &Dir, _: &Path) {
+        match *self {}
+    }
+
+    pub fn take(&mut self) -> Vec<super::Notice> {
+        match *self {}
+    }
+}

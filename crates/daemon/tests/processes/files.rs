@@ -9,7 +9,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::json;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
@@ -31,7 +31,22 @@ pub async fn everything(station: &Station) -> Vec<(String, String)> {
 
 pub fn put_file(station: &Station, file: &str, text: &str) {
     fs::create_dir_all(station.path(file).parent().unwrap()).unwrap();
-    fs::write(station.path(file), text).unwrap();
+    write_and_close(&station.path(file), text);
+}
+
+pub fn write_and_close(path: &std::path::Path, bytes: impl AsRef<[u8]>) {
+    let mut file = fs::File::create(path).unwrap();
+    file.write_all(bytes.as_ref()).unwrap();
+    close(file);
+}
+
+/// A process that another test is just starting holds a copy of each open file, which a mirror takes for a writer.
+/// A lock lasts until the last copy is closed.
+pub fn close(file: fs::File) {
+    let other = fs::File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+    file.lock().unwrap();
+    drop(file);
+    other.lock().unwrap();
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! What people and their other programs do in a folder that is exported or mirrored.
 
 use crate::editors::{Running, has, mirror};
-use crate::files::{everything, put_file, write};
+use crate::files::{close, everything, put_file, write};
 use crate::station::{Station, fleet, found, until};
 use driftline::Client;
 use driftline::files::Watch;
@@ -319,7 +319,8 @@ async fn a_rotated_log_begins_anew() {
         logger(&it.0).write_all(b"1,-20\n2,-21\n").unwrap();
         it.shows("time,temp\n1,-20\n2,-21\n").await;
         let (log, old) = (it.0.path("work/log"), it.0.path("work/log.1"));
-        if is_moved { fs::rename(&log, old) } else { fs::copy(&log, old).and_then(|_| fs::write(log, "")) }.unwrap();
+        if is_moved { fs::rename(log, old) } else { fs::copy(log, old).map(|_| put_file(&it.0, "work/log", "")) }
+            .unwrap();
         let mut logger = logger(&it.0);
         logger.write_all(b"time,temp\n3,-30\n").unwrap();
         it.shows("time,temp\n3,-30\n").await;
@@ -430,13 +431,53 @@ async fn one_export_after_a_mirror_lets_no_stale_save_delete_a_colleagues_line()
 
 #[tokio::test]
 async fn a_stale_save_beside_a_copy_is_no_rotation() {
-    let mut it = Stepped::of("Jobs\n").await;
-    logger(&it.0).write_all(b"Dig\nCook\n").unwrap();
-    it.shows("Jobs\nDig\nCook\n").await;
-    fs::copy(it.0.path("work/log"), it.0.path("work/copy")).unwrap();
-    put_file(&it.0, "work/log", "Jobs\nWash\n");
+    for stays_open in [false, true] {
+        let mut it = Stepped::of("Jobs\n").await;
+        let mut logger = logger(&it.0);
+        logger.write_all(b"Dig\nCook\n").unwrap();
+        let mut logger = Some(logger);
+        logger.take_if(|_| !stays_open).into_iter().for_each(close);
+        it.shows("Jobs\nDig\nCook\n").await;
+        fs::copy(it.0.path("work/log"), it.0.path("work/copy")).unwrap();
+        put_file(&it.0, "work/log", "Jobs\nWash\n");
+        it.look().await;
+        logger.into_iter().for_each(close);
+        it.1.forget_failures();
+        it.look().await;
+        assert_eq!(it.0.read("log").await.unwrap().text, "Jobs\nDig\nCook\nWash\n");
+    }
+}
+
+#[tokio::test]
+async fn a_line_that_follows_a_save_before_its_import_outlasts_that_editors_next_save() {
+    for (is_appended, is_stopped, next) in
+        [(true, false, "Jobs\nDig\n"), (true, true, "Jobs\n"), (false, false, "Jobs\nDig\n")]
+    {
+        let mut it = Stepped::of("Jobs\n").await;
+        put_file(&it.0, "work/log", "Jobs\nDig\n");
+        match is_appended {
+            true => logger(&it.0).write_all(b"LEAK\n").unwrap(),
+            false => put_file(&it.0, "work/log", "Jobs\nDig\nLEAK\n"),
+        }
+        if is_stopped {
+            it.1 = Watch::open(&it.0.folder, &it.0.path("work"), Default::default()).unwrap();
+        }
+        it.shows("Jobs\nDig\nLEAK\n").await;
+        put_file(&it.0, "work/log", next);
+        it.look().await;
+        assert!(it.0.read("log").await.unwrap().text.ends_with("LEAK\n"));
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_has_the_start_of_its_document_and_no_base_keeps_its_hard_link() {
+    let mut it = Stepped::of("One\nTwo\n").await;
+    fs::remove_dir_all(it.0.path("work/.driftline-bases")).unwrap();
+    put_file(&it.0, "work/log", "One\n");
+    fs::hard_link(it.0.path("work/log"), it.0.path("link")).unwrap();
     it.look().await;
-    assert_eq!(it.0.read("log").await.unwrap().text, "Jobs\nDig\nCook\nWash\n");
+    fs::File::options().append(true).open(it.0.path("link")).unwrap().write_all(b"Three\n").unwrap();
+    it.shows("One\nTwo\nThree\n").await;
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@
 
 mod replacing;
 
-pub use replacing::{Replaced, has_a_kept_name, is_kept};
+pub use replacing::{Replaced, has_a_kept_name, is_a_draft, is_kept};
 
 use super::base::Base;
 use super::names::composed;

@@ -15,6 +15,8 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 const KEPT: &str = "saved-during-export-";
+/// Begins the name of a file's draft.
+const HIDDEN: &str = ".driftline-";
 /// A folder among the bases, with a hard link to each kept file that a program has open. `git clean` and people take a kept
 /// file for litter, and the program would then write into the void.
 const OPEN: &str = "open";
@@ -266,7 +268,11 @@ fn link_of(kept: &Path) -> PathBuf {
 
 /// Beside its place, which may be on another volume than the bases.
 fn draft_of(file: &Path) -> PathBuf {
-    file.with_file_name(format!(".driftline-{}", key(file, DRAFT)))
+    file.with_file_name(format!("{HIDDEN}{}", key(file, DRAFT)))
+}
+
+pub fn is_a_draft(file: &Path) -> bool {
+    file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(HIDDEN.as_bytes()))
 }
 
 /// Alike on every system.

@@ -208,7 +208,7 @@ impl Importer<'_> {
                 let is_begun_anew = known != Known::Rotated && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
                 let Reading { text, origins, doubts, overruled: lines, versions } =
-                    versions.read((&base.text, &base.origins), &contents.text, known);
+                    versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
                 (contents.doubts, contents.versions, overruled) = (doubts, Some(versions), lines);
             }
@@ -265,16 +265,22 @@ impl Importer<'_> {
             }
             None => bail!(UNCONFIRMED),
         };
+        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
+        let (fleet, peer) = (self.destination.fleet.id.clone(), self.destination.key.clone());
         if self.options.is_mirror && held.text.len() > bytes.len() && held.text.as_bytes().starts_with(bytes) {
-            // The export gives it the rest.
+            // The export gives it the rest. With a base it can do so whatever becomes of the document meanwhile.
+            if !save.is_unfinished && contents.text.as_bytes() == bytes {
+                let start = Base { text: contents.text, digest: contents.digest, ..Base::of(&held) };
+                let versions = Some(vacated.unwrap_or_default().versions_before(&start));
+                let base = Base { fleet, peer, versions, is_mirrored: true, ..start };
+                self.with_bases(|bases| bases.accept(self.file, &base))?;
+            }
             return Ok(Outcome::Unchanged);
         }
-        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
         let may_be_stale = !contents.text.starts_with(&held.text) || vacated.is_some() && !held.text.is_empty();
         if save.is_new_work && other_fleets.is_none() && may_be_stale {
             // It is as if the mirror had written the document's file just before this save.
             let versions = Some(vacated.unwrap_or_default().versions_before(&Base::of(&held)));
-            let (fleet, peer) = (self.destination.fleet.id.clone(), self.destination.key.clone());
             return Box::pin(self.update(Base { fleet, peer, versions, ..Base::of(&held) }, save, id)).await;
         }
         ensure!(
@@ -297,7 +303,7 @@ impl Importer<'_> {
         if save.is_new_work {
             let earlier = vacated.and_then(|it| it.versions).unwrap_or_default();
             let earlier = if base.text.is_empty() { earlier } else { earlier.ending_with(&base.text) };
-            contents.versions = Some(earlier.after_first_save(&contents.text));
+            contents.versions = Some(earlier.after_first_save(&contents.text, save.may_be_several));
         }
         self.bring_in(base, &contents, held, None, id).await
     }

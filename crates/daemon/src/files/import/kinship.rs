@@ -48,8 +48,10 @@ impl Importer<'_> {
             && !(save.is_unfinished && base.text.starts_with(text));
         let Some(bases) = self.bases.filter(|bases| is_begun_anew && bases.knows(self.file)) else { return false };
         let has_the_old = |file: &PathBuf| {
-            // An editor's save beside a copy has the same bytes, but it moves no file and leaves none open.
-            (save.is_unfinished || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
+            // An editor's save beside a copy has the same bytes. But it moves no file, and no second program goes on writing
+            // to the one that it has emptied.
+            (save.is_unfinished && save.was_written_again
+                || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
                 && !has_a_kept_name(file)
                 && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
                 && bases.get(file).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))

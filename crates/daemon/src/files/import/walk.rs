@@ -15,6 +15,7 @@ const LITTER: &str = "an editor or a system leaves such things; import it by its
 #[derive(Default)]
 pub struct Walk {
     pub files: Vec<PathBuf>,
+    pub folders: Vec<PathBuf>,
     /// Each with the reason. Hidden files are not listed.
     pub left_out: Vec<(PathBuf, &'static str)>,
     pub unreadable: Vec<(PathBuf, io::Error)>,
@@ -36,6 +37,7 @@ impl Walk {
     fn enter(&mut self, root: &Dir, folder: &Path, bases: Option<&Bases>) -> io::Result<()> {
         // A document may be called anything, so a file that has a base is no litter.
         let has_base = |file: &Path| bases.is_some_and(|bases| bases.knows(file));
+        self.folders.push(folder.into());
         for entry in root.read_dir(Path::new(".").join(folder))? {
             let entry = entry?;
             let (name, kind) = (entry.file_name(), entry.file_type()?);

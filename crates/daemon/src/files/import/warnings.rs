@@ -23,6 +23,9 @@ pub fn of_merge(name: &str, mut findings: Vec<(Finding, usize)>) -> Option<Strin
                  until somebody settles it"
             ),
             Finding::Same => format!("someone else had made the same change to {name}, and it counts once"),
+            Finding::Heading => {
+                format!("you and someone else have changed a heading of {name} and what stands under it, one each")
+            }
             Finding::Beside => format!("someone else had written or moved lines of {name} right where you did"),
         };
         format!("{what}, so look at line {}", some_of(alike.iter().map(|(_, line)| line.to_string())))

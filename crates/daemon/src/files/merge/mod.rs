@@ -4,6 +4,7 @@
 //! deleted. So every line of the result is one that somebody wrote. Where both sides have changed the same lines, both
 //! wordings stay, and the edit tells the peer that they are a conflict.
 
+mod context;
 mod edit;
 mod regions;
 #[cfg(test)]
@@ -48,6 +49,8 @@ pub enum Finding {
     Same,
     /// Their changes are neighbours, or one has moved a line that the other deleted.
     Beside,
+    /// One side has changed it, and the other a heading above it.
+    Heading,
 }
 
 struct Texts<'a> {
@@ -86,7 +89,7 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
     let is_same = |it: &Region| texts.document.all[it.document.clone()] == texts.file.all[it.file.clone()];
     let has_one_source = doubts.may_be_in_already
         || regions.iter().any(|it| it.is_theirs && it.is_ours && !it.base.is_empty() && is_same(it));
-    let change = |(at, region): (usize, &Region)| {
+    let change = |at: usize, region: &Region| {
         let above = regions[..at].last().filter(|above| above.is_theirs && above.touches(region));
         let below = regions.get(at + 1).filter(|below| below.is_theirs && region.touches(below));
         let has_lifted = |lines: &[Line]| !lifted.is_empty() && lines.iter().any(|line| lifted.contains(line.words));
@@ -104,10 +107,14 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
         }
         change
     };
-    let mut changes = Vec::from_iter(regions.iter().enumerate().map(change).zip(&regions).map(|(change, region)| {
+    let (has_a_twin, has_another_heading) = (texts.among_twins(&regions), texts.under_other_headings(&regions));
+    let mut changes = Vec::from_iter(regions.iter().enumerate().map(|(at, region)| {
+        let mut change = change(at, region);
+        change.finding = change.finding.or(has_another_heading[at].then_some(Finding::Heading));
         let theirs = if region.is_theirs { &texts.document.all[region.document.clone()] } else { &[] };
-        let is_in_doubt = doubts.are_about(theirs, &texts.file.all[region.file.clone()]);
-        let is_news = is_in_doubt && !is_same(region) && change.finding != Some(Finding::Conflict);
+        let is_in_doubt = has_a_twin[at] || doubts.are_about(theirs, &texts.file.all[region.file.clone()]);
+        let is_news =
+            is_in_doubt && !(is_same(region) && change.typed.is_empty()) && change.finding != Some(Finding::Conflict);
         if is_news { change.in_conflict(region.clone()) } else { change }
     }));
     widen_conflicts(&regions, &mut changes);
@@ -152,6 +159,9 @@ impl<'a> Texts<'a> {
             !is_appended && !file.is_empty() && self.base.all[..base.start].last().is_some_and(|it| !it.is_blank());
         let sealed = document.start - usize::from(leans && above.is_none())..document.end;
         let is_beside = above.is_some() || below.is_some() && !base.is_empty();
+        let has_the_same =
+            |it: &Region| share_a_line(&self.document.all[it.document.clone()], &self.file.all[file.clone()]);
+        let is_repeated = above.into_iter().chain(below).any(has_the_same);
         let change = Change {
             deleted: document.clone(),
             typed: file.clone(),
@@ -165,6 +175,7 @@ impl<'a> Texts<'a> {
                 file: file.start - 1..file.end,
                 ..*region
             }),
+            None if is_repeated => change.in_conflict(region.clone()),
             None => change,
         }
     }
@@ -197,7 +208,11 @@ impl<'a> Texts<'a> {
         let tail = theirs[head..].iter().rev().zip(ours[head..].iter().rev()).take_while(|(a, b)| a == b).count();
         let [document, file] = [&region.document, &region.file].map(|lines| lines.start + head..lines.end - tail);
         let change = Change::insert(document.end, file.clone());
-        let one_only_adds = (document.is_empty() || file.is_empty()) && head + tail >= region.base.len();
+        let is_old = |lines: &[Line]| share_a_line(&self.base.all[region.base.clone()], lines);
+        let one_only_adds = (document.is_empty() || file.is_empty())
+            && head + tail >= region.base.len()
+            && !is_old(&self.document.all[document.clone()])
+            && !is_old(&self.file.all[file.clone()]);
         if theirs == ours || one_only_adds {
             Change { finding: (head + tail > 0).then_some(Finding::Same), ..change }
         } else {

@@ -58,7 +58,10 @@ pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<R
         let is_across_blanks = last.base.is_empty()
             && next.base.is_empty()
             && texts.base.all[last.base.end..next.base.start].iter().all(Line::is_blank);
-        let is_one = (last.touches(next) || is_across_blanks) && repeat_each_other(texts, last, next);
+        // Lines that one side alone has replaced stay a region of their own, or the other's would bring them back.
+        let is_shared = |it: &Region| it.base.is_empty() || it.is_theirs && it.is_ours;
+        let is_one = (last.touches(next) && is_shared(last) && is_shared(next) || is_across_blanks)
+            && repeat_each_other(texts, last, next);
         if is_one {
             (last.base.end, last.document.end, last.file.end) = (next.base.end, next.document.end, next.file.end);
             (last.is_theirs, last.is_ours, last.is_added_twice) = (true, true, is_across_blanks);

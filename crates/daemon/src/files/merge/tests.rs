@@ -1,4 +1,4 @@
-use super::Finding::{Beside, Conflict, Same};
+use super::Finding::{Beside, Conflict, Heading, Same};
 use super::*;
 use driftline_node::ids::Ids;
 use driftline_text::{Document, Id, StreamId};
@@ -162,6 +162,34 @@ fn a_change_stays_under_its_heading_where_sections_have_the_same_lines() {
 fn a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another() {
     let [ice, stove, rope] = ["ice", "stove", "rope"].map(|it| format!("## {it}\n\nMind the {it}.\n\nWARNING\n\n"));
     check(&format!("{{{ice}|{stove}}}End\n"), &format!("{rope}{ice}End\n"), &format!("{rope}{stove}End\n"), &[]);
+}
+
+#[test]
+fn a_change_under_a_heading_that_the_other_side_has_reworded_is_named() {
+    for form in ["# @\n## Engine\nfuel: %\n", "@\n====\nfuel: %\n", "name: @\noil: ok\nfuel: %\n"] {
+        let filled = |name, fuel| form.replace('@', name).replace('%', fuel);
+        let both = filled("Crane", "LEAK");
+        check(&filled("{Boat|Crane}", "ok"), &filled("Boat", "LEAK"), &both, &[(Heading, 3)]);
+        check(&filled("Boat", "{ok|LEAK}"), &filled("Crane", "ok"), &both, &[(Heading, 3)]);
+    }
+    check("# {Boat|Crane}\n# Hut\n\nCold\n", "# Boat\n# Hut\n\nWarm\n", "# Crane\n# Hut\n\nWarm\n", &[]);
+}
+
+#[test]
+fn a_change_to_a_line_that_the_file_cannot_tell_from_its_twin_is_a_conflict() {
+    let (theirs, file) = ("Step 1: Shut A\nStep 2: Shut {A|B}\n", "Step 1: Vent\nStep 2: Shut A\nStep 3: Shut A\n");
+    check(theirs, file, "Step 1: Vent\nStep 2: Shut B\nStep 3: Shut A\n", &[(Beside, 1), (Conflict, 2), (Beside, 3)]);
+    let is_conflict = |theirs, file| edited(theirs).import(file).passages.iter().any(|it| it.rival.is_some());
+    assert!(is_conflict("1. Pump{| hard}\n2. Pump\n3. Pump\n4. Stop\n", "1. Pump\n2. Pump\n3. Stop\n"));
+    assert!(is_conflict("Pump{| hard}\nPump\nPump\nStop\n", "Pump\nPump\nStop\n"));
+    assert!(!is_conflict("1. Open{| it}\n2. Wait\n3. Pump\n4. Stop\n", "1. Open\n2. Wait\n3. Stop\n"));
+}
+
+#[test]
+fn a_line_that_one_side_has_replaced_stays_gone_if_the_other_adds_its_replacement_too() {
+    check("-21\n{-99|-22}\n", "-21\n-99\n-22\n", "-21\n-22\n-22\n", &[(Conflict, 3)]);
+    check("{Carl|Bo}\nEnd\n", "Bo\nCarl\nEnd\n", "Bo\nBo\nEnd\n", &[(Conflict, 1)]);
+    check("Carl\n{|Bo\n}End\n", "Bo\nEnd\n", "Bo\nBo\nEnd\n", &[(Conflict, 1)]);
 }
 
 #[test]

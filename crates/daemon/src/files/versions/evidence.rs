@@ -18,18 +18,38 @@ const MAX_WORDS_OF_A_VALUE: usize = 3;
 impl Versions {
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
     pub(super) fn surely_had(&self, loaded: &Comparison, file: &Lines) -> u32 {
-        // Two editors may type the same line. One that has several lines from before that save does not follow it.
-        let had = HashSet::<_>::from_iter(self.hashes_of(&loaded.lines));
-        let older = self.entries.iter().filter(|it| it.born < loaded.version && !it.is_deleted).map(|it| it.hash);
-        let older = HashSet::<_>::from_iter(older.filter(|hash| !had.contains(hash)));
-        if file.all.iter().filter(|line| line.says_something() && older.contains(&hash(line))).count() > 1 {
-            return 0;
-        }
         let kept = loaded.pairs.iter().filter(|&&(_, line)| file.all[line].says_something());
-        let kept = kept.map(|&(line, _)| self.entries[loaded.lines[line]]);
+        let kept = Vec::from_iter(kept.map(|&(line, _)| self.entries[loaded.lines[line]]));
+        let saved = HashSet::<_>::from_iter(file.all.iter().filter(|it| it.says_something()).map(hash));
+        let entries = || loaded.lines.iter().map(|&at| &self.entries[at]);
         // One of those may be chance.
-        let moved = kept.clone().filter(|it| it.source == Source::Moved).skip(usize::from(loaded.lines.len() > 3));
-        kept.filter(|it| it.source == Source::TypedFirst).chain(moved).map(|it| it.born).max().unwrap_or(0)
+        let moved = kept.iter().filter(|it| it.source == Source::Moved).skip(usize::from(loaded.lines.len() > 3));
+        let own = entries().filter(|it| it.source == Source::TypedFirst && saved.contains(&it.hash));
+        let mut births = Vec::from_iter(own.chain(moved).map(|it| it.born));
+        births.sort_unstable();
+        let [newest, next] = [(); 2].map(|()| births.pop().unwrap_or(0));
+
+        // Two editors may type the same line. So that is no proof against lines which had gone before it came.
+        let had = HashSet::<_>::from_iter(self.hashes_of(&loaded.lines));
+        let is_older = |it: &&Entry| it.born < loaded.version && saved.contains(&it.hash) && !had.contains(&it.hash);
+        let older = || self.entries.iter().filter(is_older);
+        let undone = HashSet::<_>::from_iter(older().filter(|it| !it.is_deleted).map(|it| it.hash));
+        let is_another_text = kept.len() == 1 && entries().filter(|it| it.born > 0 && !it.is_typed()).count() > 3;
+        if is_another_text || file.all.iter().filter(|line| undone.contains(&hash(line))).count() > 1 {
+            0
+        } else if older().any(|it| it.died <= Some(newest)) {
+            next.min(newest.saturating_sub(1))
+        } else {
+            newest
+        }
+    }
+
+    /// The last version to bring a line from outside that is new to this path, is still there, and is in `file` too.
+    pub(super) fn last_arrival_among(&self, file: &Lines) -> u32 {
+        let (saved, counts) =
+            (HashSet::<_>::from_iter(file.all.iter().filter(|it| it.says_something()).map(hash)), self.counts());
+        let kept = self.entries.iter().filter(|it| !it.is_typed() && it.died.is_none() && saved.contains(&it.hash));
+        kept.filter(|it| counts[&it.hash] == 1).map(|it| it.born).max().unwrap_or(0)
     }
 
     /// For each line of the `loaded` version. `present` gives those of them that the file still had.
@@ -48,7 +68,11 @@ impl Versions {
         let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
         let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
-        let is_replaced_whole = loaded.pairs.is_empty() && entries().all(|it| it.is_typed() || it.born <= surely_had);
+        // It takes saves back as an undo does, but keeps what has come from outside since.
+        let undoes_until = if saved.is_subset(&known) { self.last_arrival_among(file) } else { 0 };
+        let is_replaced_whole = loaded.pairs.is_empty()
+            && loaded.version == self.last
+            && entries().all(|it| it.is_typed() || it.born <= surely_had);
         // As `tail` leaves it: several rows, and no line that an editor could have had without them.
         let is_a_row = |&(line, _): &Pair| self.entries[loaded.lines[line]].source == Source::Appended;
         let is_the_end_of_a_log =
@@ -77,13 +101,24 @@ impl Versions {
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
                     Source::Typed | Source::TypedFirst => {
-                        let is_taken_back = loaded.is_undo || is_replaced_whole || text.is_blank();
+                        let has_an_earlier_wording =
+                            || file.all[new.clone()].iter().take(REACH).any(|it| is_correction(&text, it));
+                        let is_taken_back = loaded.is_undo
+                            || entry.born < undoes_until && has_an_earlier_wording()
+                            || is_replaced_whole
+                            || text.is_blank();
                         let has_another_value =
                             || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
                         let is_replaced =
                             stand_ins.contains(&loaded.lines[line]) && (is_replaced_again || has_another_value());
-                        all[line] || is_taken_back || is_replaced || is_reworded()
+                        // As when a conflict is settled for the other side, which came later and stands beside it.
+                        let mut neighbours = file.all[..new.start].last().into_iter().chain(file.all.get(new.end));
+                        let has_a_rival = has_a_companion[line]
+                            && entry.born < undoes_until
+                            && neighbours.any(|it| is_correction(&text, it));
+                        all[line] || is_taken_back || is_replaced || has_a_rival || is_reworded()
                     }
+                    Source::TypedOrAppended => all[line] || is_reworded(),
                     Source::Moved => {
                         all[line] && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line)
                     }
@@ -157,10 +192,14 @@ impl Versions {
         present: impl Fn(usize) -> Option<Line<'a>>,
         file: &Lines,
     ) -> HashSet<usize> {
-        let (hunks, mut counts) = (loaded.hunks(), HashMap::<u64, usize>::new());
-        self.entries.iter().for_each(|it| *counts.entry(it.hash).or_default() += 1);
+        let (hunks, counts) = (loaded.hunks(), self.counts());
         let typed = || hunks.iter().flat_map(|it| it.new.clone()).map(|line| (line, hash(&file.all[line])));
-        let moved = HashSet::<_>::from_iter(typed().map(|it| it.1).filter(|hash| counts.get(hash) == Some(&1)));
+        // An editor here may have moved it before. If a colleague has, this save may only be older than that.
+        let mut places = counts.clone();
+        for it in self.entries.iter().filter(|it| it.is_deleted) {
+            places.entry(it.hash).and_modify(|count| *count -= 1);
+        }
+        let moved = HashSet::<_>::from_iter(typed().map(|it| it.1).filter(|hash| places.get(hash) == Some(&1)));
         let mut unused = BTreeSet::from_iter(typed().filter(|it| !counts.contains_key(&it.1)).map(|it| it.0));
         let mut all = HashSet::new();
         for Stretch { old, new } in &hunks {

@@ -57,6 +57,8 @@ enum Source {
     TypedFirst,
     /// Its file has had it from the start, under another path or before it was gone for a while.
     Moved,
+    /// Typed at the end of a save, or else appended before that was imported.
+    TypedOrAppended,
 }
 
 impl Entry {
@@ -140,8 +142,7 @@ impl Versions {
     pub fn followed_by(self, later: Versions) -> Versions {
         let mut all = self.ending_with("");
         let (first, known) = (all.last + 1, HashSet::<_>::from_iter(all.entries.iter().map(|it| it.hash)));
-        let mut counts = HashMap::<u64, usize>::new();
-        later.entries.iter().for_each(|it| *counts.entry(it.hash).or_default() += 1);
+        let counts = later.counts();
         (all.last, all.saves) = (first + later.last, later.saves.iter().map(|save| first + save).collect());
         all.entries.extend(later.entries.into_iter().map(|it| {
             let source = match it.source {
@@ -167,6 +168,20 @@ impl Versions {
     /// The places of a version's lines among the entries.
     fn lines_of(&self, version: u32) -> Vec<usize> {
         (0..self.entries.len()).filter(|&at| self.entries[at].is_in(version)).collect()
+    }
+
+    /// How many entries have each hash.
+    fn counts(&self) -> HashMap<u64, usize> {
+        let mut counts = HashMap::new();
+        self.entries.iter().for_each(|it| *counts.entry(it.hash).or_default() += 1);
+        counts
+    }
+
+    /// The lines that the file has now, or that have been written here more than once.
+    fn recurring(&self) -> HashSet<u64> {
+        let mut written = HashSet::new();
+        let recurs = |it: &&Entry| it.died.is_none() || it.source != Source::Document && !written.insert(it.hash);
+        self.entries.iter().filter(recurs).map(|it| it.hash).collect()
     }
 
     fn hashes_of(&self, lines: &[usize]) -> Vec<u64> {

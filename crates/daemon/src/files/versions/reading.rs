@@ -91,11 +91,11 @@ fn any_touches(hunks: &[Stretch], lines: &Range<usize>) -> bool {
 }
 
 impl Versions {
-    /// `file` has been saved over the text of its `base`.
-    pub fn read(self, base: (&str, &Origins), file: &str, known: Known) -> Reading {
+    /// `file` has been saved over the text of its `base`. If it `may_be_several` saves, no editor need have all of it.
+    pub fn read(self, base: (&str, &Origins), file: &str, known: Known, may_be_several: bool) -> Reading {
         let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
         let saved = hashes(&new);
-        let mut loaded = versions.past_own_saves(versions.nearest(&saved), &saved);
+        let mut loaded = versions.past_own_saves(versions.nearest(&saved, &new), &saved);
         // A log's entries recur. Several different old lines are an editor's.
         let is_one_entry =
             || loaded.pairs.iter().filter(|it| it.1 >= old.count()).map(|it| saved[it.1]).is_sorted_by(|a, b| a == b);
@@ -130,7 +130,10 @@ impl Versions {
 
         let line_of_base = |line: usize| present.binary_search(&loaded.lines[line]).ok();
         let (mut lines, mut overruled, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
-        let undone = versions.entries.iter().filter(|it| it.died > Some(surely_had) && !it.is_deleted);
+        // A save may repeat a later one's change on an older text. So only a line that recurs comes back unmarked.
+        let recurring = versions.recurring();
+        let may_be_unseen = |it: &Entry| it.died.is_some_and(|died| died > surely_had || !recurring.contains(&it.hash));
+        let undone = versions.entries.iter().filter(|it| may_be_unseen(it) && !it.is_deleted);
         let undone = HashSet::<_>::from_iter(undone.map(|it| it.hash));
         for (Stretch { old: gone, new: typed }, same) in loaded.stretches() {
             // A line that is back in its very place may be from an older text, whichever save this one seems to follow.
@@ -165,7 +168,7 @@ impl Versions {
         let typed = loaded.hunks().into_iter().flat_map(|it| it.new).filter(|&line| new.all[line].says_something());
         let in_the_document = typed.map(|line| saved[line]).filter(|hash| cut.contains(hash)).collect();
         deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
-        versions.add_save(&loaded, &new);
+        versions.add_save(&loaded, &new, may_be_several);
         let (text, origins) = joined(&lines, (&old, base.1), &new);
         let doubts = Doubts {
             anywhere: overruled.iter().map(hash).chain(marked).collect(),
@@ -176,13 +179,13 @@ impl Versions {
     }
 
     /// `file` begins a document. An editor that has its lines may have them from the file that the path had before.
-    pub fn after_first_save(self, file: &str) -> Versions {
+    pub fn after_first_save(self, file: &str, may_be_several: bool) -> Versions {
         let (mut versions, [new]) = (Versions::default().followed_by(self), Lines::of([file]));
-        versions.add_save(&versions.compare(versions.last, &hashes(&new)), &new);
+        versions.add_save(&versions.compare(versions.last, &hashes(&new)), &new, may_be_several);
         versions
     }
 
-    fn add_save(&mut self, loaded: &Comparison, file: &Lines) {
+    fn add_save(&mut self, loaded: &Comparison, file: &Lines, may_be_several: bool) {
         let (known, saved) = (HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash)), hashes(file));
         let is_first = |line: usize| file.all[line].says_something() && !known.contains(&saved[line]);
         self.saves.push(self.last + 1);
@@ -191,13 +194,19 @@ impl Versions {
         let kept = HashSet::<_>::from_iter(loaded.pairs.iter().map(|&(line, _)| loaded.lines[line]));
         let is_another_s = |&(at, it): &(usize, &Entry)| match it.died {
             Some(_) => !it.is_deleted,
-            None => !kept.contains(&at) && (it.is_a_colleagues() || it.source == Source::Appended),
+            None => {
+                !kept.contains(&at)
+                    && (it.is_a_colleagues() || matches!(it.source, Source::Appended | Source::TypedOrAppended))
+            }
         };
         let others = HashSet::<_>::from_iter(self.entries.iter().enumerate().filter(is_another_s).map(|it| it.1.hash));
+        // A script that replaces the whole file again and again appends nothing.
+        let own_end = loaded.pairs.last().map_or(loaded.lines.len().max(1), |&(_, line)| line + 1);
         let source = |line| match is_first(line) {
-            true => Source::TypedFirst,
+            true if !may_be_several => Source::TypedFirst,
+            true if line >= own_end => Source::TypedOrAppended,
             false if others.contains(&saved[line]) && !file.all[line].is_blank() => Source::Document,
-            false => Source::Typed,
+            _ => Source::Typed,
         };
         self.add(&loaded.lines, &loaded.pairs, &saved, source);
     }
@@ -229,12 +238,13 @@ impl Versions {
     }
 
     /// The version that has most of the `saved` lines, and then the fewest others. Of several, the newest.
-    fn nearest(&self, saved: &[u64]) -> Comparison {
+    fn nearest(&self, saved: &[u64], file: &Lines) -> Comparison {
         let rank = |version: u32, lines: usize, pairs: usize| (Reverse(pairs), lines, Reverse(version));
         let mut lacking = HashMap::<u64, i64>::new();
         saved.iter().for_each(|&hash| *lacking.entry(hash).or_default() += 1);
         let own = self.entries.iter().filter(|it| it.source == Source::TypedFirst && lacking.contains_key(&it.hash));
-        let oldest = own.map(|it| it.born).max().unwrap_or(0);
+        // Against an older version, a line that the save has only kept would be typed a second time.
+        let oldest = own.map(|it| it.born).max().unwrap_or(0).max(self.last_arrival_among(file));
 
         // First without regard to their order, which can be done for all versions in one pass.
         let births = self.entries.iter().map(|it| (it.born, true, it.hash));
@@ -267,13 +277,17 @@ impl Versions {
     /// So is a second editor that has never had them, but that one leaves their places alone and changes others.
     fn past_own_saves(&self, nearest: Comparison, saved: &[u64]) -> Comparison {
         let (changes, blank) = (nearest.hunks(), hash(&Line { words: "", end: "" }));
+        let is_kept = |line: usize| {
+            nearest.pairs.binary_search_by_key(&line, |it| it.0).is_ok()
+                && self.entries[nearest.lines[line]].hash != blank
+        };
         let is_taken_back = |&version: &u32| {
             let lines = self.lines_of(version);
             self.compare(nearest.version, &self.hashes_of(&lines)).hunks().into_iter().all(|Stretch { old, new }| {
                 let is_spacing = old.is_empty() && lines[new.clone()].iter().all(|&at| self.entries[at].hash == blank);
                 lines[new].iter().all(|&at| self.entries[at].is_typed())
                     && nearest.lines[old.clone()].iter().all(|&at| self.entries[at].is_deleted)
-                    && (changes.is_empty() || is_spacing || any_touches(&changes, &old))
+                    && (changes.is_empty() || is_spacing || any_touches(&changes, &old) && !old.clone().any(is_kept))
             })
         };
         let later = [self.last].into_iter().chain(self.saves.iter().rev().flat_map(|&save| [save + 1, save]));

@@ -31,7 +31,7 @@ impl Mirrored {
     fn save(self, file: &str, expected: &str, is_conflict: bool) -> Mirrored {
         let (mut text, origins) = (self.text, Origins::default());
         let known = if text.is_empty() { Known::MayBeAppended } else { Known::Nothing };
-        let it = self.versions.read((&text, &origins), file, known);
+        let it = self.versions.read((&text, &origins), file, known, false);
         let merged = merge((&it.text, &it.origins), (&text, &origins), file, &it.doubts);
         merged.patches.iter().for_each(|Patch(at, deleted, inserted)| text.replace_range(*at..at + deleted, inserted));
         assert_eq!((&*text, merged.passages.iter().any(|it| it.rival.is_some())), (expected, is_conflict));
@@ -133,6 +133,26 @@ fn a_lone_writer_rewords_undoes_and_replaces_with_no_conflict() {
         saves.iter().fold(Mirrored::of("Log\n"), |it, save| it.plain_save(save));
     }
     Mirrored::of("Sky\nclear\n").plain_save("Sky\nfog\nsnow\n").plain_save("Sky\ndark\n");
+}
+
+#[test]
+fn a_box_can_be_unticked_after_a_colleagues_entry() {
+    let ticked = || Mirrored::of("[ ] Fuel\nEnd\n").plain_save("[x] Fuel\nEnd\n");
+    ticked().update("[x] Fuel\nEnd\nCalm\n").plain_save("[ ] Fuel\nEnd\nCalm\n");
+    ticked().append("Calm\n").plain_save("[ ] Fuel\nEnd\nCalm\n");
+}
+
+#[test]
+fn a_line_can_be_moved_twice() {
+    Mirrored::of("a\nb\nc\nd\ne\n").plain_save("b\nc\na\nd\ne\n").plain_save("New\nb\nc\nd\ne\na\n");
+}
+
+#[test]
+fn ones_own_wording_can_be_deleted_from_beside_a_colleagues() {
+    let both = Mirrored::of("Tank\nFill to 80 l\n")
+        .plain_save("Tank\nFill to 71 l\n")
+        .update("Tank\nFill to 71 l\nFill to 62 l\n");
+    both.plain_save("Tank\nFill to 62 l\n");
 }
 
 #[test]

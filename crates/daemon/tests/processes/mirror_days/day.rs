@@ -3,7 +3,7 @@
 use super::desk::Desk;
 use super::judge::{Judge, Shown, count};
 use crate::editors::Running;
-use crate::files::write;
+use crate::files::{write, write_and_close};
 use crate::station::Station;
 use driftline::Client;
 use driftline::client::{document_path, segment};
@@ -14,7 +14,6 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::process::{Command, Stdio};
 use std::rc::Rc;
@@ -72,19 +71,19 @@ impl<'a> Day<'a> {
             peer.delete::<Value>(&document_path(&identity)).await.unwrap();
         }
         let mut rng = SmallRng::seed_from_u64(seed);
-        let desk = Desk {
+        let mut desk = Desk {
             editors: vec![None; rng.random_range(1..3)],
             rng,
             folder: home.path().join("work"),
             names: ["log", "plan", "hut/list"].map(|name| format!("{name}{seed}")).into(),
             judge: Judge::default(),
             story: Vec::new(),
-            rewritten: Default::default(),
             logger: None,
             slow_save: None,
             commit: None,
             last_change: None,
         };
+        desk.judge.has_two_writers = desk.editors.len() > 1;
         let name = desk.names[0].clone();
         let scene = Rc::new(Scene { desk: desk.into(), surprise: None.into(), told: RefCell::default() });
         probe::attach(scene.clone());
@@ -158,6 +157,9 @@ impl<'a> Day<'a> {
         {
             return Err("the save was overruled, with no conflict".into());
         }
+        if std::env::var_os("STORIES").is_some() {
+            println!("{}\nThat conflict was needless.", self.story());
+        }
         for id in conflicts.iter().map(|it| &it.id) {
             let _or_it_went_with_another =
                 self.peer.post::<Value>(&format!("/v1/conflicts/{id}/settle"), &json!({})).await;
@@ -184,10 +186,7 @@ impl<'a> Day<'a> {
         let Some(whole) = self.at_desk(|desk| desk.cut_short(&name)) else { return Ok(()) };
         self.settle().await?;
         self.record("that save is made again".into());
-        self.at_desk(|desk| {
-            fs::write(desk.folder.join(&name), whole).unwrap();
-            desk.rewritten.insert(desk.folder.join(name).metadata().unwrap().ino(), 0);
-        });
+        self.at_desk(|desk| write_and_close(&desk.folder.join(&name), whole));
         Ok(())
     }
 
@@ -262,7 +261,6 @@ impl<'a> Day<'a> {
             self.at_desk(|desk| desk.judge.accept(&identity, now));
             has_changed = true;
         }
-        is_judged.then(|| self.at_desk(Desk::note_files_in_step));
         Ok(has_changed)
     }
 

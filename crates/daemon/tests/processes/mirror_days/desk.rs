@@ -1,11 +1,10 @@
 //! The people and programs that work in the folder.
 
-use super::judge::{Judge, Shown, count};
+use super::judge::{Judge, count};
+use crate::files::{close, write_and_close};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::PathBuf;
 
@@ -16,9 +15,6 @@ pub struct Desk {
     pub judge: Judge,
     pub story: Vec<String>,
     pub editors: Vec<Option<Buffer>>,
-    /// The files that have been written anew, and how many looks have found them in step since. Until two have, what is
-    /// added to one may count as part of that save.
-    pub rewritten: BTreeMap<u64, u32>,
     pub logger: Option<Logger>,
     /// A save that has paused: its name, its file, and the rest.
     pub slow_save: Option<(String, File, String)>,
@@ -127,6 +123,7 @@ impl Desk {
             self.judge.revived.insert(line.into());
         }
         self.story.push(format!("editor {editor} repeats the last change on the commit"));
+        self.judge.checked_out(&name, &old, &self.read(&name).unwrap_or_default());
         self.save_lines(editor, Buffer { name, text: old.clone() }, &lines, true);
     }
 
@@ -141,13 +138,14 @@ impl Desk {
         let (start, rest) = text.split_at(if way < 8 { text.len() } else { self.rng.random_range(0..text.len()) });
         file.write_all(start.as_bytes()).unwrap();
         self.judge.wrote(text);
-        self.rewritten.insert(file.metadata().unwrap().ino(), 0);
         if self.judge.documents.values().all(|it| it.name.as_deref() != Some(name)) {
             self.judge.revived.extend(text.lines().map(String::from));
         }
         if !rest.is_empty() {
             self.story.push(format!("  and pauses before {rest:?}"));
             self.slow_save = Some((name.into(), file, rest.into()));
+        } else {
+            close(file);
         }
     }
 
@@ -155,6 +153,7 @@ impl Desk {
         let Some((name, mut file, rest)) = self.slow_save.take() else { return false };
         self.story.push(format!("the save of {name} ends"));
         file.write_all(rest.as_bytes()).unwrap();
+        close(file);
         true
     }
 
@@ -165,17 +164,8 @@ impl Desk {
         let lines_to_go = rest.lines().skip(1).filter(|line| !line.is_empty()).count();
         (is_cut(start) && !rest.starts_with('\n') && lines_to_go > 1).then_some(())?;
         self.story.push(format!("a save of {name} breaks off after {start:?}"));
-        fs::write(self.folder.join(name), start).unwrap();
+        write_and_close(&self.folder.join(name), start);
         Some(text)
-    }
-
-    pub fn note_files_in_step(&mut self) {
-        for Shown { name, text, .. } in self.judge.documents.values() {
-            if let Some(name) = name.as_ref().filter(|name| self.read(name).as_ref() == Some(text)) {
-                self.rewritten.entry(self.folder.join(name).metadata().unwrap().ino()).and_modify(|looks| *looks += 1);
-            }
-        }
-        self.rewritten.retain(|_, looks| *looks < 2);
     }
 
     fn open_to_append(&self, name: &str) -> Option<File> {
@@ -186,21 +176,20 @@ impl Desk {
     pub fn append(&mut self, name: &str) {
         if let Some(file) = self.open_to_append(name) {
             self.add_line(&file, &format!("the shell adds to {name}"));
+            close(file);
         }
     }
 
     fn add_line(&mut self, mut file: &File, who: &str) {
         let line = self.judge.unique_line(&mut self.rng) + "\n";
         self.story.push(format!("{who}: {line:?}"));
-        let it = file.metadata().unwrap();
-        self.rewritten.extend((it.len() == 0).then_some((it.ino(), 0)));
+        if file.metadata().unwrap().len() == 0 {
+            // There `>>` does just what `>` does.
+            self.judge.has_two_writers = true;
+            self.judge.typed(line.trim_end());
+        }
         file.write_all(line.as_bytes()).unwrap();
         self.judge.wrote(&line);
-        if self.rewritten.contains_key(&it.ino()) {
-            self.judge.typed(line.trim_end());
-            let text = fs::read_to_string(format!("/proc/self/fd/{}", file.as_raw_fd()));
-            self.judge.may_be_imported_as_one(&text.unwrap());
-        }
     }
 
     fn log(&mut self, name: &str) {

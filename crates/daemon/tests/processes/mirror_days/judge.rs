@@ -17,6 +17,8 @@ pub struct Shown {
 
 #[derive(Default)]
 pub struct Judge {
+    /// Two editors, or an editor and git, have texts of their own. Otherwise nothing is excused.
+    pub has_two_writers: bool,
     /// By identity.
     pub documents: BTreeMap<String, Shown>,
     invented: BTreeSet<String>,
@@ -24,8 +26,6 @@ pub struct Judge {
     typed: BTreeMap<String, usize>,
     /// For each line, those that an editor has typed in its stead.
     heirs: BTreeMap<String, Vec<String>>,
-    /// For each line that was typed here, the texts with which it may have been imported first.
-    first_texts: BTreeMap<String, Vec<String>>,
     /// They were put in a file, and no document has had them yet.
     pub awaited: BTreeSet<String>,
     /// How many copies of each line may go. A common line uses one up when it does.
@@ -97,14 +97,6 @@ impl Judge {
         self.doubles.extend(text.lines().filter(|line| count(text, line) > 1).map(String::from));
         let new = text.lines().filter(|&line| self.invented.contains(line) && !self.homes.contains_key(line));
         self.awaited.extend(new.map(String::from));
-        self.may_be_imported_as_one(text);
-    }
-
-    pub fn may_be_imported_as_one(&mut self, text: &str) {
-        let is_new = |line: &str| self.awaited.contains(line) || COMMON.contains(&line);
-        for line in text.lines().filter(|&line| is_new(line) && self.typed.contains_key(line)) {
-            self.first_texts.entry(line.into()).or_default().push(text.into());
-        }
     }
 
     pub fn typed(&mut self, line: &str) {
@@ -114,13 +106,17 @@ impl Judge {
 
     /// One person could have had `text`, and saved `new`. So the lines that were typed here and that it lacks may go.
     fn excuse(&mut self, text: &str, new: &str) {
-        for line in BTreeSet::from_iter(text.lines()) {
+        for line in BTreeSet::from_iter(text.lines().filter(|_| self.has_two_writers)) {
             if let Some(typed) = self.typed.get_mut(line) {
                 let lacked = count(text, line).saturating_sub(count(new, line)).min(*typed);
                 *typed -= lacked;
                 *self.deleted.entry(line.into()).or_default() += lacked;
             }
         }
+    }
+
+    fn close_gaps(&mut self, present: &[String]) {
+        present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), ""));
     }
 
     /// What a file and its document have at present. If it has none, one may yet come back from the trash.
@@ -132,9 +128,11 @@ impl Judge {
 
     /// That takes back what was done in editors here since the commit, and nothing of anybody else's.
     pub fn checked_out(&mut self, name: &str, new: &str, on_disk: &str) {
+        self.has_two_writers = true;
         self.revive(new);
         let present = self.present(name, on_disk);
         present.iter().for_each(|text| self.excuse(text, new));
+        self.close_gaps(&present);
         for line in new.lines().filter(|line| present.iter().any(|text| count(text, line) < count(new, line))) {
             self.typed(line);
         }
@@ -142,7 +140,7 @@ impl Judge {
 
     /// No file can tell a line that another editor here has deleted from one that is cut, and pasted after a save.
     fn revive(&mut self, new: &str) {
-        let deleted = new.lines().filter(|&line| self.deleted.get(line) > Some(&0));
+        let deleted = new.lines().filter(|&line| self.has_two_writers && self.deleted.get(line) > Some(&0));
         self.revived.extend(deleted.map(String::from));
     }
 
@@ -160,19 +158,16 @@ impl Judge {
         }
         // A stale save's blank line comes back as if it were typed.
         (count(on_disk, "")..count(old, "").min(count(new, ""))).for_each(|_| self.typed(""));
-        present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), new));
-        for text in Vec::from_iter(
-            is.iter().filter(|it| it.contains(' ')).filter_map(|&line| self.first_texts.get(line)).flatten().cloned(),
-        ) {
-            self.excuse(&text, new);
-        }
-        for (gone, _) in present.iter().flat_map(|text| stretches(text, new)).filter(|it| !it.1.is_empty()) {
+        self.close_gaps(&present);
+        for (gone, typed) in present.iter().flat_map(|text| stretches(text, new)).filter(|it| !it.1.is_empty()) {
             // They stand where a line stood that this editor has deleted, perhaps in an earlier save.
             let replaced = self
                 .heirs
                 .iter()
                 .filter(|it| !is.contains(&**it.0) && (COMMON.contains(&&**it.0) || self.deleted.get(it.0) > Some(&0)));
-            let heirs = replaced.flat_map(|it| it.1).filter(|&line| gone.contains(line));
+            let rewords = |old: &String, new: &String| !self.homes.contains_key(new) && old.get(..13) == new.get(..13);
+            let reworded = gone.iter().filter(|old| old.len() > 13 && typed.iter().any(|new| rewords(old, new)));
+            let heirs = replaced.flat_map(|it| it.1).filter(|&line| gone.contains(line)).chain(reworded);
             self.excuse(&String::from_iter(BTreeSet::from_iter(heirs).iter().flat_map(|it| [it, "\n"])), new);
         }
         for (gone, typed) in stretches(old, new) {
@@ -200,7 +195,6 @@ impl Judge {
             *self.deleted.entry(line.into()).or_default() += count(old, line).saturating_sub(count(new, line));
             for _ in count(old, line)..count(new, line) {
                 self.typed(line);
-                self.first_texts.entry(line.into()).or_default().push(new.into());
             }
         }
     }

@@ -59,17 +59,13 @@ fn no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch() {
 #[tokio::test]
 async fn days_that_once_went_wrong_go_well() {
     let [ada] = fleet(["ada"], "-").await;
-    for seed in [1010284, 1025381, 2000624, 2001238, 2007757, 2011626, 2015437, 3000433] {
+    for seed in [
+        1010284, 1025381, 2000624, 2001238, 2007757, 2011626, 2015437, 3000433, 5001524, 5001680, 5008036, 5008570,
+        5010271, 5010355, 5011197, 5011648, 5011952, 5014776, 5016868,
+    ] {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live().await, Ok(()), "seed {seed}:\n{}", day.story());
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "is gone, though no editor deleted it")]
-async fn known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next() {
-    let [ada] = fleet(["ada"], "-").await;
-    Day::begin(&ada, 5001680).await.live().await.unwrap();
 }
 
 /// Nobody's buffer is ever stale here, so every conflict is needless.

@@ -1,0 +1,13 @@
+# A stale save beside a copy passed for a rotation while a program had the log open
+
+- Class: lost
+- State: mended
+- Found by: a failure of its own test
+- Cases: none
+- Test: `a_stale_save_beside_a_copy_is_no_rotation` in `crates/daemon/tests/processes/habits.rs`
+
+**How it showed.** That test lost a logger's two lines once under load. With the logger's file left open it does so every time.
+
+**Cause.** Any open file beside a copy of its old text counted as emptied by `logrotate`. In the test, the likely holder was a process that another test was just starting, which has a copy of each open file until it runs its program.
+
+**Fix.** The file must also have been closed and then written to again, as the system announces. Tests now wait until a file that they have written is closed for good.

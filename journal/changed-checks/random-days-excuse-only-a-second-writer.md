@@ -1,0 +1,20 @@
+# The random days of a mirrored folder excuse only a second writer
+
+`crates/daemon/tests/processes/mirror_days`. No seed draws anything else than before.
+
+| Before | Now |
+|---|---|
+| A line could go if the save had another that was imported with it. | That excuse is gone. |
+| A line that was appended within two looks of a save counted as typed. | Only one that begins an empty file does. |
+| The excuses held on every day. | None holds until the folder has a second writer. |
+
+Three are wider, each after a failure. All concern only lines that were typed in the folder.
+
+| Now excused | Why |
+|---|---|
+| A change that is repeated on a commit may take what the checkout of that commit may. | It is a checkout and a save. The excuse that is gone had covered most of this. |
+| A rewording that no document has had may replace another rewording of that line (seed 6000623). | Its editor had loaded a save that was overwritten before its import. It reads as a second correction. |
+| A typed blank line may go though the save has another blank line (seeds 5011197, 5016868). | That one belonged to another document's text, which was not let in. |
+
+`known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next` is mended, and its seed is among `days_that_once_went_wrong_go_well`.
+`a_stale_save_beside_a_copy_is_no_rotation` now runs with the logger's file open, too.

@@ -3,7 +3,7 @@
 //! All that must outlast a kill is in the bases. What it keeps in memory spares it looking at every file again.
 
 use super::base::Base;
-use super::bases::{BASES, has_a_kept_name, is_kept};
+use super::bases::{Announcement, BASES, has_a_kept_name, is_kept};
 use super::decoding::Decoding;
 use super::export::{Exporter, Purpose};
 use super::import::{Destination, Importer, Options, Source, Walk};
@@ -52,7 +52,7 @@ pub struct Watch {
     /// One has got a base that the last layout did not know of.
     has_a_stray_file: bool,
     /// Tells `export` that a mirror runs.
-    announcement: Option<std::fs::File>,
+    announcement: Option<Announcement>,
     /// [`TIME_TO_FINISH`], but in tests.
     pub patience: Duration,
 }

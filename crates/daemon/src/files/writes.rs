@@ -4,7 +4,7 @@
 use super::bases::is_a_draft;
 use crate::platform::{Notice, Notices};
 use cap_std::fs::Dir;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 /// Where the system announces no writes, all changes count as one save.
@@ -33,7 +33,10 @@ impl Writes {
     pub fn follow(&mut self, root: &Dir, folders: &[PathBuf], files: &[PathBuf]) {
         self.files.retain(|file, _| files.binary_search(file).is_ok());
         let notices = self.notices.as_mut().map(|notices| {
-            folders.iter().for_each(|folder| notices.watch(root, folder));
+            let new =
+                HashSet::<&Path>::from_iter(folders.iter().map(PathBuf::as_path).filter(|it| notices.watch(root, it)));
+            let found = files.iter().filter(|file| file.parent().is_some_and(|folder| new.contains(folder)));
+            self.files.extend(found.map(|file| (file.clone(), Stage::Saved)));
             notices.take()
         });
         notices.into_iter().flatten().for_each(|notice| self.hear(notice));

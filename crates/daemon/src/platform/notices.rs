@@ -22,11 +22,12 @@ impl Notices {
         Some(Notices { queue, folders: HashMap::new() })
     }
 
-    /// The files right inside `folder`, if the system has a watch to spare.
-    pub fn watch(&mut self, root: &Dir, folder: &Path) {
+    /// The files right inside `folder`, if the system has a watch to spare. Returns whether that is new.
+    pub fn watch(&mut self, root: &Dir, folder: &Path) -> bool {
         let path = Path::new("/proc/self/fd").join(root.as_raw_fd().to_string()).join(folder);
         let kinds = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVE | WatchFlags::DONT_FOLLOW;
-        self.folders.extend(inotify::add_watch(&self.queue, path, kinds).map(|watch| (watch, folder.into())));
+        inotify::add_watch(&self.queue, path, kinds)
+            .is_ok_and(|watch| self.folders.insert(watch, folder.into()).is_none())
     }
 
     /// All since the last call, in order.

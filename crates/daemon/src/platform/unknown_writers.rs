@@ -42,7 +42,7 @@ impl Notices {
         None
     }
 
-    pub fn watch(&mut self, _: &Dir, _: &Path) {
+    pub fn watch(&mut self, _: &Dir, _: &Path) -> bool {
         match *self {}
     }
 

@@ -43,6 +43,15 @@ pub struct Bases {
     lock: Option<std::fs::File>,
 }
 
+pub struct Announcement(std::fs::File);
+
+impl Drop for Announcement {
+    /// To close it is not enough while a child process that is just starting has a copy.
+    fn drop(&mut self) {
+        let _or_it_ends_with_that_copy = self.0.unlock();
+    }
+}
+
 impl Bases {
     /// Waits for any other command in the same folder to end.
     pub fn open(root: &Dir) -> io::Result<Bases> {
@@ -69,10 +78,10 @@ impl Bases {
         })
     }
 
-    /// The folder [has a mirror](Bases::may_have_a_mirror) for as long as this is open.
-    pub fn announce_a_mirror(&self) -> io::Result<std::fs::File> {
+    /// The folder [has a mirror](Bases::may_have_a_mirror) until this is dropped.
+    pub fn announce_a_mirror(&self) -> io::Result<Announcement> {
         let file = self.dir.open_with(MIRROR, OpenOptions::new().create(true).read(true).write(true))?.into_std();
-        file.lock_shared().map(|()| file)
+        file.lock_shared().map(|()| Announcement(file))
     }
 
     pub fn may_have_a_mirror(&self) -> bool {

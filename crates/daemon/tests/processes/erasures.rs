@@ -2,8 +2,9 @@
 
 use crate::files::write;
 use crate::fleet::join;
-use crate::history::{edit, has, is_cleaned_up, story, this_moment};
-use crate::station::{Station, fleet, until};
+use crate::history::{edit, has, is_cleaned_up, story, this_moment, try_story};
+use crate::station::{Station, code, fleet, until};
+use driftline_node::problem::Code;
 use driftline_node::{hex, random};
 use serde_json::{Value, json};
 
@@ -15,8 +16,22 @@ async fn two_operators(text: &str) -> [Station; 3] {
     [ada, bo, cy]
 }
 
+/// Waits until an order that is on its way has been carried out.
 async fn tells(station: &Station, expected: &[&str]) {
-    until("the history has been erased", async || (story(station).await == expected).then_some(())).await;
+    until("the history has been erased", async || match try_story(station).await {
+        Ok(story) => (story == expected).then_some(()),
+        erased_meanwhile => {
+            assert_eq!(code(erased_meanwhile), Code::NoSuchVersion);
+            None
+        }
+    })
+    .await;
+    // An order that still waits for a checkpoint hides the versions too, but then no time can be placed.
+    until("the order is due", async || {
+        station.client().get::<Value>(&format!("/v1/docs/log/changes?since={}", this_moment().await)).await.ok()
+    })
+    .await;
+    assert_eq!(story(station).await, expected);
 }
 
 #[tokio::test]

@@ -21,12 +21,17 @@ pub async fn versions(station: &Station) -> Vec<EarlierVersion> {
 
 /// Each with its authors, oldest first.
 pub async fn story(station: &Station) -> Vec<String> {
+    try_story(station).await.unwrap()
+}
+
+/// It fails if an erasure comes between the list of versions and the reading of one.
+pub async fn try_story(station: &Station) -> anyhow::Result<Vec<String>> {
     let mut all = Vec::new();
     for EarlierVersion { id, authors, .. } in versions(station).await.into_iter().rev() {
-        let found: EarlierText = station.client().get(&format!("/v1/docs/log/versions/{id}")).await.unwrap();
+        let found: EarlierText = station.client().get(&format!("/v1/docs/log/versions/{id}")).await?;
         all.push(format!("{}: {}", authors.join(" "), found.text));
     }
-    all
+    Ok(all)
 }
 
 pub async fn is_cleaned_up(station: &Station) {

@@ -164,3 +164,15 @@ async fn a_start_makes_the_token_for_metrics_and_damaged_data_private_again() {
     ada.start().await;
     assert_eq!(secrets.map(|path| is_private(&path)), [true; 2]);
 }
+
+#[tokio::test]
+async fn a_start_makes_the_logs_and_the_links_rules_private_again() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.says("budget 200MB");
+    ada.stop();
+    let files = ["log", "log.old", "link-rules.json"].map(|name| ada.folder.path().join(name));
+    files[..2].iter().for_each(|log| fs::write(log, "An earlier run.").unwrap());
+    files.iter().for_each(|path| fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap());
+    ada.start().await;
+    assert_eq!(files.map(|path| is_private(&path)), [true; 3]);
+}

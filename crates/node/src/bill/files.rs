@@ -8,15 +8,13 @@ use super::rules::Rules;
 use super::usage::Extract;
 use super::{Bill, Day};
 use crate::files::{self, Owned};
-use crate::folder::{Folder, LINK_RULES};
+use crate::folder::{Folder, LINK_RULES, RECENT_USAGE, USAGE};
 use anyhow::Result;
 use driftline_protocol::time::Wall;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 
-const USAGE: &str = "usage.json";
-const RECENT_USAGE: &str = "usage-recent.json";
 /// For a metered site. Any other does so only this many times less often.
 const RECENT_EVERY: Duration = Duration::from_secs(1);
 const ALL_EVERY: Duration = Duration::from_secs(600);

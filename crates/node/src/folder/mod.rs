@@ -35,6 +35,8 @@ const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
 pub(crate) const LINK_RULES: &str = "link-rules.json";
+pub(crate) const USAGE: &str = "usage.json";
+pub(crate) const RECENT_USAGE: &str = "usage-recent.json";
 const ORDERS: &str = "orders.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
@@ -248,6 +250,11 @@ impl Folder {
                 };
                 tracing::warn!(file = %path.display(), "other users could read this; {outcome}");
             }
+        }
+        // These have no secret, and a service manager may own the log.
+        let others = [LINK_RULES, USAGE, RECENT_USAGE, "log", "log.old"].map(|file| self.path.join(file));
+        for path in others.iter().filter(|it| !it.is_symlink() && platform::is_open_to_others(it)) {
+            let _no_reason_to_stop = platform::make_private(path);
         }
         Ok(())
     }

@@ -190,6 +190,22 @@ async fn wipe_after_a_fast_clock(seconds: i64) {
 }
 
 #[tokio::test]
+async fn a_restore_to_a_wipe_in_the_second_of_a_clock_step_takes_out_no_good_work() {
+    let ada = with_a_clock(&["log", "manual"]).await;
+    set_clock(&ada, 3600).await;
+    edit(&ada, "manual", 7, 0, "Do not open valve 3.\n").await;
+    // A slow machine can miss the second, which only makes the case an easy one.
+    let rest = 1100 - jiff::Timestamp::now().subsec_millisecond() as u64;
+    tokio::time::sleep(std::time::Duration::from_millis(rest)).await;
+    versions(&ada).await;
+    set_clock(&ada, 0).await;
+    edit(&ada, "log", 0, 7, "").await;
+    let done = ada.output(&format!("restore --all --before {} --yes", first_time_in(&ada.says("history log"))), "");
+    assert_eq!(ada.says("cat manual"), "Day 1.\nDo not open valve 3.\n");
+    assert!(ada.says("cat log") == "Day 1.\n" || !done.status.success());
+}
+
+#[tokio::test]
 async fn a_time_that_the_clock_was_set_back_across_is_in_doubt_for_just_the_documents_that_have_changed() {
     let ada = with_a_clock(&["log", "manual", "plan"]).await;
     let before = this_moment().await;

@@ -121,7 +121,8 @@ impl Timeline {
         let (wall_ms, now) = (wall_ms.min(ERA_MS - 1), self.latest());
         let [is_before, is_after] = [Ordering::Less, Ordering::Greater]
             .map(|order| move |time: &u64| on_the_clock(*time).cmp(&wall_ms) == order);
-        let showing = self.0.iter().filter(|it| !is_after(&it.from) && !is_before(&it.until));
+        // Times are printed as whole seconds, so one may stand for the part of it into which the clock has jumped.
+        let showing = self.0.iter().filter(|it| !is_after(&(it.from - it.from % 1000)) && !is_before(&it.until));
         let mut times = Vec::from_iter(showing.map(|it| it.from));
         if times.is_empty() {
             // It lies somewhere between the nearest two that were shown.
@@ -150,6 +151,17 @@ mod tests {
         timeline.advance(NOON + HOUR + 5000, Some(HOUR));
         let counts = [NOON - 60_000, NOON + 30_000, NOON + 60_001].map(|it| timeline.meanings(it).len());
         assert_eq!(counts, [1, 2, 1]);
+    }
+
+    #[test]
+    fn the_second_into_which_the_clock_is_set_back_may_mean_the_step() {
+        for (run, count) in [(HOUR / 2, 1), (2 * HOUR, 2)] {
+            let mut timeline = Timeline::unbroken(NOON + HOUR - run, NOON + HOUR);
+            timeline.advance(NOON + 400, Some(10));
+            let meanings = timeline.meanings(NOON);
+            assert!(meanings.contains(&(timeline.latest() - 400)) && meanings.len() == count);
+            assert_eq!(timeline.meanings(NOON - 1), [NOON - 1]);
+        }
     }
 
     #[test]

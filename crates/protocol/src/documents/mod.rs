@@ -99,7 +99,7 @@ pub use replacements::{
 };
 pub use samples::Sample;
 pub use segmenting::{Staged, needs_segments, stage_after};
-pub use segments::{Segments, ThinCopy, Unlisted, readable_base, text_beyond_damage};
+pub use segments::{Segments, ThinCopy, Unlisted, readable_base, text_beyond_damage, text_of_segments};
 pub use state::Documents;
 pub use thin::{has_many_deletes, seen_at, thin_copy_at};
 pub use transition::Transition;

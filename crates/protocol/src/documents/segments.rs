@@ -173,8 +173,13 @@ pub fn readable_base(store: &mut Store, doc: DocId) -> Document {
 
 /// The text of the sound segments that [`readable_base`] cannot place, since the root or an earlier one is damaged.
 pub fn text_beyond_damage(store: &mut Store, doc: DocId) -> Option<String> {
-    let (Segments { manifest, .. }, placed) = (Segments::load(store, doc).ok()?, readable_base(store, doc));
-    let placed = Version::from(placed.runs(0..placed.len()));
+    let placed = readable_base(store, doc);
+    text_of_segments(store, doc, placed.runs(0..placed.len()).into())
+}
+
+/// The text of a base's sound segments, in the order of its ids, but for what is `placed`.
+pub fn text_of_segments(store: &mut Store, doc: DocId, placed: Version) -> Option<String> {
+    let Segments { manifest, .. } = Segments::load(store, doc).ok()?;
     let sound = (0..manifest.count()).filter_map(|place| manifest.decode(store, place).ok());
     Some(Segment::text_of_all(sound, placed)).filter(|text| !text.is_empty())
 }

@@ -270,6 +270,7 @@ impl Replica {
             reports.report_own_written_off(env, documents, new.doc, &new.base.document, new.at.index, &new.purged.cut);
             if let Fetch::Replacement(_) = documents.catalog[new.doc].fetch {
                 reports.losses.report_difference(env, documents, new.doc);
+                self.homecoming.keep_differing(env, documents, new.doc, &new.base.document, &new.at.cut);
             }
         }
         let installed = new.install(env, documents)?;

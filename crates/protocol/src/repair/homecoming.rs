@@ -6,11 +6,15 @@
 //! One that comes later finds the text under [new ids](crate::retyped). It deletes there what it had deleted, and moves what it had
 //! added to its place.
 //!
+//! A reader may type nothing, so it hands what it has to a neighbour, which goes on as if it were the holder.
+//!
 //! Only text that is sure to have been written off goes back. Text that somebody may have deleted is only reported.
 
-use super::survivor::{Survivor, Work, ids_of, in_stretches, with_work};
+use super::differing::differing_lines;
+use super::survivor::{Survivor, Work, ids_of, in_stretches, taken_by, with_work};
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
+use crate::codec::Malformed;
 use crate::documents::{Documents, look_at};
 use crate::env::Env;
 use crate::identity::PeerId;
@@ -23,7 +27,7 @@ use crate::retyped::Retyped;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_rules::Rule;
-use driftline_text::{Document, Id, Renumbering, Span, Version, last_ids};
+use driftline_text::{Document, Id, Renumbering, Span, Version};
 use rand::Rng;
 use std::time::Duration;
 
@@ -35,6 +39,9 @@ const TOKEN_BITS: u64 = 0x5bd1_e995_9e37;
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// How long a peer holds back its own share for the text that another has won.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// A reader hands its text over again after this long, and then after twice as long each time, until it is claimed.
+const HAND_OVER_AGAIN_AFTER: Duration = Duration::from_secs(300);
+const MOST_DOUBLINGS: u32 = 8;
 
 /// A survivor, and how far it has got since this start.
 struct Waiting {
@@ -47,6 +54,8 @@ struct Waiting {
     next_look: Option<(Time, (Index, [Revision; 2]))>,
     /// Since when it has waited for others' shares.
     since: Option<Time>,
+    /// How often a reader has handed it over, and when it may again.
+    handed: (u32, Time),
 }
 
 /// The text that is yet to go back.
@@ -143,6 +152,66 @@ impl Homecoming {
         self.add(&mut env.store, survivor);
     }
 
+    /// Before `theirs`, a rival's copy with other text for the same edits, takes the document's place.
+    pub fn keep_differing(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        theirs: &Document,
+        at: &Version,
+    ) {
+        let identity = documents.identity(doc).clone();
+        let Some(ours) = documents.fleet_copy(env, doc).filter(|_| !is_hidden(&identity)) else { return };
+        let survivor = Survivor { nonce: env.rng.random(), ..differing_lines(&identity, &ours, theirs, at) };
+        if !survivor.missing.is_empty() {
+            self.add(&mut env.store, survivor);
+        }
+    }
+
+    /// For a reader: what to send to whom now. `takers` gives the neighbours that could take a document's text.
+    pub fn hand_over(
+        &mut self,
+        env: &mut Env,
+        documents: &Documents,
+        ledger: &Ledger,
+        takers: impl Fn(&str) -> Vec<PeerId>,
+    ) -> Vec<(PeerId, Vec<u8>)> {
+        let (roster, before, mut due) = (ledger.roster(), self.waiting.len(), Vec::new());
+        let Some(me) = documents.me().filter(|&me| before > 0 && roster.is_reader(me)) else { return due };
+        self.waiting.retain_mut(|Waiting { survivor, handed: (times, again_at), .. }| {
+            if env.now < *again_at || !is_ready(documents, &survivor.doc) {
+                return true;
+            }
+            let (readers, writers): (Vec<_>, Vec<_>) =
+                takers(&survivor.doc).into_iter().partition(|&it| roster.is_reader(it));
+            let best = if writers.is_empty() { &readers } else { &writers };
+            let Some(&taker) = best.iter().cycle().nth(*times as usize) else { return true };
+            // Once all is claimed, a writer still needs its deletes. Two readers would pass it to and fro for ever.
+            let is_open = !Shares::of(survivor, ledger, me).open.is_empty();
+            if is_open || !writers.is_empty() {
+                env.counts.bump("lost text handed over");
+                due.push((taker, survivor.to_bytes()));
+            }
+            (*again_at, *times) = (env.now + HAND_OVER_AGAIN_AFTER * (1 << MOST_DOUBLINGS.min(*times)), *times + 1);
+            is_open
+        });
+        if self.waiting.len() != before {
+            self.save(&mut env.store);
+        }
+        due
+    }
+
+    /// Takes on what a reader has handed over.
+    pub fn take_over(&mut self, env: &mut Env, documents: &Documents, bytes: &[u8]) -> Result<(), Malformed> {
+        let new = Survivor::from_bytes(bytes, &documents.progress.newest().cut)?;
+        let is_it = |it: &Survivor| (&it.doc, &it.runs, &it.missing) == (&new.doc, &new.runs, &new.missing);
+        if !self.waiting.iter().any(|it| is_it(&it.survivor)) {
+            self.add(&mut env.store, Survivor { nonce: env.rng.random(), ..new });
+        }
+        Ok(())
+    }
+
     /// Types what this peer has won, and notes that in the same commit.
     pub fn put_back(
         &mut self,
@@ -152,7 +221,8 @@ impl Homecoming {
         names: &Names,
         ledger: &Ledger,
     ) {
-        let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && ledger.roster().is_member(me)) else {
+        let may_type = |me| ledger.roster().is_member(me) && !ledger.roster().is_reader(me);
+        let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && may_type(me)) else {
             return;
         };
         let (mut has_changed, notes) = (false, names.closings().current(FORKS));
@@ -162,9 +232,7 @@ impl Homecoming {
                 (it.survivor.nonce, it.is_new, has_changed) = (env.rng.random(), true, true);
             }
             let (doc, claimed) = (&*it.survivor.doc, it.survivor.missing.len());
-            let can_write = documents.holding.selection().covers(doc)
-                && !names.closings().is_closed(doc)
-                && !ledger.roster().is_reader(me);
+            let can_write = documents.holding.selection().covers(doc) && !names.closings().is_closed(doc);
             if can_write && ![doc, notes].into_iter().all(|it| is_ready(documents, it)) {
                 return true;
             }
@@ -200,11 +268,6 @@ impl Homecoming {
 
 fn live(copy: &Document) -> Version {
     copy.runs(0..copy.len()).into()
-}
-
-/// Each of its streams, as far as that has got in this copy.
-fn taken_by(copy: &Document) -> Version {
-    last_ids(copy).map(|last| Span::new(last.stream, 0..last.counter + 1)).collect()
 }
 
 /// Any character among these that the fleet's copy here lacks was deleted. A cut also covers what was written off before.
@@ -260,7 +323,7 @@ impl Shares {
 
 impl Waiting {
     fn new(survivor: Survivor, is_new: bool) -> Waiting {
-        Waiting { survivor, is_new, open: Version::default(), next_look: None, since: None }
+        Waiting { survivor, is_new, open: Version::default(), next_look: None, since: None, handed: Default::default() }
     }
 
     /// Takes the next step, if one is due. Returns whether none is left.

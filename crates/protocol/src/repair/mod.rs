@@ -1,10 +1,11 @@
 //! Going on after data is lost: from this peer's disk (`startup`, `salvage`, `audit`), or from every disk in the fleet (`give_up`,
-//! `write_off`, `piece_together`), unless one turns up after all (`homecoming`).
+//! `write_off`, `piece_together`), unless one turns up after all (`homecoming`, `survivor`, `differing`).
 //!
 //! It guarantees that every change which can still be read is journalled, stranded or handed to the user as text, that no
 //! neighbour takes what is left for the whole, and that each loss is [reported](crate::reports::Losses).
 
 mod audit;
+mod differing;
 mod give_up;
 mod homecoming;
 mod piece_together;

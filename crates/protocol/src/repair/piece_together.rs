@@ -5,6 +5,7 @@
 //! that can be read, its own or a neighbour's, and adds every change of the cut that can be read. Only what is still
 //! missing then is lost.
 
+use super::survivor::taken_by;
 use crate::api::{Lost, Observation, Retained};
 use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
@@ -111,6 +112,9 @@ pub fn piece_together(
     let left_out = left_out.iter().map(Change::span).collect();
     reports.losses.note_doubt(&mut env.store, doc, &left_out);
     ids = ids.without(&left_out);
+    if level < own_at {
+        reports.losses.report_segments(env, documents, doc, Version::clone(&at.cut), [&copy]);
+    }
 
     copy.purge(&purged.cut);
     let installed = install_base(env, documents, doc, copy, checkpoint, &purged);
@@ -129,9 +133,4 @@ fn is_newer(root: &Document, other: &Document, at: &Checkpoint) -> bool {
     let taken = taken_by(root);
     // A delete that is purged may have left no id, and then shows only by the text that is gone.
     last_ids(root).any(|last| !at.cut.contains(last)) || !other.missing_from(root, |id| taken.contains(id)).is_empty()
-}
-
-/// Each stream that `copy` knows, as far as its last edit there.
-fn taken_by(copy: &Document) -> Version {
-    last_ids(copy).map(|last| Span::new(last.stream, 0..last.counter + 1)).collect()
 }

@@ -1,17 +1,23 @@
 //! One returning copy of a document whose text the fleet has lost: what of it to type, to delete and to move, and where.
 
-use crate::api::Rejection;
+use crate::api::{AbandonedCopy, Rejection};
 use crate::change::DocId;
+use crate::codec::Malformed;
 use crate::documents::{Documents, look_at};
 use crate::env::Env;
+use crate::naming::{is_hidden, is_valid_identity};
 use crate::recovery::{Recovery, delete_each};
 use crate::retyped::Retyped;
-use driftline_text::{Document, Id, Span, Splice, Version};
+use crate::store;
+use driftline_text::{Document, Id, Span, Splice, Version, last_ids};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+/// A neighbour's [`Survivor`] may name so many characters that no cut has: those of stranded changes.
+const MOST_UNCUT: u64 = 1 << 24;
+
 /// What one copy of a document had, and the fleet's lacks.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Survivor {
     pub doc: String,
     /// Of this peer's claims for it.
@@ -76,11 +82,35 @@ pub(super) fn with_work(fleets: &Document, old: &Document, added: &Version, dele
     runs
 }
 
+/// Each stream that `copy` knows, as far as its last edit there.
+pub(super) fn taken_by(copy: &Document) -> Version {
+    last_ids(copy).map(|last| Span::new(last.stream, 0..last.counter + 1)).collect()
+}
+
 fn position(now: &Document, id: Id) -> Option<usize> {
     now.stretches_of(id.into()).first().map(|it| it.start)
 }
 
 impl Survivor {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        store::encode(&(self, &self.work))
+    }
+
+    /// A neighbour's. Its ids are walked one by one, so they may not go far beyond the `cut`.
+    pub fn from_bytes(bytes: &[u8], cut: &Version) -> Result<Survivor, Malformed> {
+        let (it, work): (Survivor, Work) = postcard::from_bytes(bytes).map_err(|_| Malformed)?;
+        let count = |ids: &Version| ids.spans().fold(0, |sum: u64, it| sum.saturating_add(it.len));
+        let is_sound = |ids: &Vec<Span>| {
+            ids.iter().all(AbandonedCopy::is_run) && count(&Version::from(ids.clone()).without(cut)) <= MOST_UNCUT
+        };
+        let missing = Vec::from_iter(it.missing.iter().map(|&(ids, _)| ids));
+        let is_valid = is_valid_identity(&it.doc)
+            && !is_hidden(&it.doc)
+            && [&it.runs, &missing, &it.undeleted, &work.deleted, &work.added].into_iter().all(is_sound)
+            && count(&it.runs.clone().into()) == it.runs.iter().map(|it| it.len).sum::<u64>();
+        is_valid.then_some(Survivor { work, ..it }).ok_or(Malformed)
+    }
+
     pub fn missing_ids(&self) -> Version {
         Vec::from_iter(self.missing.iter().map(|&(ids, _)| ids)).into()
     }
@@ -217,4 +247,17 @@ impl Passage {
         let second = Passage { position: self.position + kept, deleted: self.deleted - kept, characters };
         (kept > 0 || !self.characters.is_empty()).then_some([Passage { deleted: kept, ..self }, second])
     }
+}
+
+#[test]
+fn a_neighbours_survivor_is_refused_unless_it_is_sane() {
+    let ids = |range| Span::new(driftline_text::StreamId(7), range);
+    let is_taken = |doc: &str, runs: &[Span]| {
+        let survivor = Survivor { doc: doc.into(), runs: runs.into(), ..Survivor::default() };
+        Survivor::from_bytes(&survivor.to_bytes(), &Version::from_iter([ids(0..9)])).is_ok()
+    };
+    assert!(is_taken("log", &[ids(5..12), ids(0..5)]));
+    assert!(!is_taken("", &[]) && !is_taken(crate::naming::NAMES, &[]));
+    assert!(!is_taken("log", &[ids(0..1 << 39)]) && !is_taken("log", &[ids(0..5), ids(4..9)]));
+    assert!(Survivor::from_bytes(&[0xff; 9], &Version::default()).is_err());
 }

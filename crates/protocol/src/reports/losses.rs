@@ -3,7 +3,7 @@
 use super::receipts::{Receipt, Receipts};
 use crate::api::{Loss, Lost};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Documents, journal, preview};
+use crate::documents::{Documents, journal, preview, text_of_segments};
 use crate::env::Env;
 use crate::first::First;
 use crate::store::{Kind, Slot, Store};
@@ -147,6 +147,10 @@ impl Losses {
             self.note_doubt(&mut env.store, doc, &ids);
         }
         self.report_written_off(env, documents.identity(doc), text);
+        if back.is_none() {
+            let kept = documents.progress.newest().cut.without(&ids);
+            self.report_segments(env, documents, doc, kept, copies.iter().chain([newer]));
+        }
         match back {
             Some(text) if text.is_empty() => {}
             Some(text) => self.report(env, Some(documents.identity(doc)), Lost::Undeleted(text)),
@@ -155,6 +159,20 @@ impl Losses {
             // Its own edits may have been in the part that it cannot read.
             None => self.report(env, Some(documents.identity(doc)), Lost::Unknown),
         }
+    }
+
+    /// Before a write-off replaces a damaged base: reports the text of its sound segments, but for what is `kept` or in the `copies`.
+    pub fn report_segments<'a>(
+        &mut self,
+        env: &mut Env,
+        documents: &Documents,
+        doc: DocId,
+        mut kept: Version,
+        copies: impl IntoIterator<Item = &'a Document>,
+    ) {
+        copies.into_iter().for_each(|copy| kept.merge(&copy.runs(0..copy.len()).into()));
+        let text = text_of_segments(&mut env.store, doc, kept);
+        self.report_written_off(env, documents.identity(doc), text.unwrap_or_default());
     }
 
     /// A write-off may have taken any of this document's edits among `ids`.

@@ -19,10 +19,20 @@ const PEERS: usize = 4;
 
 /// The base is the whole council, and the last two peers may share a site.
 fn fleet_of(rng: &mut SmallRng, documents: &[&str]) -> Fleet {
+    fleet_with_readers(rng, documents, PEERS)
+}
+
+/// The same, and those after the `founders` only read.
+fn fleet_with_readers(rng: &mut SmallRng, documents: &[&str], founders: usize) -> Fleet {
     let documents = documents.iter().map(|&name| (name.to_owned(), "0 ".to_owned())).collect();
     let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
-    let mut fleet = Fleet::new(Plan { documents, policy, ..Plan::new(&[0, 1, 2, rng.random_range(2..4)], "") });
+    let mut fleet =
+        Fleet::new(Plan { documents, policy, founders, ..Plan::new(&[0, 1, 2, rng.random_range(2..4)], "") });
     fleet.seat(BASE, &[BASE]);
+    for reader in founders..PEERS {
+        fleet.join_as_reader(reader, BASE);
+        fleet.settle();
+    }
     fleet
 }
 
@@ -160,12 +170,18 @@ pub fn drops(seed: u64) {
 
 /// The base loses its disk, and an operator writes the cut off while two ships that hold some of it are away.
 pub fn write_offs(seed: u64) {
+    write_offs_among(seed, PEERS);
+    write_offs_among(seed, SmallRng::seed_from_u64(seed.rotate_left(32)).random_range(2..PEERS));
+}
+
+/// The peers after the `writers` only read.
+fn write_offs_among(seed: u64, writers: usize) {
     const CAMP: usize = 1;
     let words = |fleet: &mut Fleet, peer| Vec::from_iter(fleet.text(peer).split_whitespace().map(String::from));
     let read = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().map(|it| it.index()));
     let rng = &mut SmallRng::seed_from_u64(seed);
     let corrections = &mut SmallRng::seed_from_u64(!seed);
-    let mut fleet = fleet_of(rng, &[Fleet::LOG]);
+    let mut fleet = fleet_with_readers(rng, &[Fleet::LOG], writers);
     fleet.stop(CAMP);
     // It is too long to reach the camp together with the ledger.
     let filler = String::from_iter((0..20_000).map(|_| rng.random_range('a'..='z')));
@@ -176,7 +192,7 @@ pub fn write_offs(seed: u64) {
         if word == leaves_at {
             fleet.stop(present.pop().expect("there are three"));
         }
-        let peer = *present.choose(rng).expect("not empty");
+        let peer = present.choose(rng).copied().filter(|&it| it < writers).unwrap_or(BASE);
         let gaps = Vec::from_iter(fleet.text(peer).match_indices(' ').map(|(at, _)| at + 1));
         let at = *gaps.choose(rng).expect("the first text has one");
         fleet.splice(peer, at..at, &format!("{word} "));
@@ -207,7 +223,7 @@ pub fn write_offs(seed: u64) {
         fleet.start(ship);
         for word in (1..9).map(|word| word.to_string()).filter(|_| corrections.random_bool(0.2)) {
             let found = fleet.read(ship, Fleet::LOG).and_then(|now| now.text.find(&format!(" {word} ")));
-            if let Some(at) = found {
+            if let Some(at) = found.filter(|_| ship < writers) {
                 let new = format!("{word}-by-{ship}");
                 fleet.splice(ship, at + 1..at + 3, &format!("{new} "));
                 due.retain(|it| *it != word);
@@ -215,7 +231,7 @@ pub fn write_offs(seed: u64) {
             }
         }
         fleet.heal();
-        for peer in [ship, CAMP].into_iter().filter(|_| rng.random()) {
+        for peer in [ship, CAMP].into_iter().filter(|&peer| rng.random() && peer < writers) {
             let word = format!("{ship}-{peer}");
             if fleet.read(peer, Fleet::LOG).is_some_and(|now| fleet.append_to(peer, &now, &format!("{word} "))) {
                 due.push(word);

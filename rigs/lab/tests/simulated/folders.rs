@@ -591,8 +591,8 @@ fn a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_on
     fleet.assert_promises_kept();
 }
 
-#[test]
-fn a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder() {
+/// The base has "Bo", and only the mate has "Cy".
+fn with_a_holder_beneath_a_shipmate_without_its_folder() -> Fleet {
     let (mut fleet, [gateway, mate]) = (fleet(&[0, 1, 1], &[1, 2]), [1, 2]);
     fleet.stop(gateway);
     fleet.choose_folders(mate, Some(&["ice", "crew"]));
@@ -618,6 +618,22 @@ fn a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folde
     fleet.run_for(Duration::from_secs(900));
     assert_eq!([BASE, mate].map(|peer| text(&mut fleet, peer, CREW).unwrap()), ["Bo", "Cy"]);
     assert!(fleet.waits(BASE, Work::Delivery).contains(&(Cause::CutLost, vec![mate])));
+    fleet
+}
+
+#[test]
+fn a_holder_beneath_a_shipmate_without_its_folder_puts_back_what_a_forced_write_off_took() {
+    let mut fleet = with_a_holder_beneath_a_shipmate_without_its_folder();
+    crate::homecoming::force_a_write_off(&mut fleet, BASE);
+    fleet.run_for(Duration::from_secs(3600));
+    assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Cy");
+    fleet.heal();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder() {
+    let mut fleet = with_a_holder_beneath_a_shipmate_without_its_folder();
     fleet.heal();
     fleet.run_for(Duration::from_secs(900));
     assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Cy");

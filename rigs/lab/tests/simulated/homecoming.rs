@@ -9,7 +9,7 @@ use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_rules::Rule;
 use std::time::Duration;
 
-fn force_a_write_off(fleet: &mut Fleet, operator: usize) {
+pub fn force_a_write_off(fleet: &mut Fleet, operator: usize) {
     for _ in 0..2 {
         if write_offs(fleet, operator) == Some(0) {
             fleet.agree(operator, Order::RestoreCouncil);
@@ -114,15 +114,53 @@ fn with_text_on_a_reader_alone() -> (Fleet, [usize; 2]) {
     lose_the_cut(&mut fleet, [base, hut, reader, camp]);
     force_a_write_off(&mut fleet, camp);
     fleet.start(reader);
-    fleet.settle();
     (fleet, [camp, reader])
 }
 
 #[test]
-fn known_issue_a_reader_only_reports_the_written_off_text_that_it_alone_has() {
+fn text_that_only_a_reader_has_comes_back() {
     let (mut fleet, [camp, reader]) = with_text_on_a_reader_alone();
-    assert!(format!("{:?}", fleet.losses(reader)).contains(&readings()));
-    assert_eq!(fleet.text(camp), "Log:");
+    fleet.settle();
+    assert!([camp, reader].iter().all(|&peer| fleet.text(peer) == format!("Log:{}", readings())));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_readers_text_comes_back_once_though_all_stop_as_it_is_handed_over() {
+    for millis in [0, 500, 2000, 10_000] {
+        let (mut fleet, [camp, _]) = with_text_on_a_reader_alone();
+        fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("lost text handed over"));
+        fleet.run_for(Duration::from_millis(millis));
+        (0..4).for_each(|peer| fleet.stop(peer));
+        (0..4).for_each(|peer| fleet.start(peer));
+        fleet.run_for(Duration::from_secs(3600));
+        assert_eq!(fleet.text(camp).replace(&readings(), "…"), "Log:…", "after {millis} ms");
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_readers_text_comes_back_through_another_reader() {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3, 3], "Set 40 psi.") });
+    let [base, hut, camp, gateway, reader] = [0, 1, 2, 3, 4];
+    fleet.seat(base, &[base, hut]);
+    [gateway, reader].into_iter().for_each(|peer| fleet.join_as_reader(peer, base));
+    fleet.settle();
+    [camp, gateway].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.append(base, &readings());
+    fleet.splice(base, 4..6, "55");
+    fleet.settle();
+    lose_the_cut(&mut fleet, [base, hut, reader, camp]);
+    force_a_write_off(&mut fleet, camp);
+    for ashore in [base, hut, camp] {
+        fleet.cut(ashore, reader);
+        fleet.cut(reader, ashore);
+    }
+    for peer in [gateway, reader] {
+        fleet.start(peer);
+        fleet.run_for(Duration::from_secs(1800));
+    }
+    assert_eq!(fleet.text(camp).replace(&readings(), "…"), "Set 55 psi.…");
 }
 
 /// The write-off's ids cover all that the camp lacks, though the base has kept the log, and has deleted that line.

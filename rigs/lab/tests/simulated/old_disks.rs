@@ -355,6 +355,21 @@ fn another_edit_under_an_id_that_went_with_the_disk_is_saved() {
     assert!(first != second && fleet.losses(ship).is_empty());
 }
 
+/// The script means a second entry. Its request is the very one that a retry would be, and meets the same disks.
+#[test]
+fn known_issue_a_new_bare_edit_with_the_id_and_text_of_a_lost_one_passes_for_its_retry() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    let backup = fleet.backup(ship);
+    let first = fleet.append_as(ship, "reading-1", FUEL);
+    fleet.settle();
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.append_as(ship, "reading-1", FUEL), first);
+    fleet.settle();
+    assert_eq!(fleet.text(base), format!("wind{FUEL}"));
+}
+
 #[test]
 fn two_copies_on_a_ship_each_get_their_stub_among_hundreds() {
     for minutes in [2, 180] {

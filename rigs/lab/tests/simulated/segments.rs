@@ -268,6 +268,36 @@ fn a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage() {
     assert!(fleet.losses(ada).iter().any(|it| it.what == Lost::Text(" Crevasse at 12 km.".into())));
 }
 
+/// The camp's base is older than the crevasse. The base pieces the log together from that, and the ship takes its copy.
+#[test]
+fn a_write_off_hands_back_the_text_of_the_segments_that_follow_the_damage() {
+    let (mut fleet, [base, ship, camp, away]) =
+        (Fleet::new(Plan { thresholds: THRESHOLDS, ..Plan::new(&[0, 1, 2, 3], "Log.") }), [0, 1, 2, 3]);
+    fleet.seat(base, &[base]);
+    fleet.stop(away);
+    fleet.isolate(&[camp]);
+    churn(&mut fleet, 5);
+    fleet.append(base, " Crevasse at 12 km.");
+    churn(&mut fleet, 10);
+    [base, ship].into_iter().for_each(|peer| fleet.stop(peer));
+    for peer in [base, ship] {
+        let root = Kind::Base.slot(fleet.number_on_disk(peer, Fleet::LOG));
+        assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(root)]));
+        fleet.start(peer);
+        fleet.read(peer, Fleet::LOG);
+    }
+    fleet.heal();
+    fleet.settle();
+    crate::homecoming::force_a_write_off(&mut fleet, base);
+    for peer in [base, ship] {
+        let losses = fleet.losses(peer);
+        assert!(
+            losses.iter().any(|it| matches!(&it.what, Lost::Text(text) if text.contains(" Crevasse at 12 km."))),
+            "{peer}: {losses:?}"
+        );
+    }
+}
+
 #[test]
 #[should_panic(expected = "all its markers were loaded")]
 fn known_issue_a_removed_ship_comes_home_without_loading_all_the_markers() {

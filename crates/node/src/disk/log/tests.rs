@@ -142,3 +142,29 @@ fn the_same_harm_to_both_files_is_never_taken_for_a_torn_commit() {
         assert!(found.is_damaged() && found.contents().frames.iter().any(|byte| ![1, 2].contains(byte)), "page {at}");
     }
 }
+
+/// So a reader that reported these would also report power cuts that have lost nothing.
+#[test]
+fn two_harms_to_the_last_commit_go_unreported_only_if_a_power_cut_leaves_the_same_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, mut stamp, mut unreported) = (folder.path().join("log"), Stamp::default(), 0);
+    for len in [10, 5000] {
+        Log::create(&path, 1, &[1; 5000], stamp).unwrap();
+        let (mut log, before) = (Log::open(&path, &read(&files(&path)), stamp.next()).unwrap(), files(&path));
+        log.append(&vec![2; len]);
+        log.commit(stamp.next()).unwrap();
+        let after = files(&path);
+        let torn = power_cuts(&before, &after, &mut SmallRng::seed_from_u64(0));
+        let twice_harmed = harms(&after, &before).into_iter().flat_map(|once| harms(&once, &before));
+        for mut harmed in twice_harmed {
+            let found = read(&harmed);
+            if found.contents() != read(&after).contents() && found.end != End::Loss {
+                unreported += 1;
+                harmed.iter_mut().for_each(|file| file.resize(after[0].len(), ZEROS));
+                // One harm may follow a power cut, and must cost no report.
+                assert!(torn.iter().any(|cut| (0..2).any(|file| cut[file] == harmed[file])));
+            }
+        }
+    }
+    assert!(unreported > 0);
+}

@@ -258,6 +258,27 @@ fn an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it() {
 }
 
 #[test]
+fn a_table_one_flush_behind_is_a_loss_just_after_the_next_has_emptied_its_log() {
+    let (_folder, data, _) = stored();
+    let table = || [BLOBS, "blobs.parity"].map(|file| (data.join(file), fs::read(data.join(file)).unwrap()));
+    let (old, mut store) = (table(), open_store(&data));
+    store.put(Kind::Base.slot(0), &vec![7; 7 << 20]);
+    store.commit().unwrap();
+    drop(store);
+    let mut disk = FileDisk::open(&data).unwrap();
+    disk.choose_log(0);
+    let flushed = disk.read_log().unwrap();
+    assert!(flushed.frames.len() > 7 << 20);
+    disk.empty_log(flushed.generation.unwrap() + 2).unwrap();
+    drop(disk);
+    let at_the_crash = Backup::of(&data);
+    assert_eq!(open_store(&data).loss(), None);
+    at_the_crash.put_back();
+    old.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    assert_eq!(open_store(&data).loss(), Some(StoreLoss::Commit));
+}
+
+#[test]
 fn an_old_table_among_new_files_is_a_loss_until_the_next_commit() {
     let (_folder, data, _) = stored();
     let flush = |bytes: &[u8]| {

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 const VM: usize = 2;
 const MINUTE: Duration = Duration::from_secs(60);
+const BOTH_LINES: &str = "ice Day 2. SHUT\nice Day 2. OPEN";
 
 impl Site {
     fn ask(&mut self, peer: usize, request: Request) {
@@ -154,13 +155,13 @@ fn losses(site: &mut Site) -> [Vec<Lost>; 3] {
 }
 
 #[test]
-fn after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss() {
+fn after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_puts_its_own_line_back() {
     let mut site = reverted_without_proof(VM);
     site.run_for(5 * MINUTE);
-    assert_eq!(site.agreed("log"), "ice Day 2. OPEN");
+    assert_eq!(site.agreed("log"), BOTH_LINES);
     assert_eq!(losses(&mut site), [vec![], vec![], vec![Lost::Differed("ice Day 2. SHUT".into())]]);
     site.append(VM, "log", " again");
-    assert_eq!(site.agreed("log"), "ice Day 2. OPEN again");
+    assert_eq!(site.agreed("log"), format!("{BOTH_LINES} again"));
 }
 
 #[test]
@@ -173,7 +174,7 @@ fn a_difference_is_found_though_other_documents_have_come_to_rest_since() {
         site.run_for(MINUTE);
     }
     site.run_for(25 * MINUTE);
-    assert_eq!(site.text_of(VM, "log"), "ice Day 2. OPEN");
+    assert_eq!(site.text_of(VM, "log"), BOTH_LINES);
 }
 
 #[test]
@@ -187,7 +188,7 @@ fn if_no_second_peer_agrees_with_either_text_both_report_and_keep_their_own_unti
     assert_eq!(losses(&mut site), [vec![Lost::Differed(open.into())], vec![], vec![Lost::Differed(shut.into())]]);
     site.absent.clear();
     site.run_for(30 * MINUTE);
-    assert_eq!(site.agreed("log"), open);
+    assert_eq!(site.agreed("log"), BOTH_LINES);
 }
 
 /// The first life has used as many ids, and more bytes.
@@ -466,4 +467,22 @@ fn random_lives_lose_no_text_and_end_alike() {
             assert!(count == 1 || count == 2 && may_stand_twice, "seed {seed} has {count} of {letter} in {text}");
         }
     }
+}
+
+#[test]
+fn after_a_revert_that_nothing_proves_only_the_lines_that_differ_stand_twice() {
+    let before = |site: &mut Site| {
+        site.append(VM, "log", "\nSet 40 psi.\nShut the door.\n");
+        site.run_for(2 * MINUTE);
+    };
+    let first_life = |site: &mut Site| {
+        site.patch(VM, 8, 2, "55");
+        site.run_for(Duration::from_millis(500));
+    };
+    let mut site = Site::reverted(0, VM, before, first_life);
+    site.forget_links(VM);
+    site.peers.iter_mut().for_each(|peer| peer.replica.documents.streams_mut().heard = Default::default());
+    site.patch(VM, 8, 2, "50");
+    site.run_for(10 * MINUTE);
+    assert_eq!(site.agreed("log"), "ice\nSet 50 psi.\nSet 55 psi.\nShut the door.\n");
 }

@@ -35,7 +35,7 @@ In each, two histories leave the same bytes, and would need different answers.
 |---|---|---|---|
 | [The only voter's original folder comes back](bugs/original-folder-comes-back.md) | Its copy lay in a drawer, or ran and admitted a ship that is now away. | The fork is named, and each side keeps its edits. | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | A restoration misses a newcomer | Nobody joined after the newest ledger in reach, or somebody did and is away. | The same. | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
-| A revert with memory leaves no sign | The next ids are unused, or the other life has used them. | The difference is found when the document rests, and both texts are kept. | `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss` |
+| A revert with memory leaves no sign | The next ids are unused, or the other life has used them. | The difference is found when the document rests, and both texts are kept. | `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_puts_its_own_line_back` |
 | An old disk has nobody current in reach | It was only restarted, or was rolled back. | It answers as unconfirmed. | `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` |
 | [Every copy of an edit is destroyed](bugs/passages-change-order-after-damage.md) | It was typed at one place, or at another. | The loss is reported, and that the order is a guess. | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 

@@ -20,7 +20,7 @@ A **rule** is in `crates/rules`, and its test fails when that rule is dropped. A
 | A document that is given up | `repair/give_up.rs` | An operator asked, and the council agreed. Every peer reports its text. | | `a_peer_that_turns_up_with_a_document_that_was_given_up_agrees_and_keeps_its_text` |
 | A revoked peer's edits | `recovery/withdraw.rs` | The council revoked it, and no cut has them. They are reported. | `RevokedEditsDie` | `a_revoked_peer_gets_its_edits_back_with_their_text` |
 | Stranded changes and their old copy | `recovery/reissue.rs` | The journal has them again in the same commit, or their text is reported. | | `only_a_release_or_a_give_up_lets_go_of_stranded_changes` |
-| A text that differs from a neighbour's | `Replica::install` | None: nobody can know which is right. It is reported whole. | | `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss` |
+| A text that differs from a neighbour's | `Replica::install` | None: nobody can know which is right. It is reported whole. | | `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_puts_its_own_line_back` |
 | A reverted peer's changes | `recovery/revert.rs` | The fleet has the same text under the same ids, and no stub speaks against it. Two lives that write the same line pass for one. | | `a_revert_that_leaves_no_sign_keeps_both_texts` |
 | One of two equal settlements or restores | `seals/copies.rs` | Their seals show that neither author had the other, and the other stands untouched. A person who deletes that one has the spare typed anew. | | `a_restore_deletes_no_typing_that_reads_like_its_own`, `one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other` |
 | Part of a text that another has put back | `repair/survivor.rs` | This peer's copy had deleted the very characters that it stands for. | | `one_holders_corrections_stand_whichever_puts_the_text_back` |

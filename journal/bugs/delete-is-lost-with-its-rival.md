@@ -1,9 +1,9 @@
 # A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told
 
 - Class: lost
-- State: partly mended
+- State: cannot be mended
 - Found by: the fuzzer
-- Cases: none
+- Cases: `last_copies.py only_a_retired_laptop_has_the_delete`
 - Test: `a_delete_that_was_already_gone_is_not_lost_with_its_rival` and `a_retired_authors_delete_is_not_lost_with_its_rival` in `rigs/lab/tests/simulated/returns.rs`
 
 **How it showed.** Fuzz seed 400409692, once a remnant could pass a damaged peer. A removed ship and the shore had deleted the same words. The ship came home. Then every base that had the shore's delete was damaged,
@@ -39,3 +39,6 @@ By reading alone, the list also leaves out text that an earlier write-off had pu
 `a_destroyed_delete_that_needed_no_claim_is_reported_lost_with_its_rival` demands only the report. 
 An operator can now take that laptop's word, by `bring-home`: `a_destroyed_delete_comes_home_from_its_retired_authors_folder`. No peer may do so unasked, since retiring promises that the key changes nothing more.
 `known_issue_a_destroyed_delete_of_a_retired_author_is_not_made_again_unasked` shows that.
+
+**Why no program can mend the rest.** The members have only the delete's id, in a cut. A retired laptop that names its targets may be telling the truth, or its new owner may have chosen them, and the members see the same bytes.
+A signature would not help, since that owner has the key, and a hash of each edit would be destroyed with the edit. To believe it would let any retired key delete any text after a write-off. So a person must vouch for the folder.

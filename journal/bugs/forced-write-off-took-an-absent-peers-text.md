@@ -1,9 +1,9 @@
 # A forced write-off took text that an absent peer still had
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: an independent reading of the limits
-- Cases: `known.py forced_write_off_takes_an_absent_members_text`
+- Cases: `known.py forced_write_off_takes_an_absent_members_text`, `last_copies.py only_a_reader_has_the_text`
 - Test: `a_replacement_and_a_whole_document_come_back` and the others in `rigs/lab/tests/simulated/homecoming.rs`
 
 **How it showed.** The voters lose a cut, and an operator will not wait for a ship that has it. When the ship returns, the text leaves its document too, and is only a loss report.
@@ -13,8 +13,13 @@ The same went for a laptop that reached only a shipmate with fewer folders.
 
 **Fix.** The ship [puts the text back](../putting-text-back.md), once. That entry has the costs.
 
-**What is left.** The text is still only reported by a reader, by a retired peer and by one whose own copy is damaged. So it is by a removed peer that cleanup has passed, if the leader
-kept some of the ids and nothing shows which: to put that back could undo somebody's delete.
+**A reader** may make no edit, so at first it only reported the text. Now it hands the text to a neighbour that may write, through other readers if need be, and that one puts it back.
+`fuzz --deletions` plays each write-off a second time with readers as the holders. It costs one new message, which has all the lost text of a document, and goes again at doubling intervals until a claim shows in the ledger.
 
-A reader may make no edit, and its written-off ids can never be issued again: `known_issue_a_reader_only_reports_the_written_off_text_that_it_alone_has`. To pass its text to a writer would take a new message, which has not been tried.
-`bring-home` takes a retired peer's folder.
+**Where a report is all that is right.** In each of these, another history leaves the holder the same bytes, and there the text must stay out.
+
+| Holder | The other history |
+|---|---|
+| Its own copy is damaged | The part that cannot be read has deleted that text. |
+| It was removed and cleanup has passed it, and the leader kept some of the ids | The text was kept, deleted by a person, and purged. The rule `PutBackOnProof` shows it. |
+| It is retired | Whoever bought the laptop has made the text up. An operator can take its word, by `bring-home`. |

@@ -13,5 +13,7 @@
 from one in which both began the log, and the shore then renamed it, where the ship's text is meant to follow.
 `a_rename_leaves_the_same_edits_whether_a_ship_began_its_document_before_or_after_it` plays both, and each peer holds the same ids and texts. So whatever a peer does is wrong in one of them, unless it trusts two laptops' clocks.
 
-**What was considered, and not built.** A rename could name the first texts that it has seen, and the author of any other could move its text to a new document. But edits that shipmates
-made to that text meanwhile, its history and its receipts would stay behind, and the move deletes text by itself. No fix has been tried.
+**Tried.** To part the two always would be right often enough. A rename could name the first texts that it has seen, and the author of any other could move its text to a new document.
+`to_move_a_ships_text_out_of_a_renamed_document_strands_a_shipmates_correction` plays that move by a client's edits. A shipmate that is shut has made "Depth 12 m" into "Depth 3 m".
+Without the move the fleet reads 3. With it the new document reads 12 for good, and a stray "3" stands in the manual. A marked conflict would become a wrong figure, so it was not built.
+To let such edits follow would take a change that names one document and lands in another.

@@ -17,7 +17,7 @@ To doubt every rebuilt table would have brought back [the lone voter's wait](reb
 
 **Cost.** Some 20 bytes for each value, in the table and in each flush that changes it, and a hash of what is written. The format of the files is 7.
 
-**What is left.** A header that is one commit behind looks like a crash, and only the logs can show otherwise. That they do, but for the moment between a flush's emptying of a log and its first write.
+**What is left.** A header that is one commit behind looks like a crash, and only the logs can show otherwise. They do, since even an empty log names its generation: `a_table_one_flush_behind_is_a_loss_just_after_the_next_has_emptied_its_log`.
 In a value that is partly old and also damaged, the sound entries before the hole are believed, and the hole is reported.
 
 **Independent reading.** A real peer that was cut off, with 240 unsent edits over eight starts, lost its parity and had one to four pages or sectors zeroed or put back to an earlier day.

@@ -3,7 +3,7 @@
 - Class: promise
 - State: mended
 - Found by: an independent reading of the limits
-- Cases: none
+- Cases: `last_copies.py only_camps_are_left`
 - Test: `a_camp_restores_the_council_and_a_new_base_gets_every_folder_that_a_camp_had`, and the two after it in `rigs/lab/tests/simulated/dropping.rs`
 
 **How it showed.** The only full peer is lost with its key. A camp's `restore-council` was refused. The camps kept their text, but nobody could join, and cleanup had stopped.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `snapshot_with_memory`
-- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_neighbours_sample_proves_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss` in `crates/protocol/src/peer/tests/reverts.rs`
+- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_neighbours_sample_proves_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_puts_its_own_line_back` in `crates/protocol/src/peer/tests/reverts.rs`
 
 **How it showed.** After a revert, "Valve SHUT" was saved under the ids that "Valve OPEN" had. It vanished, or the texts differed for good. With that prevented, the case
 still failed 2 runs of 41: the reverted peer said that all were in contact, and nothing passed either way.
@@ -34,3 +34,7 @@ A kill after the proof lost nothing, twice on real peers and at 40 moments in `a
 **A later reading.** The samples took no sound peer for reverted, in 176 random faults on real peers that were typing. A process that was put back after one append kept both texts, as it did before the samples.
 
 **The cure.** We were wrong that a hash needs the markers: the live text and its ids will do. Neighbours [compare those](../old-disks-without-guessing.md). The ids can still be used twice, but the odd peer then takes the others' text, and gets its own as a loss.
+
+**Its lines go back.** A loss report is not the document. So the odd peer now types again each line with a character that the other copy is sure never to have had (`repair/differing.rs`).
+Whole lines, since nothing shows where the lives parted, and "50" beside "55" would read "5055". The rest of such a line then stands twice.
+A character that the other copy merely lacks stays in the report: the other life may have deleted it, or may have used its id for something else, and after cleanup both leave the same copy.

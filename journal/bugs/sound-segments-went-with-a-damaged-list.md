@@ -3,6 +3,7 @@
 - Class: lost
 - State: mended
 - Found by: an audit, by reading
+- Cases: `last_copies.py segments_outlast_their_list`
 - Test: `the_text_of_segments_whose_list_is_lost_is_handed_back` in `rigs/lab/tests/simulated/segments.rs`, and `segments_stay_while_a_list_cannot_be_read`
 
 **How it showed.** Text that was compacted while a member was away lies in segments. With both copies of their list damaged, a start deleted them, and no salvage had that text.

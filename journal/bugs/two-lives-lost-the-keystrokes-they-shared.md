@@ -1,7 +1,7 @@
 # After a revert with memory, keystrokes that both lives had in common hid what only one had typed
 
 - Class: lost
-- State: partly mended
+- State: cannot be mended
 - Found by: an independent tester of the old-disk fixes
 - Cases: none
 - Test: `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` in `crates/protocol/src/peer/tests/reverts.rs`
@@ -21,3 +21,8 @@ The unfinished line has the test `known_issue_an_unfinished_line_from_just_befor
 **Independent reading.** On real peers and in the protocol's tests. An edit [was still lost](append-passed-for-the-start-of-another.md) if the other life's began with it.
 
 **Reopened.** What "Cost" names is still wrong. An unfinished line from just before the snapshot stands twice, against T2, and two lives that write the same line at one place keep only one.
+
+**Why no program can mend the rest.** A machine that is reverted with its memory and clocks, and then given the same keys, makes the very changes that it made before: the same ids, anchors and text.
+So the fleet's copy and its own are alike whether a line was typed once before the snapshot, or once in each life. One history needs the line once, and the other twice.
+Both answers were built. To count such keystrokes once lost "Torque 1", as above. To count them twice doubles an unfinished line, which is what it does.
+Only fresh random bytes with every keystroke would tell them apart, and those do not fit in the four bytes that an edit may cost on a link.

@@ -19,3 +19,7 @@ The write-off waits until all have said so for 30 s. Full peers are asked too, s
 
 **Reopened.** The loss is mended, but the wait under "What it costs" breaks F1 and S2: all are in contact, and the fleet needs a person. The last of the tests above demands that wait.
 After `restore-council`, the holder [puts its text back](forced-write-off-took-an-absent-peers-text.md).
+`a_holder_beneath_a_shipmate_without_its_folder_puts_back_what_a_forced_write_off_took` shows that.
+
+So the wait could end by itself, as the operator's order ends it. But a holder puts back only text. Its plain deletes and renames stay undone, as
+`a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` shows, so a fleet would undo saved edits that a sound member in contact has. The wait is the lesser fault.

@@ -69,10 +69,9 @@ def text_in_a_segment(peer):
     paste = compacted_paste(peer)
     for end in range(190_000, 30_000, -4000):
         peer.edit("log", *([at, 5, ""] for at in range(end, end - 4000, -8)))
+    later = compacted_paste(peer)
     compacted_paste(peer)
-    peer.write("log", line := f"Crevasse at {os.urandom(8).hex()}.")
-    compacted_paste(peer)
-    return paste[1000:1016], line
+    return paste[1000:1016], later
 
 
 def segments_outlast_their_root(is_damaged=True):

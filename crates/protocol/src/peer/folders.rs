@@ -114,7 +114,10 @@ fn drain(peer: &mut Peer) {
         let member = peer.council.ledger().zip(link.neighbour).and_then(|(ledger, id)| ledger.roster().get(id));
         member.is_some_and(|it| !it.holds_all()) && !is_voter(peer, link.neighbour)
     };
-    let obstacle = parent.filter(|link| on_link::cannot_take_all(link, may_be_joining(link))).map(Link::id);
+    // Nor has it anything of a document for whose first base it waits too.
+    let has = |doc| documents.catalog[doc].exists() && !documents.is_first_base_awaited(doc);
+    let obstacle =
+        parent.filter(|link| on_link::cannot_take_all(link, |doc| may_be_joining(link) && has(doc))).map(Link::id);
     let is_drained = obstacle.is_none() && parent.is_none_or(Link::is_idle);
     peer.council.answer_if_drained(is_drained);
     peer.folders.detour_at.take_if(|at| is_drained || now >= *at + DETOUR_EVERY);

@@ -51,9 +51,11 @@ pub fn is_owed(link: &Link, doc: DocId, network: &Network) -> bool {
     link.freshness(network).is_some() && link.feed.as_ref().is_some_and(|feed| feed.owed.contains_key(&doc))
 }
 
-/// Whether the neighbour lacks some of this peer's folders. Or it `may_be_joining` them, and waits for a base.
-pub fn cannot_take_all(link: &Link, may_be_joining: bool) -> bool {
-    link.feed.as_ref().is_some_and(|feed| feed.overlap.they_lack_ours || may_be_joining && !feed.theirs.lost.is_empty())
+/// Whether the neighbour lacks some of this peer's folders, or waits for the base of a document that `matters`.
+pub fn cannot_take_all(link: &Link, matters: impl Fn(DocId) -> bool) -> bool {
+    link.feed
+        .as_ref()
+        .is_some_and(|feed| feed.overlap.they_lack_ours || feed.theirs.lost.keys().any(|&doc| matters(doc)))
 }
 
 pub(super) fn hear_sought(link: &mut Link, sought: Option<Selection>, held: Index) {

@@ -4,6 +4,7 @@ use super::Fleet;
 use crate::host::check_chapter;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Request;
+use driftline_protocol::ledger::Closings;
 use driftline_protocol::naming::unpinned;
 
 impl Fleet {
@@ -31,7 +32,12 @@ impl Fleet {
     pub fn erase_history(&mut self, peer: usize, doc: &str) -> bool {
         self.poll_for_input(peer);
         self.say(format_args!("{peer} is asked to erase the history of {doc:?}"));
-        self.setup.fleet_record.note_erasure(unpinned(doc).unwrap_or(doc));
+        // A successor can begin under another name than the document whose place it takes.
+        let mut closings = Closings::default();
+        self.inspect(peer, |it| it.ledger().map(|ledger| closings.read(ledger)));
+        let current = closings.current(unpinned(doc).unwrap_or(doc));
+        let covered = closings.forebears(current).map(|(closed, _)| &**closed).chain([current]);
+        covered.for_each(|identity| self.setup.fleet_record.note_erasure(identity));
         matches!(self.call(peer, [&Request::EraseHistory { doc: doc.into() }]), Some([Ok(_)]))
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct Told {
     masked: BTreeSet<Id>,
     /// What those that last said `absent` had said before.
     before_absent: BTreeMap<Id, Verdict>,
+    /// The conflicts that looks had to find in those that then said `refused`, perhaps within the same poll.
+    behind_a_refusal: BTreeMap<Id, Vec<Verdict>>,
     has_damaged_records: bool,
     /// The edits from before damage to its receipts, cases or reports.
     unprovable: Version,
@@ -173,7 +175,11 @@ impl Fleet {
         }
         told.has_damaged_records &= !has_started;
         (told.digest, told.starts) = (digest, host.starts());
-        for (is_provisional, report) in reports.into_iter().filter(|(_, it)| it.outcome != Outcome::Refused) {
+        for (is_provisional, report) in reports {
+            if report.outcome == Outcome::Refused {
+                self.note_behind_a_refusal(peer, &report, outputs);
+                continue;
+            }
             let says = (report.outcome, report.moved_by);
             // The verdict from before is kept, and must be what it says when the folder is back.
             if self.is_out_of_sight(peer, &report) {
@@ -198,6 +204,16 @@ impl Fleet {
                 self.machines[peer].host.record.fail(self.now, format!("should report {due:?}, and has {report:?}"));
             }
         }
+    }
+
+    fn note_behind_a_refusal(&mut self, peer: usize, report: &Report, outputs: &[Output]) {
+        let looks = self.facts(peer, &report.doc, outputs, &|_| true);
+        let Some(made) = self.edits.0.get(report.doc.as_str()).and_then(|all| all.get(&report.ids.start)) else {
+            return;
+        };
+        let seen = looks.iter().filter(|it| !it.is_last && it.held.covers(made.ids)).map(|it| it.verdict(made));
+        let conflicts = seen.filter(|it| matches!(it.0, Outcome::Moved | Outcome::AlreadyGone));
+        self.machines[peer].told.behind_a_refusal.entry(report.ids.start).or_default().extend(conflicts);
     }
 
     /// Whether the peer has read of a write-off that covers the edit, and lacks the folder that would show what became of it.
@@ -271,6 +287,7 @@ impl Fleet {
         // What an earlier look saw stands, if the evidence has gone since.
         if due.contains(&UNCHECKED) {
             due.extend(earlier);
+            due.extend(self.machines[peer].told.behind_a_refusal.get(&report.ids.start).into_iter().flatten());
         }
         due
     }

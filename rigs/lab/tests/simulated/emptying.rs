@@ -150,6 +150,37 @@ fn a_rename_leaves_the_same_edits_whether_a_ship_began_its_document_before_or_af
     assert_eq!(histories[0], histories[1]);
 }
 
+/// The ship does by hand what a peer would have to do by itself, to part the two documents.
+#[test]
+fn to_move_a_ships_text_out_of_a_renamed_document_strands_a_shipmates_correction() {
+    for is_moved in [false, true] {
+        let mut fleet = at_sea("Day 1.");
+        write(&mut fleet, BASE, "draft", "Prime the pump.");
+        rename(&mut fleet, BASE, "draft", "manual");
+        write(&mut fleet, SHIP, "draft", "Depth 12 m.");
+        fleet.settle();
+        let replace = |fleet: &mut Fleet, peer, doc, old: &str, new: &str| {
+            let now = fleet.read(peer, doc).unwrap();
+            let position = now.text.find(old).unwrap();
+            fleet.edit(peer, &now, vec![driftline_text::Splice { position, deleted: old.len(), inserted: new.into() }]);
+        };
+        fleet.stop(SHIP);
+        replace(&mut fleet, MATE, "draft", "12", "3");
+        fleet.settle();
+        fleet.stop(MATE);
+        fleet.start(SHIP);
+        meet(&mut fleet);
+        if is_moved {
+            replace(&mut fleet, SHIP, "draft", "Depth 12 m.", "");
+            write(&mut fleet, SHIP, "soundings", "Depth 12 m.");
+        }
+        fleet.start(MATE);
+        meet(&mut fleet);
+        let all = list(&mut fleet, BASE).join("\n");
+        assert_eq!([all.contains("Depth 12 m."), all.contains("Depth 3 m.")], [is_moved, !is_moved], "{all}");
+    }
+}
+
 /// It should list two documents.
 #[test]
 fn known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile() {

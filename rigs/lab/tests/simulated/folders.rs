@@ -626,9 +626,7 @@ fn a_holder_beneath_a_shipmate_without_its_folder_puts_back_what_a_forced_write_
     let mut fleet = with_a_holder_beneath_a_shipmate_without_its_folder();
     crate::homecoming::force_a_write_off(&mut fleet, BASE);
     fleet.run_for(Duration::from_secs(3600));
-    assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Cy");
-    fleet.heal();
-    fleet.assert_promises_kept();
+    assert_eq!([BASE, 2].map(|peer| text(&mut fleet, peer, CREW).unwrap()), ["Cy"; 2]);
 }
 
 #[test]

@@ -7,15 +7,17 @@
 //! The fleet [notes](crate::retyped) which new ids stand for which old ones. So an edit comes home once, however many
 //! laptops of that side had it, and does not come back after someone has deleted it, on either side.
 
-use crate::api::{AbandonedCopy, Brought, Rejection};
+use crate::api::{AbandonedCopy, Brought, Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
-use crate::ledger::{Ledger, Standing};
+use crate::ledger::{Extent, Ledger, Standing, WriteOff};
+use crate::naming::hash_of;
 use crate::recovery::Recovery;
 use crate::retyped::Retyped;
-use driftline_text::{Document, Span, Splice, Version};
+use driftline_text::{Document, Span, Splice, Version, last_ids};
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 
 /// Longer text is made in several changes, each of which any peer takes.
 const MOST_CHARS: u64 = 1 << 16;
@@ -93,17 +95,26 @@ fn is_retyped(deleted: &str, inserted: &str) -> bool {
 }
 
 /// Ids cannot tell a person's delete from an emptying, nor new text from what a restore has typed again. So this holds back the
-/// `steps` that may be either, and would undo work on this side. `runs` are the other side's.
-fn hold_back(steps: &mut [Step], ours: &Document, runs: &[Span], copy: &AbandonedCopy, is_changed_here: bool) {
+/// `steps` that may be either, and would undo work on this side. `runs` are the other side's. It also holds back text that is
+/// `maybe_deleted` here, after a write-off that kept it.
+fn hold_back(
+    steps: &mut [Step],
+    ours: &Document,
+    runs: &[Span],
+    copy: &AbandonedCopy,
+    is_changed_here: bool,
+    maybe_deleted: &Version,
+) {
     let mut shared = Vec::from_iter(runs.iter().flat_map(|&ids| ours.stretches_of(ids)).map(|it| it.start));
     shared.sort_unstable();
     let gap_of = |step: &Step| shared.partition_point(|&start| start < step.position);
     for gap in steps.chunk_by_mut(|one, next| gap_of(one) == gap_of(next)) {
         let deleted = Vec::from_iter(gap.iter().map(|it| &*it.what.deleted)).join(" ");
         let is_retyped = is_retyped(&deleted, &String::from_iter(gap.iter().map(|it| &*it.what.inserted)));
+        let is_in_doubt = gap.iter().flat_map(|it| &it.old_ids).any(|&ids| maybe_deleted.touches(ids));
         for Step { what, .. } in gap {
             let may_be_an_emptying = shared.is_empty() && copy.was_filed && what.inserted.is_empty();
-            what.is_held_back = if is_retyped { is_changed_here } else { may_be_an_emptying };
+            what.is_held_back = is_in_doubt || if is_retyped { is_changed_here } else { may_be_an_emptying };
         }
     }
 }
@@ -118,11 +129,17 @@ fn plan(
 ) -> Result<Plan, Rejection> {
     let retyped = Retyped::read(env, documents, notes, &documents.identity(doc).clone())?;
     let runs = retyped.translate(copy.runs.iter().copied());
-    let had = Version::from(retyped.translate(copy.had.spans()));
-    // Ids that were written off stay in the cut, though nobody has deleted their text.
+    // A write-off that both sides have been through has taken the same from both.
     let write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index);
-    let mut known = write_offs.iter().fold(documents.shown_ids(doc), |known, it| known.without(&it.ids));
-    let theirs = copy.had.without(&known);
+    let is_same = |ours: &WriteOff, (index, ids): &(Index, Version)| ours.index == *index && ours.ids == *ids;
+    let only_there = copy.write_offs.iter().filter(|theirs| !write_offs.iter().any(|ours| is_same(ours, theirs)));
+    let shown_there = only_there.fold(copy.had.clone(), |had, (_, ids)| had.without(ids));
+    let had = Version::from(retyped.translate(shown_there.spans()));
+    // Ids that were written off stay in the cut, though nobody has deleted their text.
+    let only_here = write_offs.iter().filter(|ours| !copy.write_offs.iter().any(|theirs| is_same(ours, theirs)));
+    let mut known = only_here.clone().fold(documents.shown_ids(doc), |known, it| known.without(&it.ids));
+    let doubtful = Version::from_iter(only_here.filter(|it| it.extent != Extent::All).flat_map(|it| it.ids.spans()));
+    let theirs = shown_there.without(&known);
     known.merge(&retyped.settled());
     known.merge(&copy.text_by(ledger, |standing| standing == Standing::Revoked));
     let meta = &documents.catalog[doc];
@@ -133,7 +150,8 @@ fn plan(
     let (mut steps, deletes) = (inserts(ours, &known, &runs, &copy.text), deletes(ours, &had, &runs));
     steps.extend(deletes);
     steps.sort_by_key(|step| step.position);
-    hold_back(&mut steps, ours, &runs, copy, is_changed_here);
+    let reached = Version::from_iter(last_ids(ours).map(|last| Span::new(last.stream, 0..last.counter + 1)));
+    hold_back(&mut steps, ours, &runs, copy, is_changed_here, &doubtful.intersection(&reached));
     // This side's trash stands, and the answer says so.
     steps.retain(|step| !(step.what.is_held_back && copy.is_trashed && copy.text.is_empty()));
     Ok(Plan { steps, retyped, theirs })
@@ -160,20 +178,58 @@ pub fn bring_home(
     ledger: &Ledger,
 ) -> Result<Vec<Brought>, Rejection> {
     let Plan { steps, mut retyped, theirs } = plan(env, documents, [doc, notes], copy, ledger)?;
+    let mut void = Version::default();
     // From the right, so that no change shifts the next.
     let result =
         steps.iter().rev().filter(|step| !step.what.is_held_back).try_for_each(|Step { position, old_ids, what }| {
             let (deleted, inserted) = (what.deleted.chars().count(), what.inserted.as_str().into());
             let splices = vec![Splice { position: *position, deleted, inserted }];
             retyped.note_arrival(old_ids, recovery.issue(env, documents, doc, splices.into(), None)?.1.start);
-            // A member that is away may carry the same text under its old ids.
-            recovery.delete_on_arrival(documents, doc, old_ids);
+            void.extend(old_ids.iter().copied());
             Ok(())
         });
-    recovery.save_deletes(&mut env.store);
-    if result.is_ok() && steps.iter().all(|step| !step.what.is_held_back) {
-        retyped.note_done(&theirs);
+    if result.is_ok() {
+        let held_back =
+            steps.iter().filter(|step| step.what.is_held_back).flat_map(|step| step.old_ids.iter().copied());
+        let done = theirs.without(&Vec::from_iter(held_back).into());
+        retyped.note_done(&done);
+        void.merge(&done);
     }
+    // A member that is away may carry the same text under its old ids, and that which the other side has deleted since.
+    let void = void.without(&documents.shown_ids(doc));
+    retyped.note_void(&void);
+    recovery.delete_on_arrival(documents, doc, void);
+    recovery.save_deletes(&mut env.store);
     retyped.save(env, documents, recovery)?;
     result.map(|()| steps.into_iter().map(|step| step.what).collect())
+}
+
+/// Has the voters delete what arrives under the old ids of text that has come home, since its bringer may be gone by then.
+#[derive(Default)]
+pub struct Latecomers {
+    read: Option<(DocId, Revision)>,
+    /// By the hashes of documents that were not here at the last look, and the checkpoint that was held then.
+    unplaced: BTreeMap<u64, Version>,
+    looked_at: Option<Index>,
+}
+
+impl Latecomers {
+    /// It costs nothing unless the `notes` have changed.
+    pub fn expect(&mut self, env: &mut Env, documents: &mut Documents, recovery: &mut Recovery, notes: DocId) {
+        let state = (notes, documents.catalog[notes].revision);
+        if self.read.replace(state) != Some(state) {
+            let retyped = Retyped::read(env, documents, notes, "");
+            (self.unplaced, self.looked_at) = (retyped.map(|it| it.all_void()).unwrap_or_default(), None);
+        }
+        let held = documents.progress.held().index;
+        if self.unplaced.is_empty() || self.looked_at.replace(held) == Some(held) {
+            return;
+        }
+        for doc in documents.catalog.ordinary_docs() {
+            if let Some(ids) = self.unplaced.remove(&hash_of(documents.identity(doc).as_bytes())) {
+                recovery.delete_on_arrival(documents, doc, ids);
+            }
+        }
+        recovery.save_deletes(&mut env.store);
+    }
 }

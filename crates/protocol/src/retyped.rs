@@ -7,6 +7,7 @@
 //! STREAM COUNTER STREAM COUNTER LENGTH     old ids, and the new ones
 //! set SET STREAM COUNTER LENGTH            a part of a set of old ids, which many documents may share
 //! done DOCUMENT SET                        none of that set is to be typed in the document with this hash
+//! void DOCUMENT SET                        and whichever of that set arrives there by syncing is to be deleted
 //! ```
 
 use crate::api::{AbandonedCopy, Rejection};
@@ -32,6 +33,8 @@ pub struct Retyped {
     arrivals: BTreeMap<Id, Span>,
     sets: BTreeMap<u64, Vec<Span>>,
     done: Vec<u64>,
+    /// Of all documents, each with a set.
+    void: Vec<(u64, u64)>,
     unsaved: Vec<String>,
 }
 
@@ -43,7 +46,7 @@ impl Retyped {
     /// `notes` is the hidden document.
     pub fn read(env: &mut Env, documents: &mut Documents, notes: DocId, identity: &str) -> Result<Retyped, Rejection> {
         let (doc_hash, (arrivals, sets, done, unsaved)) = (hash_of(identity.as_bytes()), Default::default());
-        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, unsaved };
+        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, void: Vec::new(), unsaved };
         hidden::lines(env, documents, notes)?.iter().for_each(|line| _ = retyped.take_in(&line.text));
         Ok(retyped)
     }
@@ -58,6 +61,7 @@ impl Retyped {
                 self.sets.entry(set).or_default().push(span(stream, counter, len)?)
             }
             ("done ", &[doc, set]) if doc == self.doc_hash => self.done.push(set),
+            ("void ", &[doc, set]) => self.void.push((doc, set)),
             _ => {}
         }
         Some(())
@@ -112,12 +116,35 @@ impl Retyped {
         if self.settled().includes(ids) {
             return;
         }
+        let set = self.note_set(ids);
+        self.add(format!("done {} {set}", self.doc_hash));
+    }
+
+    /// The fleet lacks these ids, and none of them is to stand in the document if it comes.
+    pub fn note_void(&mut self, ids: &Version) {
+        let noted = self.void.iter().filter(|it| it.0 == self.doc_hash).filter_map(|(_, set)| self.sets.get(set));
+        if !Version::from(Vec::from_iter(noted.flatten().copied())).includes(ids) {
+            let set = self.note_set(ids);
+            self.add(format!("void {} {set}", self.doc_hash));
+        }
+    }
+
+    /// All that is noted so, by the hash of its document.
+    pub fn all_void(&self) -> BTreeMap<u64, Version> {
+        let mut all = BTreeMap::<u64, Version>::new();
+        for (doc, set) in &self.void {
+            all.entry(*doc).or_default().extend(self.sets.get(set).into_iter().flatten().copied());
+        }
+        all
+    }
+
+    fn note_set(&mut self, ids: &Version) -> u64 {
         let set = hash_of(&store::encode(&Vec::from_iter(ids.spans())));
         if !self.sets.contains_key(&set) {
             ids.spans()
                 .for_each(|it| self.add(format!("set {set} {} {} {}", it.start.stream.0, it.start.counter, it.len)));
         }
-        self.add(format!("done {} {set}", self.doc_hash));
+        set
     }
 
     /// It belongs in the same commit as the changes that it tells of.

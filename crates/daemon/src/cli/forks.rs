@@ -74,6 +74,11 @@ async fn send(peer: &Client, copy: &AbandonedCopy) -> Result<BroughtHome> {
             Err(error) if Problem::code_of(&error) == Some(Code::Joining) && began.elapsed() < PATIENCE => {
                 tokio::time::sleep(Duration::from_millis(200)).await
             }
+            Err(error) if Problem::code_of(&error) == Some(Code::Joining) => {
+                return Err(error.context(
+                    "this peer must first catch up with another member, which may have brought the same text",
+                ));
+            }
             answer => return answer,
         }
     }

@@ -47,6 +47,7 @@ pub fn findings(data: &Path, lost: &BadPages) -> Result<Vec<Finding>, DiskError>
     let survey = Survey::of(&path, Writes::InMemory, lost)?;
     findings.extend(match survey.damaged_pages() {
         _ if table::open_if_sound(&path, Writes::InMemory, lost)?.is_none() => Some(Finding::Table),
+        _ if table::is_being_replaced(data) => None,
         _ if table::judge(&path, &survey, lost)? == Verdict::Accept => Some(Finding::Parity),
         0 => (survey.is_parity_damaged || survey.has_unmended_pages()).then_some(Finding::Parity),
         pages => Some(Finding::MendablePages(pages)),

@@ -20,7 +20,7 @@ pub enum Side {
 }
 
 pub struct ParityFile {
-    path: PathBuf,
+    pub path: PathBuf,
     pages: Pages,
     /// The parts of each side that are out of date.
     unwritten: [BTreeSet<usize>; 2],

@@ -71,6 +71,11 @@ impl ProtectedFile {
         self.files().parity.label.commits = commits;
     }
 
+    /// Its parity has followed it.
+    pub fn note_renamed(&self, table: &std::path::Path) {
+        self.files().parity_file.path = super::parity_file::parity_of(table);
+    }
+
     pub fn first_page(&self) -> Page {
         *self.files().parity.first_page()
     }

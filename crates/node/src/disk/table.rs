@@ -123,8 +123,14 @@ pub fn replace(data: &Path, table: &mut Blobs, copy: Blobs) -> Result<(), DiskEr
     let renamed = fs::remove_file(parity_of(&path)).and_then(|()| rename(&data.join(DRAFT), &path));
     renamed.and_then(|()| finish_renames(data)).map_err(failure)?;
     *table = copy;
+    table.file.note_renamed(&path);
     table.path = path;
     Ok(())
+}
+
+/// Whether a stop between the renames is why the table has no parity.
+pub fn is_being_replaced(data: &Path) -> bool {
+    parity_of(&data.join(DRAFT)).exists() && !parity_of(&data.join(BLOBS)).exists()
 }
 
 /// A copy's parity follows it, also after a stop between the two, since only the parity says that the copy may be old.

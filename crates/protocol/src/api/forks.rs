@@ -1,5 +1,6 @@
 //! What passes between a client and a peer when a fork is healed.
 
+use crate::change::Index;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Bookmark, Ledger, Position, Standing};
 use driftline_text::{Span, Version};
@@ -28,9 +29,11 @@ pub struct AbandonedCopy {
     pub(crate) text: String,
     /// The ids of that text.
     pub(crate) runs: Vec<Span>,
-    /// Any character among these that the text lacks was deleted.
+    /// Any character among these that the text lacks was deleted, or written off.
     #[serde(with = "crate::ledger::packed")]
     pub(crate) had: Version,
+    /// The write-offs that the text has been through, each with the ids that it may have taken.
+    pub(crate) write_offs: Vec<(Index, Version)>,
 }
 
 impl AbandonedCopy {

@@ -7,13 +7,14 @@ use crate::config::Config;
 use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_visible, stranded, text_beyond_damage};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
-use crate::ledger::{Ledger, SavedLedger};
+use crate::ledger::{Ledger, SavedLedger, Standing};
 use crate::names::rescue::stranded_deletes;
 use crate::naming::{is_hidden, pinned};
 use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
 use crate::time::{Time, Wall};
 use crate::upgrade;
+use driftline_text::{Document, Span};
 use std::collections::BTreeMap;
 
 /// What was found on a disk.
@@ -144,22 +145,34 @@ impl Examination {
     fn abandoned_copy(&mut self, doc: DocId) -> Option<Result<AbandonedCopy, String>> {
         let (env, Replica { documents, names, .. }, ledger) = (&mut self.env, &mut self.replica, self.ledger.as_ref()?);
         let Known { name, is_trashed, .. } = names.known(documents.identity(doc));
-        let Ok((text, runs)) = look_at(env, documents, doc, |it| (it.text(), it.runs(0..it.len()))) else {
+        // An examination is nobody's, and so shows no old copy for a retired author's sake.
+        let is_retired = |ids: Span| ledger.standing_of(ids.start.stream) == Some(Standing::Retired);
+        let has_retired_edits = documents.stranded.get(doc).is_some_and(|it| it.ids.spans().any(is_retired));
+        let read = |it: &Document| (it.text(), it.runs(0..it.len()));
+        let found = match has_retired_edits && !documents.shows_old_copy(doc) {
+            true => {
+                stranded::saved_old_copy(&mut env.store, doc).map(|_| read(&stranded::old_copy(&mut env.store, doc)))
+            }
+            false => look_at(env, documents, doc, read).ok(),
+        };
+        let Some((text, runs)) = found else {
             return Some(Err(name.to_string()));
         };
         // Text can be missing for other reasons than a delete: damage, a folder on its way, an old copy, or a write-off.
         let is_complete = documents.presence(doc) == Presence::Here && !documents.catalog[doc].is_damaged();
-        let mut shown = documents.shown_ids(doc);
+        let hidden = documents.previews.get(doc).map(|it| it.hidden.clone()).unwrap_or_default();
+        let mut shown = documents.shown_ids(doc).without(&hidden);
         if !is_complete {
             shown = Default::default();
-        } else if documents.shows_old_copy(doc) {
+        } else if has_retired_edits || documents.shows_old_copy(doc) {
             let newer = documents.fleet_copy(env, doc);
             shown = newer.map(|it| shown.without(&it.runs(0..it.len()).into())).unwrap_or_default();
             shown.merge(&stranded_deletes(env, documents, doc).into());
         }
         let numbers = runs.iter().map(|ids| PeerId::author_of(ids.start.stream));
         let authors = numbers.filter_map(|id| Some((id, ledger.roster().get(id)?.profile.key))).collect();
-        let had = ledger.write_offs_after(Index(0)).fold(shown, |had, it| had.without(&it.ids));
+        let passed = ledger.write_offs_after(Index(0)).filter(|it| it.index <= documents.shown(doc).index);
+        let write_offs = passed.map(|it| (it.index, it.ids.clone())).collect();
         let (fleet, read, identity) =
             (ledger.fleet(), ledger.trail().bookmark(), pinned(documents.identity(doc)).into());
         Some(Ok(AbandonedCopy {
@@ -174,7 +187,8 @@ impl Examination {
             is_trashed,
             text,
             runs,
-            had,
+            had: shown,
+            write_offs,
         }))
     }
 

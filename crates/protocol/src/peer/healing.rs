@@ -18,7 +18,11 @@ pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply,
     let docs @ [doc, _] = [&identity, &arrivals].map(|it| peer.replica.documents.intern(&mut peer.env, it));
     // A peer that is behind would not see what another has brought home.
     let documents = &peer.replica.documents;
-    let is_ready = |doc| peer.is_fresh(doc) && documents.is_current(doc) && !documents.stranded.contains(doc);
+    let is_the_council = peer.council.ledger().zip(documents.me()).is_some_and(|(it, me)| it.voters() == [me]);
+    let has_nobody_to_ask = is_the_council && peer.links.freshness(&peer.network).is_none();
+    let is_ready = |doc| {
+        (has_nobody_to_ask || peer.is_fresh(doc)) && documents.is_current(doc) && !documents.stranded.contains(doc)
+    };
     if !peer.readiness.is_settled(&peer.situation()) || !docs.into_iter().all(is_ready) {
         return Err(Rejection::Joining);
     }

@@ -3,6 +3,7 @@
 //! No part calls one that stands above it. What several must do about one event is put in order here, and nowhere else.
 //! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
 
+use crate::abandoned::Latecomers;
 use crate::api::{Lost, Observation};
 use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
@@ -16,7 +17,7 @@ use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
 use crate::names::rescue::{self, Rescuer};
 use crate::names::trash::Sweeper;
-use crate::naming::{Identity, seals_of};
+use crate::naming::{FORKS, Identity, seals_of};
 use crate::recovery::{ParentLocation, Recovery, read_renumberings};
 use crate::repair::{self, Homecoming, write_off};
 use crate::replication::DocAccess;
@@ -38,6 +39,7 @@ pub(super) struct Replica {
     pub(super) sweeper: Sweeper,
     pub(super) rescuer: Rescuer,
     pub(super) homecoming: Homecoming,
+    latecomers: Latecomers,
     pub(super) eraser: Eraser,
     pub(super) trash_as_told: crate::names::TrashContents,
     pub(super) cleanup: Cleanup,
@@ -69,6 +71,7 @@ impl Replica {
             sweeper,
             homecoming: Homecoming::open(&mut env.store),
             rescuer: Rescuer::open(&mut env.store),
+            latecomers: Latecomers::default(),
             eraser,
             trash_as_told: Default::default(),
             net_changes,
@@ -183,6 +186,11 @@ impl Replica {
                 self.homecoming.take_on(env, documents, &emptied);
             }
             reports.losses.report_once(env, documents.identity(emptied.doc), Lost::Emptied(emptied.text));
+        }
+        if me.is_some_and(|me| ledger.voters().contains(&me.id))
+            && let Some(notes) = documents.catalog.find(self.names.closings().current(FORKS))
+        {
+            self.latecomers.expect(env, documents, recovery, notes);
         }
         if advance.has_reissued {
             self.cleanup.acknowledger.renew_row();

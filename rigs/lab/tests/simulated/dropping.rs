@@ -11,7 +11,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_rules::Rule;
 use std::time::Duration;
 
-const CAMP: usize = 1;
+pub const CAMP: usize = 1;
 
 /// The camp has written in `crew`, long ago. The base's backup is older.
 fn camp_with_a_rota(sites: &[usize]) -> (Fleet, Backup) {
@@ -75,7 +75,7 @@ const HUT: usize = 2;
 const NEWCOMER: usize = 3;
 
 /// The camp holds `ice`, the hut `crew`, and only the base has `stores`. The base goes, and the camp restores the council.
-fn restored_by_a_camp(is_hut_there: bool) -> Fleet {
+pub fn restored_by_a_camp(is_hut_there: bool) -> Fleet {
     let mut fleet = fleet_of(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "") }, &[CAMP]);
     write(&mut fleet, BASE, "stores/fuel", "9 drums");
     fleet.choose_folders(HUT, Some(&["crew"]));
@@ -87,7 +87,7 @@ fn restored_by_a_camp(is_hut_there: bool) -> Fleet {
     fleet
 }
 
-fn restore(fleet: &mut Fleet) {
+pub fn restore(fleet: &mut Fleet) {
     fleet.run_for(Duration::from_secs(600));
     fleet.agree(CAMP, Order::RestoreCouncil);
     fleet.run_for(Duration::from_secs(3600));

@@ -2,6 +2,7 @@
 
 mod administration;
 mod age;
+mod bringing_home;
 mod camps;
 mod catching_up;
 mod chains;

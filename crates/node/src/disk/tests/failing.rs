@@ -427,6 +427,15 @@ fn a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_u
 }
 
 #[test]
+fn a_stop_between_the_renames_of_a_new_table_is_no_damage() {
+    let (_folder, data, _) = stored();
+    fs::rename(data.join("blobs.parity"), data.join("blobs-draft.parity")).unwrap();
+    assert_eq!(findings(&data), []);
+    fs::remove_file(data.join("blobs-draft.parity")).unwrap();
+    assert_eq!(findings(&data), [Finding::Parity]);
+}
+
+#[test]
 fn without_parity_a_branch_of_the_tree_costs_nothing() {
     assert_eq!(worst_losses_without_parity()[0], 0);
 }

@@ -2,6 +2,6 @@
 
 - Three tests of a revert that nothing proves demanded that the odd peer's line is only in its loss report. They now demand the same report, and both lines in the document.
 - Seed 1010934221: a peer found an edit `moved`, read of its retirement and called the edit `refused`, all in one poll. When a cut then had the edit, it said `moved` again, which was true.
-  The checker allows an earlier verdict to stand, but had never seen this one. It now works out what such a look had to find, and allows that if it is a conflict. The history is `moved-and-refused-in-one-poll.txt`.
+  The checker allows an earlier verdict to stand, but had never seen this one. It now works out what such a look had to find, and allows that if it is a conflict.
 - Seed 1010933942: an erasure was ordered by the identity of a document that had been renamed and given up. It rightly took effect in the successor, whose first name differs.
   The checker now follows the ledger's closings. The history is `erasure-by-a-closed-identity.txt`.

@@ -1,6 +1,6 @@
 //! `bring-home` of a retired laptop's folder.
 
-use crate::dropping::{CAMP, restore, restored_by_a_camp};
+use crate::dropping::{CAMP, NEWCOMER, restore, restored_by_a_camp};
 use crate::folders::{self, ICE, text};
 use crate::names::write;
 use driftline_lab::fleet::Fleet;
@@ -85,11 +85,12 @@ fn text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home() {
     let mut fleet = restored_by_a_camp(true);
     restore(&mut fleet);
     fleet.agree(CAMP, Order::Retire(vec![folders::BASE]));
+    fleet.join(NEWCOMER, CAMP);
     let ice = fleet.read(CAMP, ICE).unwrap();
     fleet.edit(CAMP, &ice, vec![Splice { position: 0, deleted: 2, inserted: "3".into() }]);
     fleet.run_for(HOUR);
     fleet.isolate(&[folders::BASE]);
     fleet.start(folders::BASE);
-    fleet.bring_home(folders::BASE, CAMP);
-    assert_eq!([ICE, "stores/fuel"].map(|doc| text(&mut fleet, CAMP, doc).unwrap()), ["3 m, blue", "9 drums"]);
+    fleet.bring_home(folders::BASE, NEWCOMER);
+    assert_eq!([ICE, "stores/fuel"].map(|doc| text(&mut fleet, NEWCOMER, doc).unwrap()), ["3 m, blue", "9 drums"]);
 }

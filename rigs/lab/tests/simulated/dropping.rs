@@ -72,7 +72,7 @@ fn random_emptyings_take_only_what_was_seen() {
 }
 
 const HUT: usize = 2;
-const NEWCOMER: usize = 3;
+pub const NEWCOMER: usize = 3;
 
 /// The camp holds `ice`, the hut `crew`, and only the base has `stores`. The base goes, and the camp restores the council.
 pub fn restored_by_a_camp(is_hut_there: bool) -> Fleet {

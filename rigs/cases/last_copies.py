@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Text of which one copy is left, after damage or a lost disk. Run from the project's root, after a release build: last_copies.py [CASE…]
+"""Text of which one copy is left, after damage or a lost disk: last_copies.py [CASE…]
 
-CONTROL=1 takes each case's trigger away.
+Run it from the project's root, after a release build. CONTROL=1 takes each case's trigger away.
 """
+
 import os
 import shutil
 import signal
@@ -12,7 +13,7 @@ import zlib
 from contextlib import suppress
 
 from known import Mains, flip_past_parity, without_its_trigger
-from peers import *
+from peers import Refused, another, expect, fleet, join, main, path, soon, start, stop, until
 
 # The kind of slot that lists a base's segments, and that of its second copy.
 LISTS = (28, 28 | 0x80)
@@ -44,6 +45,7 @@ def force_a_write_off(voter):
         if "restore" in str(voter.status()["waits"]):
             voter.cli("restore-council", "--reason", "they are away", "--yes", check=False)
         return not voter.status()["damaged"]
+
     until("it is written off", is_written_off, 400)
 
 
@@ -90,8 +92,13 @@ def damage_lists(peer):
     table = peer.dir / "data" / "blobs.redb"
     data = bytearray(table.read_bytes())
     keys = [zlib.crc32(struct.pack("<II", doc, kind)) for doc in range(4) for kind in LISTS]
-    blocks = [at for at in range(len(data) - 133) if 8 < data[at] < 128
-              if int.from_bytes(data[at + 1:at + 5], "little") in [zlib.crc32(data[at + 7:at + 7 + data[at]], key) for key in keys]]
+    blocks = [
+        at
+        for at in range(len(data) - 133)
+        if 8 < data[at] < 128
+        if int.from_bytes(data[at + 1 : at + 5], "little")
+        in [zlib.crc32(data[at + 7 : at + 7 + data[at]], key) for key in keys]
+    ]
     until("both lists are found", lambda: len(blocks) >= 2, 1)
     for at in blocks:
         data[at + 8] ^= 1
@@ -118,20 +125,25 @@ def both_logs_are_hit_after_a_power_cut(hits_both=True):
         ship.write("log", reading := os.urandom(16).hex())
         mains.cut()
         logs = [it for it in sorted((ship.dir / "data").glob("*-log*")) if reading.encode() in it.read_bytes()]
-        for log in logs[:1 + hits_both]:
+        for log in logs[: 1 + hits_both]:
             damaged = log.read_bytes().replace(reading.encode(), bytes(len(reading)))
             with log.open("r+b") as file:
                 file.write(damaged)
         start(a, ship)
-        expect(soon(lambda: ship.status()["losses"] if hits_both else reading in a.text(), 120), "a saved edit went with no report")
+        expect(
+            soon(lambda: ship.status()["losses"] if hits_both else reading in a.text(), 120),
+            "a saved edit went with no report",
+        )
 
 
 def script_repeats_an_entry_after_a_lost_disk(repeats_its_id=True):
     """It names its run, and so is no retry."""
     with fleet("a", "ship", voters=["a"]) as (a, ship):
+
         def enter(id):
             until("it has caught up", lambda: ship.status()["confirmed"])
             ship.call(path("log") + "/append", {"id": id, "run": ship.status()["run"], "text": "200 l drawn.\n"})
+
         stop(ship)
         shutil.copytree(ship.dir, backup := ship.root / "backup")
         start(ship)
@@ -166,19 +178,35 @@ def only_camps_are_left(is_base_lost=True):
         for doc, text in texts.items():
             base.write(doc, text)
         camps = [invited(peers, it, rights=["--operator"], folders=["--folders", it]) for it in ("ice", "crew")]
-        until("each has its folder", lambda: all(camp.text(doc) == texts[doc] for camp, doc in zip(camps, texts)))
+        until(
+            "each has its folder",
+            lambda: all(camp.text(doc) == texts[doc] for camp, doc in zip(camps, texts, strict=True)),
+        )
         if is_base_lost:
             base.stop(signal.SIGKILL)
             for _ in "for the voter", "for the cut":
-                until("it is restored", lambda: not camps[0].command("restore-council", "--reason", "fire", "--yes").returncode, 300)
+                until(
+                    "it is restored",
+                    lambda: not camps[0].command("restore-council", "--reason", "fire", "--yes").returncode,
+                    300,
+                )
                 time.sleep(20)
         peers.reverse()
         newcomer = join(peers, "newcomer")
-        expect(soon(lambda: all(newcomer.text(doc) == text for doc, text in texts.items()), 240), "a camp's folder is gone")
+        expect(
+            soon(lambda: all(newcomer.text(doc) == text for doc, text in texts.items()), 240), "a camp's folder is gone"
+        )
 
 
-CASES = [only_a_reader_has_the_text, segments_outlast_their_root, segments_outlast_their_list, both_logs_are_hit_after_a_power_cut,
-         script_repeats_an_entry_after_a_lost_disk, only_a_retired_laptop_has_the_delete, only_camps_are_left]
+CASES = [
+    only_a_reader_has_the_text,
+    segments_outlast_their_root,
+    segments_outlast_their_list,
+    both_logs_are_hit_after_a_power_cut,
+    script_repeats_an_entry_after_a_lost_disk,
+    only_a_retired_laptop_has_the_delete,
+    only_camps_are_left,
+]
 
 if __name__ == "__main__":
     main(*map(without_its_trigger, CASES) if os.environ.get("CONTROL") else CASES)

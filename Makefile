@@ -104,7 +104,7 @@ test-simulated: programs
 
 test-processes: programs
 	@rigs/install-if-missing vim vim --version
-	cargo test --workspace --locked --test processes
+	cargo test --workspace --locked --test processes --config 'target."cfg(unix)".runner=["$(CURDIR)/rigs/each-alone"]'
 
 test-python: programs $(PYTHON)/installed
 	DRIFTLINE=$(TARGET)/debug/driftline PYTHONPATH=clients/python/src $(PYTHON)/python -B -m unittest discover -s clients/python/tests

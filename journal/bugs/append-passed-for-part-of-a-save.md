@@ -14,4 +14,4 @@
 Those at its end do not count as typed either, so no undo takes them.
 
 **Cost.** One watch for each folder. To delete such a line is a conflict, until a later save has added one. A base can have a new kind of line, for which an older build refuses it.
-Other systems, and the first quarter of a second of a new folder, are as before.
+Other systems are as before. A new folder is not watched for its first quarter of a second. To distrust all that it has then would make conflicts after each `cp -r`, so there a line is proof of those above it.

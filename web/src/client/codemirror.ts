@@ -3,7 +3,6 @@
 import { Annotation, Compartment, EditorState, type Extension, Prec, Transaction } from "@codemirror/state";
 import { type EditorView, ViewPlugin } from "@codemirror/view";
 import { wholeCharacters } from "../editor/whole-characters";
-import { throwLater } from "./hearers";
 import type { LiveDocument } from "./index.js";
 
 /** Other extensions set `Transaction.remote` too, so that does not prove that the document has a change. */
@@ -33,7 +32,7 @@ function pluginFor(document: LiveDocument): Extension {
     };
     if (!view.state.doc.eq(document.text)) {
       stopTyping();
-      throwLater(new Error("the editor does not begin with the document's text"));
+      reportError(new Error("the editor does not begin with the document's text"));
     }
     return {
       update({ transactions }) {

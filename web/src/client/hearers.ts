@@ -53,7 +53,7 @@ export class Hearers {
 }
 
 /** Reports it as uncaught, without stopping the caller. */
-export function throwLater(error: unknown): void {
+function throwLater(error: unknown): void {
   queueMicrotask(() => {
     throw error;
   });

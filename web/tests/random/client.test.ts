@@ -1,6 +1,7 @@
 // The TypeScript package, as it is built, against real peers.
 
 import { execFileSync } from "node:child_process";
+import { readdirSync } from "node:fs";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
 import type * as Client from "../../src/client";
 import { freePort, lonePeer, type Peer, stationAndShip } from "../support/fleet";
@@ -17,6 +18,14 @@ async function openAt({ url, token }: Peer, unsaved: Client.Unsaved[] = []): Pro
   onTestFinished(() => document.close());
   return document;
 }
+
+test("an import map needs only the package's two modules", () => {
+  expect(
+    readdirSync("client/dist")
+      .filter((name) => name.endsWith(".js"))
+      .sort(),
+  ).toEqual(["codemirror.js", "index.js"]);
+});
 
 test("edits on two peers meet, each once, though one peer is killed again and again", async () => {
   const { station, ship } = await stationAndShip();

@@ -372,9 +372,9 @@ impl File {
         let root = &bases.root;
         let mut save = Save { is_new_work: !self.was_found, was_gone: self.was_gone, ..Save::read(root, path)? };
         save.is_appended = self.tripwire.as_ref().is_some_and(|it| it.is_intact(root, path));
-        save.was_written_again = matches!(self.stage, Some(Stage::WrittenAgain | Stage::Unknown));
+        save.stage = self.stage;
         // A write by way of a hard link is announced only in the folder of that link.
-        save.may_be_several = save.was_written_again
+        save.may_be_several = save.may_be_written_again()
             || save.is_unfinished
             || self.has_missed_a_save
             || root.metadata(path).is_ok_and(|it| has_other_names(&it));

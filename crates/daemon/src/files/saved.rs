@@ -3,6 +3,7 @@
 use super::common::{Stretch, common};
 use super::diff::hunks;
 use super::lines::{Line, Lines};
+use super::writes::Stage;
 use crate::platform::has_writer;
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
@@ -26,8 +27,8 @@ pub struct Save {
     pub(super) is_appended: bool,
     /// Nothing tells whether it has.
     pub(super) may_be_appended: bool,
-    /// It has been closed, and written to again, since its last import.
-    pub(super) was_written_again: bool,
+    /// Of the writes since its last import.
+    pub(super) stage: Option<Stage>,
     /// Another program may have changed it after the save, so that no editor has had all of it.
     pub(super) may_be_several: bool,
     /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.
@@ -39,6 +40,10 @@ pub struct Save {
 }
 
 impl Save {
+    pub(super) fn may_be_written_again(&self) -> bool {
+        matches!(self.stage, Some(Stage::WrittenAgain | Stage::Unknown))
+    }
+
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
         let (had_writer, bytes) = (has_writer(root, file), root.read(file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));

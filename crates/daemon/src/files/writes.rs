@@ -19,6 +19,8 @@ pub struct Writes {
 pub enum Stage {
     Writing,
     Saved,
+    /// In a folder that was made since the look before. A line may have been appended in that moment.
+    Found,
     WrittenAgain,
     /// No mirror was running, or too much has happened at once.
     Unknown,
@@ -36,7 +38,7 @@ impl Writes {
             let new =
                 HashSet::<&Path>::from_iter(folders.iter().map(PathBuf::as_path).filter(|it| notices.watch(root, it)));
             let found = files.iter().filter(|file| file.parent().is_some_and(|folder| new.contains(folder)));
-            self.files.extend(found.map(|file| (file.clone(), Stage::Saved)));
+            self.files.extend(found.map(|file| (file.clone(), Stage::Found)));
             notices.take()
         });
         notices.into_iter().flatten().for_each(|notice| self.hear(notice));
@@ -49,7 +51,7 @@ impl Writes {
         match notice {
             Notice::Written(file) => {
                 let stage = self.files.entry(file).or_insert(Stage::Writing);
-                if *stage == Stage::Saved {
+                if matches!(stage, Stage::Saved | Stage::Found) {
                     *stage = Stage::WrittenAgain;
                 }
             }

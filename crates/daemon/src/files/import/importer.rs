@@ -8,6 +8,7 @@ use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
+use crate::files::writes::Stage;
 use crate::files::{Outcome, compare, note, warn};
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -303,7 +304,8 @@ impl Importer<'_> {
         if save.is_new_work {
             let earlier = vacated.and_then(|it| it.versions).unwrap_or_default();
             let earlier = if base.text.is_empty() { earlier } else { earlier.ending_with(&base.text) };
-            contents.versions = Some(earlier.after_first_save(&contents.text, save.may_be_several));
+            let versions = earlier.after_first_save(&contents.text, save.may_be_several);
+            contents.versions = Some(if save.stage == Some(Stage::Found) { versions.line_by_line() } else { versions });
         }
         self.bring_in(base, &contents, held, None, id).await
     }

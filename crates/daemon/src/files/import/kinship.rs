@@ -50,7 +50,7 @@ impl Importer<'_> {
         let has_the_old = |file: &PathBuf| {
             // An editor's save beside a copy has the same bytes. But it moves no file, and no second program goes on writing
             // to the one that it has emptied.
-            (save.is_unfinished && save.was_written_again
+            (save.is_unfinished && save.may_be_written_again()
                 || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
                 && !has_a_kept_name(file)
                 && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))

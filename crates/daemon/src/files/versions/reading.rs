@@ -185,6 +185,16 @@ impl Versions {
         versions
     }
 
+    /// As if each new line at the end of the last save had been saved by itself, so that none is proof of those below it.
+    pub fn line_by_line(mut self) -> Versions {
+        let save = self.last;
+        let start = self.entries.iter().rposition(|it| it.born != save).map_or(0, |at| at + 1);
+        for (entry, born) in self.entries[start..].iter_mut().zip(save..) {
+            (entry.born, self.last) = (born, born);
+        }
+        self
+    }
+
     fn add_save(&mut self, loaded: &Comparison, file: &Lines, may_be_several: bool) {
         let (known, saved) = (HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash)), hashes(file));
         let is_first = |line: usize| file.all[line].says_something() && !known.contains(&saved[line]);
@@ -285,7 +295,10 @@ impl Versions {
             let lines = self.lines_of(version);
             self.compare(nearest.version, &self.hashes_of(&lines)).hunks().into_iter().all(|Stretch { old, new }| {
                 let is_spacing = old.is_empty() && lines[new.clone()].iter().all(|&at| self.entries[at].hash == blank);
-                lines[new].iter().all(|&at| self.entries[at].is_typed())
+                lines[new]
+                    .iter()
+                    .map(|&at| self.entries[at])
+                    .all(|it| it.is_typed() || it.source == Source::TypedOrAppended)
                     && nearest.lines[old.clone()].iter().all(|&at| self.entries[at].is_deleted)
                     && (changes.is_empty() || is_spacing || any_touches(&changes, &old) && !old.clone().any(is_kept))
             })

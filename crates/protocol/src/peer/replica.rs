@@ -170,6 +170,7 @@ impl Replica {
             reports.listen(env, documents);
         }
         self.rescuer.put_aside(env, documents, &mut self.names);
+        self.homecoming.follow_typing(env, documents);
         let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
         // Putting back asks the reports what the changes that were just issued were meant to delete.
         reports.listen(env, documents);

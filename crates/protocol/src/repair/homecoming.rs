@@ -27,7 +27,7 @@ use crate::retyped::Retyped;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_rules::Rule;
-use driftline_text::{Document, Id, Renumbering, Span, Version};
+use driftline_text::{Document, Id, Span, StreamId, Version};
 use rand::Rng;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ struct Waiting {
     since: Option<Time>,
     /// How often a reader has handed it over, and when it may again.
     handed: (u32, Time),
+    /// The old copy's revision when what had been typed on that was last taken in, until that is saved.
+    followed: Option<Revision>,
 }
 
 /// The text that is yet to go back.
@@ -123,7 +125,12 @@ impl Homecoming {
         let old = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc)).flatten().unwrap_or_default();
         let added = documents.stranded.get(doc).map(|it| it.ids.intersection(&live(&old))).unwrap_or_default();
         let added = added.without(&live(&fleets)).without(&void);
-        let runs = with_work(&fleets, &old, &added, &rescue::stranded_deletes(env, documents, doc).into());
+        let runs = with_work(
+            &fleets.runs(0..fleets.len()),
+            &old,
+            &added,
+            &rescue::stranded_deletes(env, documents, doc).into(),
+        );
         let survivor = Survivor {
             doc: documents.identity(doc).to_string(),
             nonce: env.rng.random(),
@@ -212,6 +219,28 @@ impl Homecoming {
         Ok(())
     }
 
+    /// Takes in what has been typed on an old copy since the comparison. It must come before that copy is let go.
+    pub fn follow_typing(&mut self, env: &mut Env, documents: &mut Documents) {
+        for Waiting { survivor, followed, .. } in &mut self.waiting {
+            let Some(doc) = documents.catalog.find(&survivor.doc).filter(|&it| documents.shows_old_copy(it)) else {
+                continue;
+            };
+            let revision = documents.catalog[doc].revision;
+            if followed.replace(revision) == Some(revision) {
+                continue;
+            }
+            let later =
+                documents.stranded[doc].ids.without(&survivor.runs.clone().into()).without(&survivor.missing_ids());
+            let _damaged = look_at(env, documents, doc, |old| {
+                let added = later.intersection(&live(old));
+                if !added.is_empty() {
+                    survivor.runs = with_work(&survivor.runs, old, &added, &Version::default());
+                    survivor.work.added.extend(added.spans());
+                }
+            });
+        }
+    }
+
     /// Types what this peer has won, and notes that in the same commit.
     pub fn put_back(
         &mut self,
@@ -240,7 +269,7 @@ impl Homecoming {
                 let docs = [doc, notes].map(|it| documents.intern(env, &Identity::recorded(it)));
                 it.advance(env, documents, recovery, ledger, me, docs) == Ok(true)
             };
-            has_changed |= is_done || it.survivor.missing.len() != claimed;
+            has_changed |= it.followed.take().is_some() || is_done || it.survivor.missing.len() != claimed;
             !is_done
         });
         if has_changed {
@@ -255,7 +284,7 @@ impl Homecoming {
         let next = self.waiting.iter().find(|it| !it.open.is_empty() && is_current(it))?;
         self.claims_at = now + CLAIM_AGAIN_AFTER;
         Some(Claim {
-            ids: flipped(&next.open),
+            ids: next.open.spans().map(|ids| tokens(ids, is_revoked(ledger, ids).then_some(me))).collect(),
             ..Claim::of_nothing(me, next.survivor.nonce, documents.progress.read())
         })
     }
@@ -284,12 +313,29 @@ fn is_ready(documents: &Documents, identity: &str) -> bool {
         && documents.catalog.find(identity).is_none_or(is_settled)
 }
 
-/// The tokens of these characters, or the other way round.
-fn flipped(ids: &Version) -> Version {
-    Renumbering::new(ids.clone(), TOKEN_BITS).version(ids)
+/// The tokens of these characters. No claim may name a revoked author's, so those are claimed in the name of a `stand_in`.
+fn tokens(ids: Span, stand_in: Option<PeerId>) -> Span {
+    let author = PeerId::author_of(ids.start.stream);
+    let flipped = TOKEN_BITS ^ author.stream(0).0 ^ stand_in.unwrap_or(author).stream(0).0;
+    Span { start: Id { stream: StreamId(ids.start.stream.0 ^ flipped), ..ids.start }, ..ids }
 }
 
-/// Of a [`Survivor`]'s missing characters. The rest are a revoked author's.
+fn is_revoked(ledger: &Ledger, ids: Span) -> bool {
+    ledger.standing_of(ids.start.stream) == Some(Standing::Revoked)
+}
+
+/// Those of the characters whose tokens the claim has, in either form.
+fn claimed_among(characters: &Version, claim: &Claim) -> Version {
+    let mut claimed = Vec::new();
+    for ids in characters.spans() {
+        let both = Version::from_iter([None, Some(claim.by)].map(|stand_in| tokens(ids, stand_in)));
+        let found = both.intersection(&claim.ids);
+        claimed.extend(found.spans().map(|it| Span::new(ids.start.stream, it.start.counter..it.end().counter)));
+    }
+    claimed.into()
+}
+
+/// Of a [`Survivor`]'s missing characters. The rest are a reader's, or died with their author's revocation.
 #[derive(Default)]
 struct Shares {
     won: Version,
@@ -301,13 +347,13 @@ struct Shares {
 impl Shares {
     fn of(survivor: &Survivor, ledger: &Ledger, me: PeerId) -> Shares {
         let is_allowed = |ids: &Span| {
-            ledger.standing_of(ids.start.stream) != Some(Standing::Revoked)
+            (!is_revoked(ledger, *ids) || ledger.newest().cut.covers(*ids))
                 && !ledger.roster().is_reader(PeerId::author_of(ids.start.stream))
         };
         let mut shares =
             Shares { open: survivor.missing_ids().spans().filter(is_allowed).collect(), ..Shares::default() };
         for (index, claim) in ledger.claims_after(Index(0)) {
-            let claimed = flipped(&claim.ids).intersection(&shares.open);
+            let claimed = claimed_among(&shares.open, &claim);
             if (claim.by, claim.nonce) == (me, survivor.nonce) {
                 shares.won.merge(&claimed);
             } else if claimed.is_empty() || !Rule::PutBackOnce.holds() {
@@ -323,7 +369,15 @@ impl Shares {
 
 impl Waiting {
     fn new(survivor: Survivor, is_new: bool) -> Waiting {
-        Waiting { survivor, is_new, open: Version::default(), next_look: None, since: None, handed: Default::default() }
+        Waiting {
+            survivor,
+            is_new,
+            open: Version::default(),
+            next_look: None,
+            since: None,
+            handed: Default::default(),
+            followed: None,
+        }
     }
 
     /// Takes the next step, if one is due. Returns whether none is left.

@@ -59,18 +59,19 @@ pub(super) fn in_stretches(characters: &[(Id, char)]) -> impl Iterator<Item = (S
     stretches.map(|it| (Span { start: it[0].0, len: it.len() as u64 }, it.iter().map(|it| it.1).collect()))
 }
 
-/// The ids of the fleet's text, without the `deleted` ones, and with the `added` ones where the `old` copy has them.
-pub(super) fn with_work(fleets: &Document, old: &Document, added: &Version, deleted: &Version) -> Vec<Span> {
+/// The ids of the `text`, without the `deleted` ones, and with the `added` ones where the `old` copy has them.
+pub(super) fn with_work(text: &[Span], old: &Document, added: &Version, deleted: &Version) -> Vec<Span> {
+    let known = Version::from(text.to_vec());
     let (mut followers, mut last) = (rustc_hash::FxHashMap::<Option<Id>, Vec<Id>>::default(), None);
     for id in ids_of(&old.runs(0..old.len())) {
         if added.contains(id) {
             followers.entry(last).or_default().push(id);
-        } else if position(fleets, id).is_some() {
+        } else if known.contains(id) {
             last = Some(id);
         }
     }
     let mut runs = Vec::<Span>::new();
-    for anchor in [None].into_iter().chain(ids_of(&fleets.runs(0..fleets.len())).map(Some)) {
+    for anchor in [None].into_iter().chain(ids_of(text).map(Some)) {
         let kept = anchor.filter(|&id| !deleted.contains(id));
         for id in kept.into_iter().chain(followers.remove(&anchor).unwrap_or_default()) {
             match runs.last_mut().filter(|run| run.end() == id) {

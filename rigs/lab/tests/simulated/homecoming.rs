@@ -101,6 +101,52 @@ fn one_holders_corrections_stand_whichever_puts_the_text_back() {
     }
 }
 
+#[test]
+fn what_a_revoked_author_wrote_in_good_standing_comes_back_once() {
+    for is_revoked_first in [true, false] {
+        let (mut fleet, [base, hut, ship, camp, mate, tom]) = Fleet::with_text([0, 1, 2, 3, 4, 5], "Log:");
+        fleet.seat(base, &[base, hut]);
+        fleet.stop(camp);
+        fleet.append(ship, &format!("{} Do open.", readings()));
+        fleet.settle();
+        fleet.insert_after(tom, " Do", " not");
+        fleet.settle();
+        [tom, mate].into_iter().for_each(|peer| fleet.stop(peer));
+        lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+        force_a_write_off(&mut fleet, camp);
+        for holder in [ship, mate] {
+            if is_revoked_first == (holder == ship) {
+                fleet.agree(camp, Order::Revoke(vec![tom]));
+            }
+            fleet.start(holder);
+            fleet.run_for(Duration::from_secs(3600));
+        }
+        assert_eq!(fleet.text(camp).replace(&readings(), "…"), "Log:… Do not open.");
+    }
+}
+
+#[test]
+fn a_second_holder_that_writes_on_through_its_return_keeps_its_entries_in_order() {
+    let (mut fleet, [base, hut, ship, camp, mate]) = Fleet::with_text([0, 1, 2, 3, 4], "Log:");
+    fleet.seat(base, &[base, hut]);
+    fleet.stop(camp);
+    fleet.append(ship, &readings());
+    fleet.settle();
+    fleet.stop(mate);
+    lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+    force_a_write_off(&mut fleet, camp);
+    fleet.start(mate);
+    fleet.settle();
+    fleet.start(ship);
+    let entries = Vec::from_iter((0..400).map(|number| format!(" e{number}")));
+    for entry in &entries {
+        fleet.append(ship, entry);
+        fleet.run_for(Duration::from_millis(50));
+    }
+    fleet.run_for(Duration::from_secs(3600));
+    assert_eq!(fleet.text(camp).replace(&readings(), "…"), format!("Log:…{}", entries.concat()));
+}
+
 /// Only the last peer, a reader, has the readings.
 fn with_text_on_a_reader_alone() -> (Fleet, [usize; 2]) {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "Log:") });

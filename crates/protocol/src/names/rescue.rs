@@ -160,7 +160,7 @@ impl Rescuer {
 }
 
 /// Those of `ids` that another peer has put back or has deleted, after an emptying.
-pub fn put_back_among(env: &mut Env, documents: &mut Documents, names: &Names, doc: DocId, ids: &[Span]) -> Version {
+fn put_back_among(env: &mut Env, documents: &mut Documents, names: &Names, doc: DocId, ids: &[Span]) -> Version {
     let (notes, identity) = (documents.catalog.find(names.closings().current(FORKS)), documents.identity(doc).clone());
     let retyped = notes.and_then(|notes| Retyped::read(env, documents, notes, &identity).ok());
     let found = retyped.map(|it| it.settled().intersection(&ids.to_vec().into())).unwrap_or_default();

@@ -15,7 +15,7 @@ use crate::erasures::Eraser;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
-use crate::names::rescue::{self, Rescuer};
+use crate::names::rescue::Rescuer;
 use crate::names::trash::Sweeper;
 use crate::naming::{FORKS, Identity, seals_of};
 use crate::recovery::{ParentLocation, Recovery, read_renumberings};
@@ -176,16 +176,10 @@ impl Replica {
         reports.listen(env, documents);
         self.homecoming.put_back(env, documents, recovery, &self.names, ledger);
         reports.listen(env, documents);
-        for mut emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {
+        for emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {
             env.counts.bump("emptied text handed back");
-            if !emptied.was_emptied_as_it_is(documents, &self.names) {
-                // It types nothing, and only makes its edits in what another has typed.
-                let known = rescue::put_back_among(env, documents, &self.names, emptied.doc, &emptied.shared);
-                emptied.shared = known.into();
-            }
-            if !emptied.shared.is_empty() {
-                self.homecoming.take_on(env, documents, &emptied);
-            }
+            let is_proof = emptied.was_emptied_as_it_is(documents, &self.names);
+            self.homecoming.take_on(env, documents, &emptied, is_proof);
             reports.losses.report_once(env, documents.identity(emptied.doc), Lost::Emptied(emptied.text));
         }
         if me.is_some_and(|me| ledger.voters().contains(&me.id))

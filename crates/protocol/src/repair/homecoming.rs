@@ -8,7 +8,8 @@
 //!
 //! A reader may type nothing, so it hands what it has to a neighbour, which goes on as if it were the holder.
 //!
-//! Only text that is sure to have been written off goes back. Text that somebody may have deleted is only reported.
+//! Only text that is sure to have been written off goes back. Text that somebody may have deleted is only reported, and
+//! this peer's edits in it wait until another holder has put it back.
 
 use super::differing::differing_lines;
 use super::survivor::{Survivor, Work, ids_of, in_stretches, taken_by, with_work};
@@ -116,46 +117,52 @@ impl Homecoming {
         let is_void = |id: Id| void.contains(id);
         let Some(fleets) = documents.fleet_copy(env, doc) else { return };
         let missing = fleets.missing_from(newer, is_void);
-        let deleted = ever_shown(documents, doc).intersection(&void).intersection(&taken_by(&fleets));
-        let deleted = Vec::from_iter(deleted.without(&taken).without(&live(&fleets)).spans());
-        if missing.is_empty() && deleted.is_empty() || !Rule::PutBack.holds() {
+        let awaited = fleets.missing_from(newer, |id| doubtful.contains(id) && !is_void(id));
+        let awaited = Vec::from_iter(awaited.into_iter().map(|(ids, _)| ids));
+        let lost = if awaited.is_empty() { &void } else { &doubtful };
+        let deleted = ever_shown(documents, doc).intersection(lost).intersection(&taken_by(&fleets));
+        let mut deleted = Vec::from_iter(deleted.without(&taken).without(&live(&fleets)).spans());
+        let may_have_work = !awaited.is_empty() && documents.stranded.contains(doc);
+        if missing.is_empty() && deleted.is_empty() && !may_have_work || !Rule::PutBack.holds() {
             return;
         }
         // An old copy also shows where this peer's stranded text stands among it.
         let old = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc)).flatten().unwrap_or_default();
         let added = documents.stranded.get(doc).map(|it| it.ids.intersection(&live(&old))).unwrap_or_default();
         let added = added.without(&live(&fleets)).without(&void);
-        let runs = with_work(
-            &fleets.runs(0..fleets.len()),
-            &old,
-            &added,
-            &rescue::stranded_deletes(env, documents, doc).into(),
-        );
+        let targets = Version::from(rescue::stranded_deletes(env, documents, doc));
+        let runs = with_work(&fleets.runs(0..fleets.len()), &old, &added, &targets);
+        deleted.extend(targets.intersection(&awaited.clone().into()).spans());
         let survivor = Survivor {
             doc: documents.identity(doc).to_string(),
             nonce: env.rng.random(),
             runs,
             missing,
             undeleted: live(newer).intersection(&shown.cut).without(&live(&fleets)).spans().collect(),
-            work: Work { deleted, added: added.spans().collect() },
+            work: Work { deleted, added: added.spans().collect(), awaited },
         };
         self.add(&mut env.store, survivor);
     }
 
-    /// For a document that was emptied from the trash while this peer worked on it.
-    pub fn take_on(&mut self, env: &mut Env, documents: &Documents, emptied: &rescue::Record) {
+    /// For a document that was emptied from the trash while this peer worked on it. Unless the emptying `is_proof` that nobody
+    /// had deleted any of its text, it only makes its edits in what another holder puts back.
+    pub fn take_on(&mut self, env: &mut Env, documents: &Documents, emptied: &rescue::Record, is_proof: bool) {
         let (shared, all) = (Version::from(emptied.shared.clone()), Version::from(emptied.runs.clone()));
         let characters = ids_of(&emptied.runs).zip(emptied.text.chars()).filter(|&(id, _)| shared.contains(id));
         // What was deleted here is claimed with no text, so that nobody else types it.
         let deleted = emptied.deleted.iter().map(|&ids| (ids, String::new()));
-        let survivor = Survivor {
+        let mut survivor = Survivor {
             doc: documents.identity(emptied.doc).to_string(),
             nonce: env.rng.random(),
             runs: emptied.runs.clone(),
-            missing: in_stretches(&Vec::from_iter(characters)).chain(deleted).collect(),
-            undeleted: Vec::new(),
-            work: Work { deleted: Vec::new(), added: all.without(&shared).spans().collect() },
+            work: Work { added: all.without(&shared).spans().collect(), ..Work::default() },
+            ..Survivor::default()
         };
+        if is_proof {
+            survivor.missing = in_stretches(&Vec::from_iter(characters)).chain(deleted).collect();
+        } else {
+            (survivor.work.awaited, survivor.work.deleted) = (emptied.shared.clone(), emptied.deleted.clone());
+        }
         self.add(&mut env.store, survivor);
     }
 
@@ -403,12 +410,18 @@ impl Waiting {
         }
         let mut retyped = Retyped::read(env, documents, notes, &survivor.doc)?;
         let (settled, deleted) = (retyped.settled(), Version::from(survivor.work.deleted.clone()));
+        let awaited = Version::from(survivor.work.awaited.clone());
+        let is_yet_to_come = Version::from(retyped.translate(awaited.spans())) == awaited;
+        if survivor.missing.is_empty() && !awaited.is_empty() && is_yet_to_come {
+            self.next_look = Some((Time::NEVER, grounds));
+            return Ok(false);
+        }
         // The notes can come before the text that they tell of.
         let has_come = |ids: &Version| {
             documents.shown_ids(doc).includes(&Version::from(retyped.translate(ids.spans())).without(ids))
         };
         lost.retain(|(.., ids)| !settled.includes(ids) || !has_come(ids));
-        let is_complete = lost.is_empty() && has_come(&deleted);
+        let is_complete = lost.is_empty() && has_come(&deleted) && has_come(&awaited);
         if !is_complete && env.now < *self.since.get_or_insert(env.now) + PATIENCE {
             return Ok(false);
         }
@@ -420,8 +433,10 @@ impl Waiting {
                 return Ok(false);
             }
         }
-        // Its user may have gone on deleting on the old copy.
-        let since = Rivalled::targets_in(&mut env.store, &survivor.doc).intersection(&survivor.missing_ids());
+        // Its user may have gone on deleting on the old copy, or have deleted a shipmate's text that has been moved since.
+        let mut lost_ids = survivor.missing_ids();
+        lost_ids.merge(&settled);
+        let since = Rivalled::targets_in(&mut env.store, &survivor.doc).intersection(&lost_ids);
         survivor.work.deleted.extend(since.without(&deleted).spans());
         let applied = survivor.apply(env, documents, recovery, doc, &won, &mut retyped);
         retyped.save(env, documents, recovery).and(applied)?;

@@ -40,6 +40,8 @@ pub(super) struct Work {
     pub deleted: Vec<Span>,
     /// Its stranded text. That comes home by itself, though not to its place.
     pub added: Vec<Span>,
+    /// Text that is gone, and that a person may have deleted. Only another holder can put it back.
+    pub awaited: Vec<Span>,
 }
 
 /// Text to type at one place, in place of so many `deleted` characters.
@@ -107,7 +109,7 @@ impl Survivor {
         let missing = Vec::from_iter(it.missing.iter().map(|&(ids, _)| ids));
         let is_valid = is_valid_identity(&it.doc)
             && !is_hidden(&it.doc)
-            && [&it.runs, &missing, &it.undeleted, &work.deleted, &work.added].into_iter().all(is_sound)
+            && [&it.runs, &missing, &it.undeleted, &work.deleted, &work.added, &work.awaited].into_iter().all(is_sound)
             && count(&it.runs.clone().into()) == it.runs.iter().map(|it| it.len).sum::<u64>();
         is_valid.then_some(Survivor { work, ..it }).ok_or(Malformed)
     }

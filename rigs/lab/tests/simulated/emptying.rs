@@ -295,3 +295,48 @@ fn known_issue_a_correction_in_text_that_was_put_back_is_a_conflict() {
     assert_eq!(fleet.text(BASE), "Set to 55 psi.\nOpen the bypass.\n");
     assert_eq!(fleet.conflicts(BASE).unwrap().len(), 1);
 }
+
+/// Each is shut until then, and has an hour.
+fn return_to_an_emptied_log(fleet: &mut Fleet, ships: &[usize]) {
+    ships.iter().for_each(|&ship| fleet.stop(ship));
+    fleet.heal();
+    fleet.agree(BASE, driftline_lab::host::Order::Remove(ships.into()));
+    empty(fleet, BASE, "log");
+    for &ship in ships {
+        fleet.start(ship);
+        fleet.run_for(Duration::from_secs(3600));
+    }
+}
+
+#[test]
+fn the_edits_of_a_ship_that_had_sailed_a_line_earlier_follow_when_another_puts_the_text_back() {
+    let (mut fleet, [base, early, late]) = Fleet::with_text([0, 1, 2], "Set 45 psi. Open the bypass. End.");
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[early]);
+    fleet.splice(early, 4..6, "60");
+    fleet.delete(early, " Open the bypass.");
+    fleet.stop(early);
+    fleet.append(base, " PS.");
+    fleet.settle();
+    fleet.isolate(&[late]);
+    fleet.append(late, " Ice.");
+    return_to_an_emptied_log(&mut fleet, &[early, late]);
+    assert_eq!(fleet.text(base), "Set 60 psi. End. PS. Ice.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_shipmates_correction_follows_a_line_that_putting_back_has_moved() {
+    let (mut fleet, [base, first, second, mate]) = Fleet::with_text([0, 1, 2, 2], "Head. End.");
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[first]);
+    fleet.append(first, " Ice.");
+    fleet.stop(first);
+    fleet.isolate(&[second, mate]);
+    fleet.insert_after(second, "Head.", " Vent at 30 bar.");
+    fleet.settle();
+    fleet.stop(second);
+    fleet.splice(mate, 14..16, "4");
+    return_to_an_emptied_log(&mut fleet, &[first, second, mate]);
+    assert_eq!(fleet.text(base), "Head. Vent at 4 bar. End. Ice.");
+}

@@ -147,6 +147,61 @@ fn a_second_holder_that_writes_on_through_its_return_keeps_its_entries_in_order(
     assert_eq!(fleet.text(camp).replace(&readings(), "…"), format!("Log:…{}", entries.concat()));
 }
 
+/// The base is lost while two ships are shut, and a camp that lacks their document writes it off.
+fn with_a_manual_at_sea(before: impl Fn(&mut Fleet)) -> (Fleet, [usize; 3]) {
+    let (mut fleet, [base, camp, ship, tender, new]) =
+        (Fleet::new(Plan { founders: 4, ..Plan::new(&[0, 1, 2, 3, 4], "Set 45 psi. Open it. End.") }), [0, 1, 2, 3, 4]);
+    fleet.seat(base, &[base]);
+    fleet.choose_folders(camp, Some(&["ice"]));
+    before(&mut fleet);
+    fleet.run_for(Duration::from_secs(3600));
+    [base, ship, tender].into_iter().for_each(|peer| fleet.stop(peer));
+    (0..2).for_each(|_| crate::dropping::restore(&mut fleet));
+    fleet.join(new, camp);
+    fleet.settle();
+    (fleet, [ship, tender, new])
+}
+
+#[test]
+fn a_removed_holder_that_cannot_vouch_for_the_text_makes_its_edits_in_anothers() {
+    for is_first in [false, true] {
+        let (mut fleet, [ship, tender, new]) = with_a_manual_at_sea(|_| {});
+        fleet.agree(1, Order::Remove(vec![ship, tender]));
+        fleet.isolate(&[tender]);
+        fleet.start(tender);
+        fleet.splice(tender, 4..6, "60");
+        fleet.delete(tender, " Open it.");
+        fleet.stop(tender);
+        fleet.heal();
+        fleet.agree(1, Order::Retire(vec![0]));
+        for peer in if is_first { [tender, ship] } else { [ship, tender] } {
+            fleet.start(peer);
+            fleet.run_for(Duration::from_secs(3600));
+            fleet.append(new, "!");
+            fleet.delete(new, "!");
+            fleet.run_for(Duration::from_secs(3 * 3600));
+        }
+        assert_eq!(fleet.text(new), "Set 60 psi. End.", "first: {is_first}");
+    }
+}
+
+/// It should still have its conflict.
+#[test]
+fn known_issue_a_garbled_number_that_is_put_back_has_lost_its_conflict() {
+    let (mut fleet, [ship, _, new]) = with_a_manual_at_sea(|fleet| {
+        fleet.isolate(&[2]);
+        fleet.settle();
+        fleet.splice(2, 4..6, "55");
+        fleet.splice(3, 4..6, "60");
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.conflicts(2).unwrap().len(), 1);
+    });
+    fleet.start(ship);
+    fleet.run_for(Duration::from_secs(3600));
+    assert!(["55", "60"].iter().all(|it| fleet.text(new).contains(it)) && fleet.conflicts(new).unwrap().is_empty());
+}
+
 /// Only the last peer, a reader, has the readings.
 fn with_text_on_a_reader_alone() -> (Fleet, [usize; 2]) {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "Log:") });

@@ -226,16 +226,16 @@ async fn a_peer_that_starts_on_a_read_only_volume_serves_reads() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it serves no reads")]
-async fn known_issue_a_peer_that_starts_on_a_volume_whose_syncs_fail_serves_no_reads() {
+async fn a_peer_that_starts_on_a_volume_whose_syncs_fail_serves_what_was_synced() {
     let [mut ada] = fleet(["ada"], "one").await;
+    ada.append("2", " two").await.unwrap();
     ada.stop();
     for copy in ["peer/data/first-log.copy", "peer/data/second-log.copy"].map(|name| ada.path(name)) {
         // That reads as empty, and cannot be synced.
         fs::remove_file(&copy).and_then(|()| std::os::unix::fs::symlink("/dev/null", &copy)).unwrap();
     }
     ada.launch_with(|_| {});
-    let problem = until("it answers", async || ada.append("2", " two").await.err()?.downcast::<Problem>().ok()).await;
+    let problem = until("it answers", async || ada.append("3", " three").await.err()?.downcast::<Problem>().ok()).await;
     assert_eq!(problem.code, Code::DiskFailed);
-    assert_eq!(ada.read("log").await.expect("it serves no reads").text, "one");
+    assert_eq!(ada.read("log").await.expect("it serves no reads").text, "one two");
 }

@@ -43,6 +43,13 @@ pub fn read(data: &Path, log: usize, lost: &BadPages) -> Result<Reading, DiskErr
     Reading::of(&data.join(LOGS[log]), |storage_id| tallies.confirmed(storage_id), lost)
 }
 
+/// Whether the tally proves that all which can be read in them was synced. Changes nothing.
+pub fn were_synced(data: &Path) -> bool {
+    let Ok(Some(tally)) = Tallies::beside(data).and_then(Tallies::original) else { return false };
+    (0..LOGS.len())
+        .all(|log| read(data, log, &BadPages::default()).is_ok_and(|it| it.is_unchanged_since(tally.commit())))
+}
+
 /// Both files of both logs.
 pub fn log_files(data: &Path) -> Vec<PathBuf> {
     LOGS.iter().flat_map(|name| files_of(&data.join(name))).collect()

@@ -45,7 +45,9 @@ pub use synced::SyncedEnds;
 
 use crate::platform;
 use blobs::Blobs;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore};
+use driftline_protocol::store::{
+    Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore, is_amid_a_flush,
+};
 use lock::LOCK_FILE;
 use logs::{LOGS, Logs};
 use renewal::Renewal;
@@ -186,6 +188,13 @@ pub fn can_sync(data: &Path) -> bool {
     };
     let table_syncs = || platform::open_to_sync(&data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok();
     log_files(data).iter().chain(&format_7::files(data)).all(|log| syncs(log)) && table_syncs()
+}
+
+/// Whether all that can be read there is known to have been synced, with no sync to show it. The tally vouches for the logs,
+/// and they for the table: they are emptied only once a flush is durable.
+pub fn was_synced(data: &Path) -> bool {
+    logs::were_synced(data)
+        && ScratchDisk::open(data).and_then(|disk| is_amid_a_flush(Box::new(disk))).is_ok_and(|is_amid| !is_amid)
 }
 
 /// If it has to be made, that is durable.

@@ -204,7 +204,7 @@ impl Supervisor {
             DiskError::Full | DiskError::Failed(_) | DiskError::Unreadable(_) => {
                 tracing::error!(%error, "cannot save anything for now");
                 disk::make_room(&data).unwrap_or_else(|error| tracing::warn!(%error, "cannot compact the table"));
-                if disk::can_sync(&data) {
+                if disk::can_sync(&data) || self.synced_ends.is_none() && disk::was_synced(&data) {
                     // Then all that can be read is durable, even a commit that could not be taken back.
                     self.synced_ends = Some(SyncedEnds::default());
                 }

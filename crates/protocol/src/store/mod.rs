@@ -41,7 +41,7 @@ pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Region};
 pub use older::{OLDEST_FORMAT, OldStore};
 pub(crate) use recovery::Orphan;
-pub use recovery::StoreLoss;
+pub use recovery::{StoreLoss, is_amid_a_flush};
 pub use slot::{Kind, Slot};
 pub use spare::spare_of;
 pub use syncs::{Mark, Syncs, Urgency};
@@ -95,7 +95,7 @@ impl Store {
     }
 
     fn open_from(oldest_format: u32, disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        let Recovered { contents, wal, needs_flush, loss, orphans, leftovers, format } =
+        let Recovered { contents, wal, needs_flush, loss, orphans, leftovers, format, .. } =
             Recovered::of(disk, oldest_format)?;
         Ok(Store {
             contents,

@@ -42,6 +42,13 @@ pub struct Recovered {
     pub orphans: Vec<Result<Orphan, Damaged>>,
     pub leftovers: Vec<Leftover>,
     pub format: u32,
+    /// The log in use was found not yet emptied for its generation.
+    is_overtaken: bool,
+}
+
+/// Whether the blobs hold a flush for which the logs have not been emptied. Only such a one can have failed to sync.
+pub fn is_amid_a_flush(disk: Box<dyn Disk>) -> Result<bool, DiskError> {
+    Recovered::of(disk, FORMAT).map(|recovered| recovered.is_overtaken)
 }
 
 impl Recovered {
@@ -49,14 +56,15 @@ impl Recovered {
         let format = disk.presumed_format().unwrap_or(FORMAT);
         let mut contents = Contents::open(disk)?;
         let needs_flush = contents.restore_from_spares();
-        let (loss, orphans, leftovers) = Default::default();
-        let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss, orphans, leftovers, format };
+        let (loss, orphans, leftovers, is_overtaken) = Default::default();
+        let mut recovery =
+            Recovered { contents, wal: Wal::new(), needs_flush, loss, orphans, leftovers, format, is_overtaken };
         recovery.read_head(oldest_format)?;
         if recovery.contents.blobs.extents(DOUBT.key()) > 0 {
             recovery.loss.get_or_insert(StoreLoss::Blobs);
             recovery.contents.remember(Write::Delete, DOUBT.key(), &[]);
         }
-        let is_overtaken = recovery.replay_logs()?;
+        recovery.is_overtaken = recovery.replay_logs()?;
         recovery.leftovers.retain(|it| !recovery.contents.is_replaced(it.slot.key()));
         let keys = leftovers::blobs_of(&recovery.leftovers, &recovery.contents);
         recovery.contents.successors = Successors::as_they_are(keys, &mut *recovery.contents.disk)?;
@@ -65,7 +73,7 @@ impl Recovered {
         }
         // The first commit ends the evidence of a loss, together with whatever the caller has written about it.
         recovery.needs_flush |= recovery.loss.is_some();
-        if is_overtaken && !recovery.needs_flush {
+        if recovery.is_overtaken && !recovery.needs_flush {
             recovery.contents.disk.empty_log(recovery.wal.generation)?;
         }
         // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.

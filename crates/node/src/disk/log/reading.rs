@@ -87,6 +87,13 @@ impl Reading {
         self.tail.map(|(_, header)| header)
     }
 
+    /// Whether that commit, or an earlier one, had left it as it is. A later one may have repeated it.
+    pub fn is_unchanged_since(&self, commit: u64) -> bool {
+        let end = |header: Header| (header.generation, header.len);
+        let mut tails = (0..SLOTS).filter_map(|slot| self.newest(slot, |header| header.commit <= commit));
+        self.end != End::Loss && tails.any(|(header, _)| Some(end(header)) == self.last().map(end))
+    }
+
     /// Among all pages, those of torn commits too.
     pub fn highest_commit(&self) -> u64 {
         self.headers().map(|header| header.commit).max().unwrap_or(0)

@@ -549,7 +549,22 @@ fn a_stand_in_shows_no_commit_that_could_be_neither_synced_nor_taken_back() {
     });
     assert!(disk.append_log(b"failed").and_then(|()| disk.sync_log()).is_err());
     drop(disk);
-    assert!(!can_sync(&data));
+    assert!(!can_sync(&data) && !was_synced(&data));
     assert!(ScratchDisk::open(&data).unwrap().read_log().unwrap().frames.ends_with(b"savedfailed"));
     assert!(ScratchDisk::open_as_synced(&data, &ends).unwrap().read_log().unwrap().frames.ends_with(b"saved"));
+}
+
+#[test]
+fn a_flush_is_known_to_be_synced_only_once_the_logs_have_been_emptied() {
+    let (_folder, data, _) = stored();
+    assert!(was_synced(&data));
+    let logs = Vec::from_iter(log_files(&data).into_iter().map(|log| (fs::read(&log).unwrap(), log)));
+    let mut store = open_store(&data);
+    store.append(Kind::Journal.slot(0), b"in no log");
+    store.want_flush();
+    store.commit().unwrap();
+    drop(store);
+    assert!(was_synced(&data));
+    logs.iter().for_each(|(bytes, log)| fs::write(log, bytes).unwrap());
+    assert!(!was_synced(&data));
 }

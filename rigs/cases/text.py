@@ -124,6 +124,29 @@ def half_a_backlog_makes_a_return_take_gigabytes(take_turns=True, documents=400)
         expect(laptop.process.poll() is None, f"it ended with {laptop.process.poll()} at each of three starts")
 
 
+def appends_keep_their_pace(texts: dict[str, str], count: int) -> None:
+    """A ship with no link appends these in turn, each to a log that it has begun there. The cost is its processor time."""
+    with fleet("shore", "ship", voters=("shore",), scale=40) as (shore, ship):
+        shore.stop()
+        until("the link is dead", lambda: ship.status()["in_contact"] == 1)
+        for doc in texts:
+            ship.write(doc, "")
+        ticks = []
+        for _ in range(7):
+            save_all(ship, [{"type": "append", "doc": doc, "text": text} for doc, text in texts.items()] * count)
+            ticks.append(sum(map(int, Path(f"/proc/{ship.pid}/stat").read_text().split()[13:15])))
+        early, late = ticks[1] - ticks[0], ticks[-1] - ticks[-2]
+        expect(late < 2 * early, f"{count} more took {early} ticks early on, and {late} in the end")
+
+
+def two_logs_at_sea_slow_each_append() -> None:
+    appends_keep_their_pace({"wind": "40 kn\n", "depth": "212 m\n"}, 4000)
+
+
+def endless_line_at_sea_slows_each_append() -> None:
+    appends_keep_their_pace({"wind": "40 kn\n", "sonar": noise(60)}, 2000)
+
+
 @control(documents=20)
 def return_to_many_documents_stops_the_peer(documents=2000, edits=150_000):
     """A removed ship has added lines to many logs. While it returns, it must go on saving what its user types."""
@@ -235,4 +258,4 @@ def two_full_halves_shut_newcomers_out(mebibytes=512):
 if __name__ == "__main__":
     main(half_a_backlog_makes_a_return_take_gigabytes, half_a_backlog_makes_catching_up_quadratic,
          return_to_many_documents_stops_the_peer, nine_ships_never_get_a_large_document, table_takes_five_times_its_text,
-         two_full_halves_shut_newcomers_out)
+         two_full_halves_shut_newcomers_out, two_logs_at_sea_slow_each_append, endless_line_at_sea_slows_each_append)

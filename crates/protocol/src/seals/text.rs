@@ -3,7 +3,7 @@
 use crate::documents::Renumberings;
 use crate::first::First;
 use crate::identity::PeerId;
-use driftline_text::{Document, Id, Span, Version};
+use driftline_text::{Document, Id, Span, Version, last_ids};
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -110,10 +110,21 @@ impl<'a> Text<'a> {
 
     /// Who wrote `range`, in the order of their numbers.
     pub fn authors(self, range: Range<usize>) -> Vec<PeerId> {
+        // Each edit asks this of all the text, while the seal of its first lines is published.
+        if let Some(author) = (range.len() > WIDEST_WINDOW).then(|| self.only_author()).flatten() {
+            return vec![author];
+        }
         let mut authors = Vec::from_iter(self.ids(range).iter().map(|ids| PeerId::author_of(ids.start.stream)));
         authors.sort_unstable();
         authors.dedup();
         authors
+    }
+
+    /// None unless one peer has made every edit. It looks at no text.
+    fn only_author(self) -> Option<PeerId> {
+        let author = |last: Id| PeerId::author_of(self.renumberings.first(last.into()).0.start.stream);
+        let mut authors = last_ids(self.document).map(author);
+        authors.next().filter(|&first| authors.all(|other| other == first))
     }
 
     pub fn is_line_start(self, position: usize) -> bool {
@@ -235,4 +246,24 @@ pub fn common_words(a: &str, b: &str) -> (usize, usize) {
     }
     let head = shared(a.chars(), b.chars());
     (head, shared(a[head..].chars().rev(), b[head..].chars().rev()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Instant;
+
+    /// Two loggers take turns on one laptop, so each line is a run of its own.
+    #[test]
+    fn the_author_of_a_long_log_is_found_in_good_time_after_each_line() {
+        let (mut log, renumberings, began) = (Document::new(), Renumberings::default(), Instant::now());
+        let authors = |log: &Document| Text::new(log, &renumberings).authors(0..log.len());
+        for line in 0..200_000 {
+            log.insert(Id { stream: PeerId(1).stream(7), counter: 66 * line }, log.len(), "40 kn\n").unwrap();
+            assert_eq!(authors(&log), [PeerId(1)]);
+            assert!(began.elapsed().as_secs() < 60, "it has come to line {line}");
+        }
+        log.insert(Id { stream: PeerId(2).stream(7), counter: 0 }, 6, "calm\n").unwrap();
+        assert_eq!(authors(&log), [PeerId(1), PeerId(2)]);
+    }
 }

@@ -13,6 +13,7 @@ The verdicts are model-labelled, from reading.
 | A retired peer is sent the fleet's past on each new link. | It costs bytes, and no member's edit. [What it learns](bugs/expelled-key-follows-the-roster.md) is a bug. |
 | Two sites with no address do not link. Nor does a tunnel pass a proxy that opens TLS, or wants NTLM or SOCKS. | No path exists by the means that N5 names. [Other paths](bugs/some-paths-pass-nothing.md) are a bug. |
 | If only one pair of peers can link a site to the fleet, finding it takes up to hours among 600. | Merely slow. N5 promises that they link, and S2 begins with contact. |
+| Removed crews that meet on a very thin link [wait minutes behind their seals](bugs/seals-held-up-an-old-copy.md). Documents that nobody has open [come home eight to a claim](bugs/stranded-document-comes-home-last.md). | Merely slow: the link is busy all the while, and each ends by itself. |
 | Two authors who are apart can take a document past 512 MiB. It then takes only deletes. | It still syncs, nothing is lost, and the manual says so. Peers that are apart cannot share a cap. |
 | Multicast DNS shows eight bytes of a laptop's public key. | X2 promises that a stranger gets no text, and nothing promises that a laptop goes unrecognised. |
 | The dependencies have not been checked against RustSec's database. No seed of the decoders' fuzzer had an old copy when that was last read. No build has run on a real Windows machine or Mac. | These are gaps in the checks. No fault is known. |

@@ -1205,3 +1205,11 @@ No other story was run on this build.
 | C4 | `steady_churn` | As above |
 | D5 | `restores` | [New, and not traced](bugs/history-lacks-three-own-lines.md) |
 | R5; A9 and W4 | `give_up`; `commands` | [The rig's, by reading](bugs/two-stories-blame-a-sound-peer.md) |
+
+**At 577d7293,** from seed 757248626: every story once, with a debug build and four jobs, under a load of 100 to 195 on 32 cores.
+50 of the 54 held, with 76,605 saved edits.
+
+| Broken | In | Whose fault |
+|---|---|---|
+| T3 | `comings_and_a_lost_disk` | Two edits changed sides on a bystander, and were reported `exact`. Not traced. |
+| T4 | `camps_and_a_write_off`, `no_council`, `old_disk` | As above. [Some of it is a clash of promises.](promises-that-clash.md) |

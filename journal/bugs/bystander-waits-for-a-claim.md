@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `a_member_that_types_beside_stranded_text_is_not_reported` and `known_issue_a_members_edit_beside_stranded_text_is_reported_if_its_anchor_is_deleted` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `a_member_that_types_beside_stranded_text_is_not_reported` and `known_issue_a_members_edit_beside_stranded_text_is_reported_if_its_anchor_is_deleted` in `rigs/lab/tests/simulated/crews.rs`. `known_issue_a_write_off_withdraws_and_reports_a_members_edit_that_names_nothing_lost` in `rigs/lab/tests/simulated/lost_cut.rs` is expected to fail
 
 **How it showed.** A camp had shown an edit that was typed after a thief's. It heard of the revocation from a hut, with the council out of reach, and typed at the
 other end of the document. An hour later the hut still lacked that. Once the council was in reach the edit arrived, with a report, though the camp was never removed. That breaks S2, S6 and T4.
@@ -28,3 +28,5 @@ for all characters, deleted ones included, because a quiet edit had followed a m
 
 **Independent reading** of the quiet reports. On real peers a bystander had no report, also after a kill, and had one if it was removed meanwhile. [It had none after a restore](quiet-report-after-a-restore.md).
 A quiet report that damage turned to `unchecked` [stayed quiet](report-for-no-client.md), which is mended.
+
+[Part of what is left is a clash of promises](../promises-that-clash.md). What a write-off does to members' edits is not.

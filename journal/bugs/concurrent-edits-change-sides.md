@@ -1,7 +1,7 @@
 # Two concurrent inserts change sides on a third laptop, and neither is `moved`
 
 - Class: promise
-- State: partly mended
+- State: cannot be mended
 - Found by: the story `comings_and_a_lost_disk`, seeds 163757432 and 584361716
 - Cases: none
 - Test: `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` in `rigs/lab/tests/simulated/evidence.rs`
@@ -18,5 +18,6 @@ Voyage 1409531224, with signing on 9daea3ac, fails as `ORDER` for this. A crew's
 
 **The cure.** No program can prevent the swap, and the fault was its silence. The peer that shows it now [gives a notice](../notices-of-a-new-order.md).
 
-**Reopened.** The passages still change sides, and their authors are still told `exact`, so the stories break T3 now and then. Nothing proves that no program can prevent it: the way left under "Tried" has not been tried.
-[A later run](stranded-inserts-change-sides-on-a-third-peer.md) showed it with nobody removed.
+**The proof.** The passages still change sides, and their authors are told `exact`, so the stories break T3 now and then. To pass what the old key would have passed needs the other passage's key, and cleanup has lowered that.
+`after_cleanup_no_carrier_can_know_in_which_order_a_third_peer_has_shown_two_inserts` in `crates/text/tests/text/cases.rs` has two histories with no delete. A third peer shows opposite orders in them, while the ship's edit and the shore's snapshot are the same to the byte.
+So any rule for a re-issue turns one of them, [unless cleanup waits for removed peers](../promises-that-clash.md). The proof does not cover [members' edits in old copies](members-edits-change-sides-in-old-copies.md).

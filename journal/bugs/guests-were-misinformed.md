@@ -14,3 +14,5 @@ A guest's `join` now refuses another fleet's ticket. A ticket from sea counts it
 
 - An unused ticket from sea is refused if its inviter is retired first. The ledger takes no new signature from a retired key.
 - An unused ticket from sea gives no reading after a short contact, since the council then counts its uses.
+
+To mend either would [break another promise](../promises-that-clash.md).

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_subscription_that_outlasts_each_contact_crosses_in_several` and `a_first_ledger_that_outlasts_each_contact_crosses_in_several` in `rigs/lab/tests/simulated/transfers.rs`
+- Test: `a_subscription_that_outlasts_each_contact_crosses_in_several` and `a_first_ledger_that_outlasts_each_contact_crosses_in_several` in `rigs/lab/tests/simulated/transfers.rs`. `known_issue_a_subscription_of_over_400_kb_needs_one_long_contact` in `rigs/lab/tests/simulated/transfers.rs` is expected to fail
 
 **How it showed.** A ship on 2 kbit/s that has fetched hundreds of documents with long names gets no further in contacts of a minute.
 
@@ -24,3 +24,4 @@ A parent whose own subscription may be long waits for the child's greeting. The 
 A ledger of some 35 chunks reached an emptied ship in 18 contacts, with both ends killed between them, and a newcomer in 7. The older program had neither after 25 and 35. A removed ship came home through 14 kills, with each edit once. Damage to kept chunks was not tried.
 
 **Reopened.** With a message of over 400 KB, or a new parent in each contact, short contacts never bring the peer's edits across. That breaks S2 and N6.
+In the test, a ship at 20 kbit/s has about 2,000 of 3,000 documents after 100 contacts of a minute. Their names have 250 characters.

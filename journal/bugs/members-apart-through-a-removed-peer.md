@@ -3,7 +3,7 @@
 - Class: promise
 - State: partly mended
 - Found by: a tester of the core
-- Test: `two_members_at_one_site_sync_through_a_removed_peer` and `members_at_two_sites_sync_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs`
+- Test: `two_members_at_one_site_sync_through_a_removed_peer` and `members_at_two_sites_sync_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs`. `known_issue_an_edit_takes_minutes_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs` is expected to fail
 
 **How it showed.** A removed laptop stood between two members that did not reach each other, with no council in reach. One of them exchanged nothing for 30 minutes. Nothing is lost.
 

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the check from outside, seed 53 at 88f13e35
 - Cases: none
-- Test: `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` in `rigs/lab/tests/simulated/crews.rs`. `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` in `rigs/lab/tests/simulated/crews.rs` is expected to fail
 
 **How it showed.** As `one-order`. With the council away, two pairs of members typed at the start of a document, beside a ship's stranded text. The ship's three laptops showed one pair first, and later the other, as all the authors did.
 Each edit stands between the neighbours that its author saw, and no text was lost.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: not recorded
 - Cases: `others_edits_fill_the_disk`
-- Test: `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` in `rigs/lab/tests/simulated/mending.rs`
+- Test: `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` in `rigs/lab/tests/simulated/mending.rs`. `known_issue_a_full_peer_does_not_compact_a_base_of_over_a_mebibyte` in `rigs/lab/tests/simulated/full_disks.rs` is expected to fail
 
 **How it showed.** While the only voter was away, a member replaced a text again and again, and that filled another's volume of 48 MiB. With
 everyone back in contact, that peer still said that its disk was full. Nothing was lost, and it went on once a person freed space.
@@ -25,3 +25,5 @@ With little room [a large commit](logged-paste-could-not-be-flushed.md) goes str
 By reading, a lone voter whose journals all belong to bases of over 1 MiB stays spent until every member has acknowledged them, or a person frees space. One try did not reach that state.
 
 **Reopened.** A peer that needs a person though its live text would fit does not carry on by itself, against F9.
+Such a journal is at most about an eighth of its base, and a spent disk has less free than its journals take. So with one large document, the new base would not fit beside the old.
+A cure must write a base in parts. None has been tried.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` in `crates/protocol/src/peer/tests/replica.rs`
+- Test: `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` in `crates/protocol/src/peer/tests/replica.rs`. `known_issue_another_site_whose_base_did_not_fit_is_asked_for_nothing_for_long` in `crates/protocol/src/peer/tests/replica.rs` is expected to fail
 
 **How it showed.** As `APART` in voyage 771205009. A laptop's parent had caught up with the fleet, and the laptop did not subscribe to it.
 

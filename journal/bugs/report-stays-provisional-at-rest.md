@@ -9,3 +9,4 @@
 **How it showed.** The fleet was at rest, and a report was not final, against R6.
 
 **Cause.** Not traced. A third seed like them was [the judge's fault](../changed-checks/fuzzer-judged-too-soon.md), so these may be too. They must be read at f26ca71a, since later code gives them other histories.
+No later seed is known to show it, so no test is expected to fail. The voyages of `make test` check it.

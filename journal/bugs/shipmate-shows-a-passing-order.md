@@ -8,3 +8,6 @@
 **How it showed.** In the story `upgrade`, seed 409159243, on a starved machine. Two changes on its socket, 0.4 ms apart, turned two passages and turned them back. It gave a notice. No other peer showed that order, and the author rightly said `exact`.
 
 **Cause.** Not traced. The shipmate was still returning, and the author had been home for a while, so two replacements of its old copy probably fell in one poll.
+
+It did not show in 530 simulated voyages, so no test has it. Nor has any test [two other single runs](../runs-of-the-outside-check.md) that are not traced:
+in 785401369 a laptop showed two edits in another order than one of their authors had, with a notice, and 1644643 broke `between-neighbours` before its crew had reported.

@@ -4,7 +4,7 @@
 - State: open
 - Found by: [the audits](../audits.md), by reading
 - Cases: none
-- Test: none
+- Test: `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` in `crates/node/src/engine/directory.rs` is expected to fail
 
 **How it shows.** Saved edits wait until a person changes the network or the settings, against N5:
 
@@ -14,3 +14,4 @@
 - UDP that is rationed to a trickle may put the tunnel off for good. That has not been tried.
 
 **Cause.** Each is a way that the transport does not try. [Paths](../../docs/paths.md#limits) lists its limits. No fix has been tried.
+The first is meant: a proxy that its user has set is never passed over. Only the second has a test.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` in `rigs/lab/tests/simulated/scenarios.rs`
+- Test: `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` in `rigs/lab/tests/simulated/scenarios.rs`. `known_issue_a_checkpoint_is_forgotten_if_its_name_takes_over_two_hours` in `crates/protocol/src/replication/shared.rs` is expected to fail
 
 **How it showed.** With three seconds of contact in every 23, a parent ended a sound link, and with it whatever was crossing. 26 of 1,265 random fleets had that.
 

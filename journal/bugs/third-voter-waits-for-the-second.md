@@ -3,7 +3,7 @@
 - Class: promise
 - State: open
 - Found by: a tester, as a lead, and repeated by another
-- Test: `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` and `five_seconds_after_a_third_voter_is_seated_any_two_decide` in `rigs/lab/tests/simulated/council.rs`
+- Test: `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` and `five_seconds_after_a_third_voter_is_seated_any_two_decide` in `rigs/lab/tests/simulated/council.rs`. `known_issue_the_council_stalls_if_one_of_two_voters_goes_as_a_third_is_seated` in `rigs/lab/tests/simulated/council.rs` is expected to fail
 
 **How it showed.** On real peers, a follower was cut off as the council grew from two to three. The other two voters made no checkpoint until it was back. Edits were delivered, and nothing was lost.
 Only the new voter's `status` said why. The council went on if the cut came a minute later, and when it grew from three or from four (5 runs).

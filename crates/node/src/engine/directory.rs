@@ -203,6 +203,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "no tunnel is tried")]
+    fn known_issue_shipmates_whose_network_drops_udp_make_no_tunnel() {
+        let (key, address) = (Key([1; 32]), "10.0.0.1:7701");
+        let mate = Contact { key, name: "mate".into(), address: None, local_address: Some(address.into()) };
+        let mut directory =
+            Directory::new(Contacts { peers: vec![mate], ..Contacts::default() }, BTreeMap::new(), "ship");
+        directory.mates.extend([key]);
+        assert_eq!(directory.addresses().last().unwrap().1.fallbacks, [address], "no tunnel is tried");
+    }
+
+    #[test]
     fn a_tunnel_goes_to_a_local_address_only_in_a_fleet_that_has_no_public_one() {
         let fallbacks = |public: Option<&str>| {
             let contact = |number, address: Option<&str>| Contact {

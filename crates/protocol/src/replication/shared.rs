@@ -78,6 +78,16 @@ mod tests {
 
     #[test]
     fn a_checkpoint_is_kept_for_as_long_as_its_name_may_be_on_its_way_and_no_longer() {
+        names_arrive_after(100);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is forgotten")]
+    fn known_issue_a_checkpoint_is_forgotten_if_its_name_takes_over_two_hours() {
+        names_arrive_after(300);
+    }
+
+    fn names_arrive_after(updates: u64) {
         let [mut parent, mut child] = [(); 2].map(|()| SharedCheckpoints::default());
         let mut on_their_way = VecDeque::new();
         for index in (1..1000).map(Index) {
@@ -85,9 +95,9 @@ mod tests {
             [&mut parent, &mut child].into_iter().for_each(|end| end.add(&checkpoint));
             let oldest = (0..=index.0).map(Index).find(|&index| child.may_name(index)).unwrap();
             on_their_way.push_back((oldest, child.news()));
-            if index.0 % 100 == 0 {
+            if index.0 % updates == 0 {
                 for (named, news) in on_their_way.drain(..) {
-                    assert!(parent.get(named).is_some());
+                    assert!(parent.get(named).is_some(), "it is forgotten");
                     news.into_iter().for_each(|index| parent.hear_names_from(index));
                 }
                 assert_eq!(parent.kept.len(), FEWEST_KEPT);

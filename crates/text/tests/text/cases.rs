@@ -358,3 +358,20 @@ fn a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in() {
     edits[1..3].iter().for_each(|edit| _ = document.apply(edit));
     assert_eq!(document.text(), "", "a duplicate changed the text");
 }
+
+/// The shore types " Sun." just before a camp's text reaches it, or just after. A third peer that also has a ship's " Ice."
+/// shows the two in another order each time. Yet the ship finds the same bytes ashore, so no re-issue can keep both orders.
+#[test]
+fn after_cleanup_no_carrier_can_know_in_which_order_a_third_peer_has_shown_two_inserts() {
+    let day = Document::new().insert(id(1, 0), 0, "Day 1.").unwrap();
+    let (ice, camp) = (insert(2, (1, 5), 5, " Ice."), insert(3, (1, 2), 10, "break"));
+    let histories = [2, 11].map(|key| {
+        let (sun, later) = (insert(4, (1, 5), key, " Sun."), insert(5, (1, 3), 12, "no. "));
+        let (mut shore, settled) = (holding(&[&day, &camp, &sun, &later]), version(&[&day, &camp, &sun, &later]));
+        shore.purge(&settled);
+        (holding(&[&day, &camp, &sun, &ice]).text(), shore.snapshot(), settled)
+    });
+    let [(one_order, one_shore, one_cut), (other_order, other_shore, other_cut)] = histories;
+    assert_eq!([one_order, other_order], ["Daybreak 1. Ice. Sun.", "Daybreak 1. Sun. Ice."]);
+    assert_eq!((one_shore, one_cut), (other_shore, other_cut));
+}

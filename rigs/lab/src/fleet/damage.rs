@@ -285,6 +285,13 @@ impl Fleet {
         numbers.into_iter().find(is_it).expect("the disk has that document")
     }
 
+    /// How long a journal its next start would find for that document.
+    pub fn journal_bytes_on_disk(&self, peer: usize, doc: &str) -> usize {
+        let mut store = Store::open(Box::new(self.machines[peer].host.disk.fork())).expect("any disk opens");
+        let journal = store.try_read(Kind::Journal.slot(self.number_on_disk(peer, doc)));
+        journal.expect("it is sound").map_or(0, |bytes| bytes.len())
+    }
+
     /// The numbers of the segments and summaries that its next start would find.
     pub fn segments_on_disk(&self, peer: usize) -> Vec<u32> {
         self.slots_on_disk(peer, &[Kind::Segment]).into_iter().map(|slot| slot.number).collect()

@@ -251,3 +251,18 @@ fn known_issue_starts_that_have_left_no_text_take_no_memory() {
     let [young, old] = [0, STARTS].map(|starts| fleet_after(starts, Thresholds::USUAL).heap_bytes(SHIP));
     assert!(old < young + STARTS, "{} bytes for each start", (old - young) / STARTS);
 }
+
+#[test]
+#[should_panic(expected = "it waits for the past")]
+fn known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past() {
+    let reads_soon = |starts| {
+        let (past, newcomer) = (Past { starts, ..Past::default() }, 2);
+        let mut fleet = Fleet::new(Plan { past, founders: 2, audit_chance: 0.0, ..Plan::new(&[0, 0, 3], "Day 1.") });
+        fleet.seat(SHORE, &[SHORE]);
+        fleet.join_by_ticket(newcomer, SHORE);
+        fleet.run_for(Duration::from_secs(15));
+        fleet.read(newcomer, Fleet::LOG).is_some()
+    };
+    assert!(reads_soon(0));
+    assert!(reads_soon(100_000), "it waits for the past");
+}

@@ -130,3 +130,15 @@ fn members_at_two_sites_sync_through_one_removed_peer() {
         fleet.assert_promises_kept();
     });
 }
+
+#[test]
+#[should_panic(expected = "waits for the removed laptop's turn")]
+fn known_issue_an_edit_takes_minutes_through_one_removed_peer() {
+    let mut fleet = at_sea(1, &[2, 4, 3], &[3]);
+    assert!(syncs_along(&mut fleet, &[2, 3, 4], 0));
+    for words in [" Ice.", " Fog.", " Sun."] {
+        fleet.append(2, words);
+        fleet.run_for(Duration::from_secs(30));
+        assert!(fleet.text(4).contains(words), "{words} waits for the removed laptop's turn");
+    }
+}

@@ -462,6 +462,12 @@ fn a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for() {
 }
 
 #[test]
+#[should_panic(expected = "has_read(&mut fleet, stays) > read")]
+fn known_issue_the_council_stalls_if_one_of_two_voters_goes_as_a_third_is_seated() {
+    cut_off_one_of_two(false, Duration::from_millis(1));
+}
+
+#[test]
 fn five_seconds_after_a_third_voter_is_seated_any_two_decide() {
     [false, true].into_iter().for_each(|is_the_leader| cut_off_one_of_two(is_the_leader, Duration::from_secs(5)));
 }

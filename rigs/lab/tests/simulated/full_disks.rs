@@ -3,6 +3,7 @@
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::store::Room;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 /// With the only voter away there is no checkpoint, so no edit passes the full peer.
@@ -62,4 +63,25 @@ fn a_copied_disk_that_has_no_room_to_catch_up_answers_as_unconfirmed() {
     fleet.run_for(Duration::from_secs(360));
     let reading = fleet.read(small, Fleet::LOG).expect("its reads wait");
     assert_eq!((reading.text.as_str(), reading.confirmed), ("Day 1.", false));
+}
+
+/// Its journals are what it could give back to the volume. A member is away, so the fleet is not at rest.
+#[test]
+#[should_panic(expected = "it keeps the journal of a large base")]
+fn known_issue_a_full_peer_does_not_compact_a_base_of_over_a_mebibyte() {
+    let keeps_its_journal = |chars: usize| {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let text = String::from_iter((0..chars).map(|_| rng.random_range('!'..='~')));
+        let (mut fleet, [voter, away]) = (Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1], &text) }), [0, 1]);
+        fleet.seat(voter, &[voter]);
+        fleet.stop(away);
+        fleet.append(voter, &text[..20_000]);
+        fleet.splice(voter, chars..chars + 20_000, "");
+        fleet.set_room(voter, Room::Spent);
+        fleet.run_for(Duration::from_secs(3600));
+        fleet.stop(voter);
+        fleet.journal_bytes_on_disk(voter, Fleet::LOG) > 10_000
+    };
+    assert!(!keeps_its_journal(500_000));
+    assert!(!keeps_its_journal(2_000_000), "it keeps the journal of a large base");
 }

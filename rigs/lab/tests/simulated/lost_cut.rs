@@ -304,3 +304,20 @@ fn an_edit_just_after_a_write_off_is_not_blamed_on_an_old_copy() {
     let causes = Vec::from_iter(fleet.reports(camp).into_iter().map(|report| report.cause));
     assert_eq!(causes, [driftline_protocol::api::Cause::WriteOff]);
 }
+
+#[test]
+#[should_panic(expected = "it was never removed")]
+fn known_issue_a_write_off_withdraws_and_reports_a_members_edit_that_names_nothing_lost() {
+    let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+    fleet.isolate(&[ship]);
+    fleet.start(ship);
+    fleet.insert_after(ship, "wi", "ld wi");
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.text(base).starts_with("wild wind") && write_offs(&mut fleet, base) == Some(1));
+    assert!(fleet.reports(ship).is_empty(), "it was never removed");
+}

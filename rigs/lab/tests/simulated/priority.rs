@@ -159,8 +159,8 @@ fn a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_
     assert_stale_without(&mut fleet, SHIP, &paste);
 }
 
-#[test]
-fn an_open_document_stays_fresh_beside_a_paste_until_its_edits_wait_for_the_ledger() {
+/// The ship has the log open, and that was fresh until the revocation.
+fn a_revocation_behind_a_paste() -> Fleet {
     let thief = 2;
     let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 0, 0, 3], "Day 1.") });
     fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
@@ -173,6 +173,18 @@ fn an_open_document_stays_fresh_beside_a_paste_until_its_edits_wait_for_the_ledg
     assert!(is_fresh(&mut fleet, SHIP));
     fleet.order(SHORE, Order::Revoke(vec![thief]));
     fleet.run_for(Duration::from_secs(20));
+    fleet
+}
+
+#[test]
+fn an_open_document_stays_fresh_beside_a_paste_until_its_edits_wait_for_the_ledger() {
+    let mut fleet = a_revocation_behind_a_paste();
     fleet.append(SHORE, " Ice ahead.");
     assert_stale_without(&mut fleet, SHIP, " Ice ahead.");
+}
+
+#[test]
+#[should_panic(expected = "it takes over 10s")]
+fn known_issue_typing_waits_behind_a_paste_after_a_revocation() {
+    assert_typing_shows_within(&mut a_revocation_behind_a_paste(), [SHORE, SHIP], Duration::from_secs(10));
 }

@@ -559,15 +559,25 @@ fn a_cut_that_outlasts_a_contact_crosses_once() {
 
 #[test]
 fn a_subscription_that_outlasts_each_contact_crosses_in_several() {
+    fetches_over(300, with_long_names(300, 2), 100);
+}
+
+#[test]
+#[should_panic(expected = "it gets no further")]
+fn known_issue_a_subscription_of_over_400_kb_needs_one_long_contact() {
+    fetches_over(3000, with_long_names(3000, 20), 100);
+}
+
+fn with_long_names(documents: usize, kbit: u32) -> Fleet {
     let mut plan = Plan::new(&[SHORE, SHIP], "Day 1.");
     // These come as bases, and each subscription names those that have.
-    plan.documents.extend((0..300).map(|number| (format!("{number:x>250}"), "Calm.".into())));
+    plan.documents.extend((0..documents).map(|number| (format!("{number:x>250}"), "Calm.".into())));
     let mut fleet =
-        Fleet::new(Plan { site_kbit: vec![50_000, 2], policy: Policy::NEVER_REMOVE, audit_chance: 0.0, ..plan });
+        Fleet::new(Plan { site_kbit: vec![50_000, kbit], policy: Policy::NEVER_REMOVE, audit_chance: 0.0, ..plan });
     fleet.seat(SHORE, &[SHORE]);
-    fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.crowd(1, Crowding { kbit, queue: Duration::from_secs(2), transfers: [false; 2] });
     fleet.stop(SHIP);
-    fetches_over_300_documents(fleet, 100);
+    fleet
 }
 
 #[test]
@@ -575,10 +585,10 @@ fn small_changes_to_many_documents_do_not_wait_for_all_their_dates() {
     let mut fleet = shore_and_ships(1, 2, 2, 0);
     fleet.stop(SHIP);
     (0..300).for_each(|number| fleet.create(SHORE, &format!("{number:x>250}")));
-    fetches_over_300_documents(fleet, 40);
+    fetches_over(300, fleet, 40);
 }
 
-fn fetches_over_300_documents(mut fleet: Fleet, contacts: usize) {
+fn fetches_over(documents: usize, mut fleet: Fleet, contacts: usize) {
     write_ashore(&mut fleet, " Night.");
     fleet.restore(SHIP, &Backup::default());
     for _ in 0..contacts {
@@ -587,7 +597,8 @@ fn fetches_over_300_documents(mut fleet: Fleet, contacts: usize) {
         fleet.stop(SHIP);
     }
     fleet.start(SHIP);
-    assert!(fleet.inspect(SHIP, |inspector| inspector.health().documents) > Some(300), "it gets no further");
+    let fetched = fleet.inspect(SHIP, |inspector| inspector.health().documents).unwrap();
+    assert!(fetched > documents, "it gets no further than {fetched}");
 }
 
 /// The ledger goes on meanwhile, so no two contacts bring the same update.

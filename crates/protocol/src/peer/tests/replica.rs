@@ -649,17 +649,25 @@ fn a_peer_that_has_lost_its_checkpoint_sends_no_empty_base_for_a_large_document(
 
 #[test]
 fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
-    let asked = refuse_bases_for_an_hour(Intake::new(false));
+    let asked = refuse_bases_for_an_hour(&mut Intake::new(false));
     assert!(asked < 20, "it asked {asked} times in an hour");
 }
 
 #[test]
 fn a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute() {
-    let asked = refuse_bases_for_an_hour(Intake::new(true));
+    let asked = refuse_bases_for_an_hour(&mut Intake::new(true));
     assert!((60..130).contains(&asked), "it asked {asked} times in an hour");
 }
 
-fn refuse_bases_for_an_hour(mut intake: Intake) -> u32 {
+#[test]
+#[should_panic(expected = "all its documents wait")]
+fn known_issue_another_site_whose_base_did_not_fit_is_asked_for_nothing_for_long() {
+    let mut intake = Intake::new(false);
+    refuse_bases_for_an_hour(&mut intake);
+    assert!(intake.ask_at - Time::default() < Duration::from_secs(3600 + 300), "all its documents wait");
+}
+
+fn refuse_bases_for_an_hour(intake: &mut Intake) -> u32 {
     let ((mut env, mut replica), ledger) = (open(MemoryDisk::new(), 0, Wall::default()), found(3));
     replica.read_ledger(&mut env, &ledger, Some(ME));
     let (doc, mut asked) = (replica.documents.intern(&mut env, &Identity::new("log", 0)), 0);

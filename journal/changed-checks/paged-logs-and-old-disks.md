@@ -1,6 +1,6 @@
 # Changed checks: paged logs, and old disks without guessing
 
-By their author. They have had no other reader yet.
+By their author. They fall within [the reading of everything since d614c6e3](since-the-first-release.md).
 
 | What changed | Why |
 |---|---|

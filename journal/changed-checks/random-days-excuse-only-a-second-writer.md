@@ -18,3 +18,16 @@ Three are wider, each after a failure. All concern only lines that were typed in
 
 `known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next` is mended, and its seed is among `days_that_once_went_wrong_go_well`.
 `a_stale_save_beside_a_copy_is_no_rotation` now runs with the logger's file open, too.
+
+## Second reader's verdict
+
+Of 28bee56b: **stricter on the whole, but each of the three new excuses is wider than its reason.**
+Both judges were run on seeds 0 to 79 against the `mirror` of b400a554. The old one failed 47 days. The new one failed those and two more. The rest comes from reading.
+
+| Excuse | What it passes needlessly, on a day with two writers | The strict form |
+|---|---|---|
+| A blank line | After any save or checkout every typed blank line may go, even those that the save keeps. | Only those that the save lacks, unless it has lines of another document. |
+| A repeated change | Typed lines that the commit lacks may go though the save has them, or though nothing is saved. | Hold them against the text that is saved. |
+| A rewording | It holds for any new rewording, whatever its editor had loaded. | Only if that editor had a wording that no document has had. |
+
+The repeated change also stands for the same fix in a stale editor, so the days no longer fail one that undoes another editor's saved line. A colleague's line is still never excused.

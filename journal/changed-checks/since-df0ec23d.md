@@ -56,9 +56,4 @@ Since this reading, each seed of crossings is played both ways, and `headroom` a
 
 S3, T3 and A1 each lose an exception. C4 and N2 name other sources. R3 keeps its words, which an erasure now breaks.
 
-## Changed after this reading, and not read
-
-- `overload-quick` demands 10,000 saved edits.
-- The test of a thief's guests looks for the line that lists them, and not for a name. It failed once, by reading because the preview also names those whom cleanup waits for.
-- `access.test.ts` expects the line break that now ends a first entry.
-- Two double clicks are tried only in Chromium. A probe showed that Firefox's driver sends only single clicks.
+What changed afterwards is in [the next reading](since-286ce816.md).

@@ -7,3 +7,5 @@ That answer is right: an erased version must not be read.
 
 `tells` now asks again after just that answer. It also waits until the order is due, since one that waits for a checkpoint hides the versions as well. Then it demands the expected versions, with no error.
 It passed 400 runs, 100 of them with the rest of its module, and 40 of those on a real disk and three cores.
+
+**Second reader's verdict: stricter.** Read, and not run. The old one blamed a right answer. Only `no-such-version` is asked again, and only during the wait. The last reading allows no error, so a version that stays listed and cannot be read still fails, and so does one that comes back once the order is due.

@@ -69,6 +69,8 @@ pub fn with_mark_of(made_from: &str, mut file: String) -> String {
 /// `file` with the line ends of the text that it was `made_from`, if an editor has given all its lines one of its own.
 pub fn with_line_ends_of(made_from: &str, file: &str) -> Option<String> {
     (made_from.contains('\r') || file.contains('\r')).then_some(())?;
+    // A logger may have paused between a CR and its LF.
+    (!file.starts_with(made_from)).then_some(())?;
     let [old, new] = Lines::of([made_from, file]);
     let (usual_end, editors_end) = (old.usual_end()?, new.usual_end()?);
     let is_uniform = |lines: &Lines| lines.closed().iter().all(|line| ["", editors_end].contains(&line.end));
@@ -135,6 +137,8 @@ mod tests {
             ("a\nb\r\nc\n", "a\r\nb\r\nc\r\nd\r\n", Some("a\nb\r\nc\nd\n")),
             ("a\nb\n", "a\r\nb\r\nc\n", Some("a\nb\nc\n")),
             ("a\n", "a\nb\r\n", None),
+            ("a\r", "a\r\nb\r\n", None),
+            ("a\r\nb\r", "a\r\nb\r\n", None),
             ("a", "a\r\nb\r\n", None),
         ] {
             assert_eq!(with_line_ends_of(base, file).as_deref(), meant);

@@ -24,13 +24,16 @@ impl Versions {
         let entries = || loaded.lines.iter().map(|&at| &self.entries[at]);
         // One of those may be chance.
         let moved = kept.iter().filter(|it| it.source == Source::Moved).skip(usize::from(loaded.lines.len() > 3));
-        let own = entries().filter(|it| it.source == Source::TypedFirst && saved.contains(&it.hash));
+        let had = HashSet::<_>::from_iter(self.hashes_of(&loaded.lines));
+        let own = self
+            .entries
+            .iter()
+            .filter(|it| it.source == Source::TypedFirst && saved.contains(&it.hash) && had.contains(&it.hash));
         let mut births = Vec::from_iter(own.chain(moved).map(|it| it.born));
         births.sort_unstable();
         let [newest, next] = [(); 2].map(|()| births.pop().unwrap_or(0));
 
         // Two editors may type the same line. So that is no proof against lines which had gone before it came.
-        let had = HashSet::<_>::from_iter(self.hashes_of(&loaded.lines));
         let is_older = |it: &&Entry| it.born < loaded.version && saved.contains(&it.hash) && !had.contains(&it.hash);
         let older = || self.entries.iter().filter(is_older);
         let undone = HashSet::<_>::from_iter(older().filter(|it| !it.is_deleted).map(|it| it.hash));
@@ -77,6 +80,7 @@ impl Versions {
         let is_a_row = |&(line, _): &Pair| self.entries[loaded.lines[line]].source == Source::Appended;
         let is_the_end_of_a_log =
             saved.len() > 1 && loaded.pairs.len() == file.count() && loaded.pairs.iter().all(is_a_row);
+        let only_moved = self.only_moved_since(surely_had);
         let stand_ins = self.stand_ins(&saved, surely_had);
         let (has_a_companion, corrected) =
             (self.with_a_companion(loaded, file), self.corrected(loaded, &present, file));
@@ -116,7 +120,12 @@ impl Versions {
                         let has_a_rival = has_a_companion[line]
                             && entry.born < undoes_until
                             && neighbours.any(|it| is_correction(&text, it));
-                        all[line] || is_taken_back || is_replaced || has_a_rival || is_reworded()
+                        all[line]
+                            || only_moved.contains(&entry.hash)
+                            || is_taken_back
+                            || is_replaced
+                            || has_a_rival
+                            || is_reworded()
                     }
                     Source::TypedOrAppended => all[line] || is_reworded(),
                     Source::Moved => {
@@ -144,6 +153,17 @@ impl Versions {
             all[loaded.lines.len() - last_lines..].fill(false);
         }
         all
+    }
+
+    /// The lines that the editor has surely had, and to which later saves have done nothing but give another place.
+    fn only_moved_since(&self, surely_had: u32) -> HashSet<u64> {
+        let moved = HashSet::<_>::from_iter(self.entries.iter().filter(|it| it.is_deleted).map(|it| it.hash));
+        let mut places = Vec::from_iter(self.entries.iter().filter(|it| moved.contains(&it.hash)));
+        places.sort_unstable_by_key(|it| (it.hash, it.born));
+        let is_one_line = |places: &&[&Entry]| {
+            places[0].born <= surely_had && places.is_sorted_by(|old, new| old.is_deleted && old.died == Some(new.born))
+        };
+        places.chunk_by(|a, b| a.hash == b.hash).filter(is_one_line).map(|places| places[0].hash).collect()
     }
 
     /// The places of the lines that a save typed in the stead of others, which are not among the `saved` either. Whatever

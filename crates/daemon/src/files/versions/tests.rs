@@ -143,7 +143,8 @@ fn a_box_can_be_unticked_after_a_colleagues_entry() {
 }
 
 #[test]
-fn a_line_can_be_moved_twice() {
+fn a_line_that_was_moved_can_be_moved_again_or_deleted() {
+    Mirrored::of("a\nb\nc\nd\ne\n").plain_save("b\nc\na\nd\ne\n").plain_save("New\nb\nc\nd\ne\n");
     Mirrored::of("a\nb\nc\nd\ne\n").plain_save("b\nc\na\nd\ne\n").plain_save("New\nb\nc\nd\ne\na\n");
 }
 

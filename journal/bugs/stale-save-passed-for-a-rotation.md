@@ -10,5 +10,5 @@
 
 **Cause.** Any open file beside a copy of its old text counted as emptied by `logrotate`. In the test, the likely holder was a process that another test was just starting, which has a copy of each open file until it runs its program.
 
-**Fix.** The file must also have been closed and then written to again, as the system announces. Tests now wait until a file that they have written is closed for good.
+**Fix.** A file that was closed after its last write, as the system announces, was saved, whoever else has it open. Tests now wait until a file that they have written is closed for good.
 `a_folder_that_is_no_longer_mirrored_is_a_plain_export` failed once as if its stopped mirror still ran. Such a copy would explain that too, so a mirror now gives up its lock before it closes the file.

@@ -74,7 +74,12 @@ impl Decoding {
         let same = bytes.iter().zip(were.as_bytes()).take_while(|(a, b)| a == b).count();
         let is_an_end = |&end: &usize| end == were.len() || b"\r\n".contains(&bytes[end - 1]);
         // One byte alone may be half a character.
-        let (old, added) = bytes.split_at((2..=same).rfind(is_an_end).unwrap_or(0));
+        let (old, added) = bytes.split_at(
+            (2..=same)
+                .filter(|end| self.encoding == ISO_2022_JP || (bytes.len() - end).is_multiple_of(2))
+                .rfind(is_an_end)
+                .unwrap_or(0),
+        );
         let known = HashSet::<_>::from_iter(were.lines());
         let pieces = added.split(|&byte| byte == b'\n');
         let is_utf8 = |(piece, next): (&[u8], &[u8])| {
@@ -158,6 +163,7 @@ mod tests {
             };
             assert_eq!(decode("-21.5\n", "-22\n", "-21.5\n").unwrap(), "-21.5\n-22\n");
             assert_eq!(decode("-21.5\n", "-22\n上\n", "-21.5\n-22\n").unwrap(), "-21.5\n-22\n上\n");
+            assert_eq!(decode("-21.5\n", "\n-22\n-23\n", "-21.5\n\n-22\n").unwrap(), "-21.5\n\n-22\n-23\n");
             assert_eq!(decode("", "-21.5\n-22\n", "-21.5\n").unwrap(), "-21.5\n-22\n");
             assert_eq!(decode("Log\n-21.5\n", "-22\n", "-21.5\n"), None);
         }

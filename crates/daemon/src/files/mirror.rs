@@ -374,7 +374,7 @@ impl File {
         save.is_appended = self.tripwire.as_ref().is_some_and(|it| it.is_intact(root, path));
         save.stage = self.stage;
         // A write by way of a hard link is announced only in the folder of that link.
-        save.may_be_several = save.may_be_written_again()
+        save.may_be_several = matches!(self.stage, Some(Stage::WrittenAgain | Stage::Unknown))
             || save.is_unfinished
             || self.has_missed_a_save
             || root.metadata(path).is_ok_and(|it| has_other_names(&it));

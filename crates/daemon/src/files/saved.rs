@@ -40,10 +40,6 @@ pub struct Save {
 }
 
 impl Save {
-    pub(super) fn may_be_written_again(&self) -> bool {
-        matches!(self.stage, Some(Stage::WrittenAgain | Stage::Unknown))
-    }
-
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
         let (had_writer, bytes) = (has_writer(root, file), root.read(file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));

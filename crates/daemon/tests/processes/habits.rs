@@ -329,6 +329,26 @@ async fn a_rotated_log_begins_anew() {
 }
 
 #[tokio::test]
+async fn so_does_a_log_that_its_own_logger_rotates() {
+    let mut it = Stepped::of("0\n").await;
+    let mut logger = logger(&it.0);
+    logger.write_all(b"1\n2\n").unwrap();
+    it.shows("0\n1\n2\n").await;
+    put_file(&it.0, "work/log.1", "0\n1\n2\n");
+    logger.set_len(0).and_then(|()| logger.write_all(b"3\n")).unwrap();
+    it.shows("3\n").await;
+}
+
+#[tokio::test]
+async fn a_line_that_was_saved_twice_in_a_moment_can_be_corrected() {
+    let mut it = Stepped::of("Fuel\n").await;
+    (0..2).for_each(|_| put_file(&it.0, "work/log", "Fuel\nTook 3 drums\n"));
+    it.shows("Fuel\nTook 3 drums\n").await;
+    put_file(&it.0, "work/log", "Fuel\nTook 4 drums\n");
+    it.shows("Fuel\nTook 4 drums\n").await;
+}
+
+#[tokio::test]
 async fn a_loggers_half_line_waits_for_its_end_and_holds_up_no_update() {
     let mut it = Stepped::of("Log\n").await;
     let mut logger = logger(&it.0);

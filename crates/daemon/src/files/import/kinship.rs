@@ -4,6 +4,7 @@ use super::{Importer, Walk};
 use crate::files::base::Base;
 use crate::files::bases::{has_a_kept_name, is_kept};
 use crate::files::names::{composed, document_of};
+use crate::files::writes::Stage;
 use crate::files::{Save, warn};
 use crate::http::documents::Compared;
 use crate::platform::file_number;
@@ -48,9 +49,8 @@ impl Importer<'_> {
             && !(save.is_unfinished && base.text.starts_with(text));
         let Some(bases) = self.bases.filter(|bases| is_begun_anew && bases.knows(self.file)) else { return false };
         let has_the_old = |file: &PathBuf| {
-            // An editor's save beside a copy has the same bytes. But it moves no file, and no second program goes on writing
-            // to the one that it has emptied.
-            (save.is_unfinished && save.may_be_written_again()
+            // An editor's save beside a copy has the same bytes. But it moves no file, and closes the one that it writes.
+            (save.is_unfinished && save.stage != Some(Stage::Saved)
                 || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
                 && !has_a_kept_name(file)
                 && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))

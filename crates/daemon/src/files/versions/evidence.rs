@@ -71,8 +71,7 @@ impl Versions {
         let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
         let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
-        // It takes saves back as an undo does, but keeps what has come from outside since.
-        let undoes_until = if saved.is_subset(&known) { self.last_arrival_among(file) } else { 0 };
+        let last_rival = if saved.is_subset(&known) { self.last_arrival_among(file) } else { 0 };
         let is_replaced_whole = loaded.pairs.is_empty()
             && loaded.version == self.last
             && entries().all(|it| it.is_typed() || it.born <= surely_had);
@@ -105,12 +104,7 @@ impl Versions {
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
                     Source::Typed | Source::TypedFirst => {
-                        let has_an_earlier_wording =
-                            || file.all[new.clone()].iter().take(REACH).any(|it| is_correction(&text, it));
-                        let is_taken_back = loaded.is_undo
-                            || entry.born < undoes_until && has_an_earlier_wording()
-                            || is_replaced_whole
-                            || text.is_blank();
+                        let is_taken_back = loaded.is_undo || is_replaced_whole || text.is_blank();
                         let has_another_value =
                             || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
                         let is_replaced =
@@ -118,7 +112,7 @@ impl Versions {
                         // As when a conflict is settled for the other side, which came later and stands beside it.
                         let mut neighbours = file.all[..new.start].last().into_iter().chain(file.all.get(new.end));
                         let has_a_rival = has_a_companion[line]
-                            && entry.born < undoes_until
+                            && entry.born < last_rival
                             && neighbours.any(|it| is_correction(&text, it));
                         all[line]
                             || only_moved.contains(&entry.hash)

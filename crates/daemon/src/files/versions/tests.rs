@@ -136,10 +136,19 @@ fn a_lone_writer_rewords_undoes_and_replaces_with_no_conflict() {
 }
 
 #[test]
-fn a_box_can_be_unticked_after_a_colleagues_entry() {
+fn to_untick_a_box_doubles_no_later_entry() {
+    let (file, both) = ("[ ] Fuel\nEnd\nCalm\n", "[x] Fuel\n[ ] Fuel\nEnd\nCalm\n");
     let ticked = || Mirrored::of("[ ] Fuel\nEnd\n").plain_save("[x] Fuel\nEnd\n");
-    ticked().update("[x] Fuel\nEnd\nCalm\n").plain_save("[ ] Fuel\nEnd\nCalm\n");
-    ticked().append("Calm\n").plain_save("[ ] Fuel\nEnd\nCalm\n");
+    ticked().update("[x] Fuel\nEnd\nCalm\n").save(file, both, true);
+    ticked().append("Calm\n").save(file, both, true);
+}
+
+#[test]
+fn to_tick_the_box_that_a_colleague_has_ticked_undoes_no_other_editors_correction() {
+    let mirrored = Mirrored::of("Took 40 l\nEnd\n[ ] Dig\n")
+        .plain_save("Took 12 l\nEnd\n[ ] Dig\n")
+        .update("Took 12 l\nEnd\n[x] Dig\n");
+    mirrored.save("Took 40 l\nEnd\n[x] Dig\n", "Took 12 l\nTook 40 l\nEnd\n[x] Dig\n", true);
 }
 
 #[test]

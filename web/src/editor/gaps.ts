@@ -58,6 +58,10 @@ export const gaps = StateField.define<Gap[]>({
       const [from, to] = [changes.mapPos(gap.from, -1), changes.mapPos(gap.to, 1)];
       const hasGrown = isStep && !gap.isRewritten && to - from > gap.to - gap.from;
       const typesWord = hasGrown && to - from <= WORD_LENGTH && !/\s/.test(newDoc.sliceString(from, to));
+      // An undo that was left out is in the history all the same, and its redo must be left out too.
+      const putsItBack = (part: Part) =>
+        touch(part, gap) && newDoc.sliceString(part.after.from, part.after.to) === gap.deleted;
+      const isCancelled = !isStep && !isRemote && parts.some(putsItBack);
       return {
         from,
         to,
@@ -67,7 +71,8 @@ export const gaps = StateField.define<Gap[]>({
         edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
         isUndone: isStep && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
         isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
-        isRewritten: gap.isRewritten || (!!isRemote && parts.some((part) => rewrites(part, gap, transaction))),
+        isRewritten:
+          gap.isRewritten || isCancelled || (!!isRemote && parts.some((part) => rewrites(part, gap, transaction))),
       };
     });
   },
@@ -100,7 +105,10 @@ function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transac
       /\S/.test(doc.sliceString(at, at + 1)) &&
       !gap.byOthers.some(({ from, to }) => from <= at && at < to);
     // At either end of the gap it may be their own replacement of the same text, made unseen, which undo must get past.
-    const joinsANumber = (at: number) => isInWord(at) && /^\d+$/.test(doc.sliceString(at, at + 1) + typed);
+    const joinsANumber = (at: number) => {
+      const own = doc.sliceString(at, at + 1);
+      return isInWord(at) && /^-?\d*[.,]?\d+$/.test(at < part.from ? own + typed : typed + own);
+    };
     const sides = [part.from - 1, part.from];
     return !gap.isFilled && (sides.every(isInWord) || (!touch(part, gap) && sides.some(joinsANumber)));
   }

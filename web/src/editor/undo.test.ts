@@ -40,10 +40,13 @@ test.each([
   ["decimals that they added to it", "me|0|2|55,bo|2|2|.,bo|3|3|5,undo", "55.5 psi"],
   ["a sign that they put before it", "me|0|2|55,bo|0|0|-,undo", "-55 psi"],
   ["a digit that they put before what I left", "me|1|2|,bo|0|0|1,undo", "14 psi"],
+  ["their correction of my last digit", "me|0|2|55,bo|1|2|8,undo", "58 psi"],
+  ["a sign before a digit that I kept", "me|1|2|8,bo|0|0|-,undo", "-48 psi"],
   ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
   ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
 ])("undo and redo put nothing beside %s", (_, steps, text) => {
-  expect(after("45 psi", steps.split(","))).toBe(text);
+  for (const more of ["", ",redo", ",redo,redo", ",redo,undo", ",redo,undo,redo"])
+    expect(after("45 psi", (steps + more).split(",")), more).toBe(text);
 });
 
 test.each([

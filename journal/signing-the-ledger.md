@@ -31,7 +31,7 @@ For the same reason the leader checks its own evidence against its undecided ent
 ## Revoking first
 
 To shun a key from the moment of the order would cost an honest council of two its majority, and could cut the only way between the operator and the voters. So in the attempt, an operator's signed *ban* comes after a minute, lapses after five, and spares a voter that the council needs.
-Its tests pass: a voter that wrecks every election is revoked, and cannot stop a restoration. But it stalled two honest fleets of the fuzzer's first 600 for over twenty minutes. In seed 196 the other voters were a majority, but were confirmed only once the banned one was back. In seed 99 several operators were revoking at once. So it is left out, and kept as [a patch](revoke-first.patch).
+Its tests pass: a voter that wrecks every election is revoked, and cannot stop a restoration. But it stalled two honest fleets of the fuzzer's first 600 for over twenty minutes. In seed 196 the other voters were a majority, but were confirmed only once the banned one was back. In seed 99 several operators were revoking at once. So a ban now also takes an order to restore the council, and no fleet stalls by itself.
 
 ## Cost
 
@@ -48,7 +48,6 @@ By reckoning, 600 members send 42 kB of rows for each checkpoint, or 11 kbit/s, 
 
 ## What is left
 
-0. **Revoking first.** Apply that patch. In `Bans::insist`, sign a ban only while the same operator also asks to restore the council, so that no fleet stalls by itself. Give a shunned peer a reason that `status` can state, and fuzz it.
 1. **Votes as evidence.** Sign each `Vote`, add them to `Evidence::Rows`, and check the cut with `held_by`. `known_issue_a_leader_can_cut_edits_that_no_voter_holds` then passes.
 2. **The fleet's age.** Put the time since the last checkpoint into each signed vote, and let the age grow by the second longest. `Tick` and `Review` then need votes too.
 3. **Write-offs, answers and returns.** Sign `Starved`, `CatchingUp` and a returning peer's request, and demand them as evidence.
@@ -56,6 +55,7 @@ By reckoning, 600 members send 42 kB of rows for each checkpoint, or 11 kbit/s, 
 5. **Two thieves.** An operator's list of eligible signers, as an epoch with a warrant. `has_signed` and `choose_voters` would both go by it. Without one, all stay eligible.
 6. **Fewer rows in large fleets.** Ask every two minutes above 60 members. `TIME_TO_ANSWER` in `ledger/silence.rs` must follow, or all are named as blockers.
 7. **Repeats.** A relay can deliver a true message again, much later. `Starved`, `Drained` and `NotLeading` need the index that their sender had read.
+8. **Bans in `status`.** Neither side says that a key is being shunned.
 
 ## Conversion
 

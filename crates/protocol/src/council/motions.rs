@@ -86,6 +86,10 @@ impl Motions {
         self.pending.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Motion> {
+        self.pending.iter().map(|pending| &pending.motion)
+    }
+
     /// The possible successors of the first motion that waits for one.
     pub fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Option<Vec<PeerId>> {
         self.pending.iter().map(|pending| pending.awaited(ledger, me, contact)).find(|peers| !peers.is_empty())

@@ -572,6 +572,12 @@ pub fn named_shipmates(network: &Network) -> &[Profile] {
     &network.upkeep.shipmates.profiles
 }
 
+/// Deals with these keys no more, and again with all others.
+pub(crate) fn shun(network: &mut Network, now: Time, keys: Vec<Key>) {
+    keys.iter().for_each(|&key| network.handle_reset(now, key));
+    network.neighbours.shunned = keys;
+}
+
 /// From now on, counts that part of each routed message that leaves the site.
 pub(crate) fn count_signatures(network: &mut Network, measure: fn(&[u8]) -> usize) {
     network.neighbours.signature_bytes = Some(measure);

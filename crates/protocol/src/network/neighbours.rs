@@ -52,6 +52,8 @@ pub struct Neighbours {
     pub is_overloaded: bool,
     /// Nothing is sent to another site, or taken from one.
     pub is_silent: bool,
+    /// No packet goes to these, or is taken from them.
+    pub shunned: Vec<Key>,
     /// Of a routed message. They are counted only in an observed run, since a relay must decode each for that.
     pub signature_bytes: Option<fn(&[u8]) -> usize>,
     /// Keys that have turned up at this site during the silence, though the roster does not have them here. The newest is first.
@@ -89,6 +91,7 @@ impl Neighbours {
             is_behind: false,
             is_overloaded: false,
             is_silent: config.is_silent,
+            shunned: Vec::new(),
             signature_bytes: None,
             visitors: VecDeque::new(),
             parent: None,
@@ -167,10 +170,11 @@ impl Neighbours {
 
     /// Whether this peer is silent, and that key is not known to be at its site.
     pub fn is_silent_to(&self, key: &Key) -> bool {
-        self.is_silent
-            && !self.topology.is_at_this_site(key)
-            && self.links.by_key(key).is_none()
-            && !self.visitors.contains(key)
+        self.shunned.contains(key)
+            || (self.is_silent
+                && !self.topology.is_at_this_site(key)
+                && self.links.by_key(key).is_none()
+                && !self.visitors.contains(key))
     }
 
     pub fn note_aboard(&mut self, key: Key) {

@@ -13,6 +13,7 @@ pub(super) enum Addressee {
     Council,
     Vouching,
     Safekeeping,
+    Bans,
 }
 
 pub(super) struct Mail {
@@ -48,7 +49,8 @@ impl Mail {
         bytes: &'a [u8],
     ) -> Option<(Addressee, &'a [u8])> {
         let (&last, bytes) = bytes.split_last()?;
-        let addressee = *[Addressee::Council, Addressee::Vouching, Addressee::Safekeeping].get(usize::from(last))?;
+        let addressee = *[Addressee::Council, Addressee::Vouching, Addressee::Safekeeping, Addressee::Bans]
+            .get(usize::from(last))?;
         let (message, &tag) = bytes.split_last_chunk()?;
         (self.tag(ledger, from, me, addressee, message)? == u64::from_le_bytes(tag)).then_some((addressee, message))
     }

@@ -4,6 +4,7 @@
 //! `gate`, which is why nothing is called saved, shown or acknowledged before it is durable.
 
 mod access;
+mod bans;
 mod comparison;
 mod conflicts;
 mod events;
@@ -88,6 +89,7 @@ pub struct Peer {
     replica: Replica,
     council: Council,
     mail: mail::Mail,
+    bans: bans::Bans,
     network: Network,
     links: Replication,
     filling: Filling,
@@ -160,7 +162,8 @@ impl Peer {
             .me()
             .filter(|me| !me.standing.is_final() && !me.is_reader())
             .map_or(Time::NEVER, |_| self.replica.seals.deadline());
-        let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), seals];
+        let others =
+            [self.network.deadline(), self.council.deadline(), self.bans.deadline(), self.replica.deadline(), seals];
         let store = [self.env.store.scrub_deadline(), self.env.store.syncs.deadline()];
         let tickets = self.submissions.asking.deadline.into_iter().chain([self.own_tickets.deadline()]);
         others.into_iter().chain(store).chain(tickets).chain(self.folders.ask_at).fold(self.links_deadline, Time::min)

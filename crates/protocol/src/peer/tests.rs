@@ -1,5 +1,6 @@
 //! Real peers, one of which says what no sound peer would.
 
+mod bans;
 mod given_up;
 mod hidden;
 mod limits;

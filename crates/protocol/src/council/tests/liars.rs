@@ -14,6 +14,18 @@ fn tell(fleet: &mut Fleet, from: usize, to: usize, message: &Message) {
     fleet.peers[to].running.as_mut().unwrap().council.handle(fleet.now, id(from), 1, &bytes);
 }
 
+/// Deposes the leader, with a fence that is later in each `round`.
+pub(crate) fn new_fence(ledger: &Ledger, round: u64) -> Vec<u8> {
+    let fence = Some(ledger.position().term + ((round + 1) << 28));
+    encode(&(ledger.restored(), Message::ConfirmRequest(ConfirmRequest { nonce: 7, fence })))
+}
+
+/// By turns, has a voter wait to be confirmed again, and tells an operator that the council lives.
+pub(crate) fn stall_and_deny_it(ledger: &Ledger, round: u64) -> Vec<u8> {
+    let messages = [Message::Superseded(ledger.position().term + ((round + 1) << 28)), Message::HasReadFurther(true)];
+    encode(&(ledger.restored(), &messages[round as usize % 2]))
+}
+
 /// A fleet of seven, and the two that have no seat.
 fn with_outsiders() -> (Fleet, [usize; 2]) {
     let mut fleet = Fleet::led(1, &[1; 7]);
@@ -136,21 +148,4 @@ fn in_a_large_fleet_one_voter_checks_the_rows_for_the_rest() {
     fleet.within(MINUTE * 3, Fleet::is_clean);
     (0..40).for_each(|peer| fleet.stop(peer));
     assert!(fleet.counts.contains_key("checkpoint seconded"), "{:?}", fleet.counts);
-}
-
-#[test]
-#[should_panic(expected = "the thief is still a member")]
-fn known_issue_a_voter_that_wrecks_every_election_is_not_revoked() {
-    let mut fleet = Fleet::led(1, &[1; 3]);
-    for round in 1..600 {
-        let fence = Some(fleet.ledger().position().term + (round << 28));
-        for voter in [0, 1] {
-            tell(&mut fleet, 2, voter, &Message::ConfirmRequest(ConfirmRequest { nonce: 7, fence }));
-        }
-        fleet.run(SECOND / 2);
-        if round == 2 {
-            fleet.submit(0, 0, crate::ledger::tests::revoke(2));
-        }
-    }
-    assert!(!fleet.ledger().roster().is_member(id(2)), "the thief is still a member");
 }

@@ -4,7 +4,7 @@ mod cleanup;
 mod fleet;
 mod fuzz;
 mod habits;
-mod liars;
+pub(crate) mod liars;
 mod membership;
 mod oracle;
 mod peer;

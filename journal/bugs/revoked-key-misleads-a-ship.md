@@ -18,3 +18,6 @@ That is a merge of two histories, which Driftline has for no fork. The ship keep
 
 *Nobody can tell the forged text afterwards.* The ship had it from a member, as it has all that is relayed. The founder does not know the stream, but nor does it know its own after an old or lost disk, whose edits must be kept.
 So changes would need signatures: 64 bytes and 50 µs on each peer for each keystroke. And those would not outlast a base or a net change, which merge many authors' edits, and in which a liar can put any text.
+
+**What remains.** [Signed states](../signing-the-ledger.md) do not help, since an operator signs alone. To bring the ship back: send it the revocation's warrant with the notice of the fork; have it check that this revokes the maker of its last restoration;
+then have it set its data aside, read the true ledger as an emptied peer does, and make its own edits anew with `abandoned`. If the thief has revoked the other operator too, only a person can choose. None of this is built.

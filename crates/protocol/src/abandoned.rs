@@ -7,10 +7,11 @@
 //! The fleet [notes](crate::retyped) which new ids stand for which old ones. So an edit comes home once, however many
 //! laptops of that side had it, and does not come back after someone has deleted it, on either side.
 
-use crate::api::{AbandonedCopy, Brought, Rejection, Revision};
+use crate::api::{AbandonedCopy, Brought, OneAuthor, Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::identity::PeerId;
 use crate::ledger::{Extent, Ledger, Standing, WriteOff};
 use crate::naming::hash_of;
 use crate::recovery::Recovery;
@@ -147,6 +148,14 @@ fn plan(
         !ledger.trail().shares(meta.base.changed, &copy.term_ends) || meta.journal.goes_beyond(|id| had.contains(id));
     let ours = &documents.view(env, doc)?.document;
     known.merge(&ours.runs(0..ours.len()).into());
+    if let Some(OneAuthor { author, waits }) = copy.only {
+        let others = Vec::from_iter(runs.iter().copied().filter(|ids| PeerId::author_of(ids.start.stream) != author));
+        let others = Version::from(others).without(&known);
+        if waits && others.streams().any(|stream| PeerId::author_of(stream) < author) {
+            return Err(Rejection::Joining);
+        }
+        known.merge(&others);
+    }
     let (mut steps, deletes) = (inserts(ours, &known, &runs, &copy.text), deletes(ours, &had, &runs));
     steps.extend(deletes);
     steps.sort_by_key(|step| step.position);

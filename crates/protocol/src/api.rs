@@ -10,6 +10,7 @@ mod filing;
 mod forks;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
+pub(crate) use forks::OneAuthor;
 pub use forks::{AbandonedCopy, Brought};
 
 use crate::change::{Change, Index};

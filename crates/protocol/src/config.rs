@@ -20,6 +20,8 @@ pub struct Config {
     pub is_silent: bool,
     /// Peers to ask, and to believe, while this one has no ledger: when it joins, or has lost its disk.
     pub contacts: Vec<Key>,
+    /// The seals of restorations by revoked keys. A first ledger that has one is refused.
+    pub disowned: Vec<u64>,
     /// Those of them that were last known to be at this site. A silent peer with no ledger calls no other.
     pub mates: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
@@ -202,6 +204,7 @@ impl Config {
             is_silent: false,
             mates: Vec::new(),
             contacts: Vec::new(),
+            disowned: Vec::new(),
             invitation: None,
             invited_at: Index(0),
             inviter: None,

@@ -6,7 +6,7 @@ use crate::station::{Station, fleet, until};
 use driftline_protocol::api::Reach;
 use serde_json::{Value, json};
 
-async fn replace(station: &Station, old: &str, new: &str) {
+pub async fn replace(station: &Station, old: &str, new: &str) {
     let at = station.read("log").await.unwrap().text.find(old).unwrap();
     let kept = if new.starts_with(old) { old.len() } else { 0 };
     let edit = json!({ "id": format!("{old}{new}"), "patches": [[at + kept, old.len() - kept, new[kept..]]] });

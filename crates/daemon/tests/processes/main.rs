@@ -2,6 +2,7 @@
 
 mod api;
 mod bill;
+mod captures;
 mod chores;
 mod conflicts;
 mod costs;

@@ -1,10 +1,10 @@
 //! Who is where. It comes from the contacts at first and from the roster later, and keeps the contacts up to date.
 
-use crate::folder::{Contact, Contacts, Folder, HexKey, Mates};
+use crate::folder::{Contact, Contacts, Disowned, Folder, HexKey, Mates};
 use crate::transport::Listing;
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::{Key, PeerId, Profile};
-use driftline_protocol::ledger::{Ledger, Standing};
+use driftline_protocol::ledger::{Capture, Ledger, Standing};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -117,6 +117,16 @@ impl Directory {
                 folder.save_contacts(&self.contacts).inspect_err(|error| tracing::warn!("{error:#}")).is_err();
             self.failed = self.is_unsaved.then_some(now);
         }
+    }
+
+    /// The contacts with which to begin again after that capture, which the `witness` has shown.
+    pub fn contacts_after(&self, capture: &Capture, witness: &Profile) -> Contacts {
+        let mut contacts = Contacts { as_of: 0, ..self.contacts.clone() };
+        contacts.peers.retain(|it| it.key != witness.key && !capture.distrusted.contains(&it.key));
+        contacts.peers.insert(0, witness.into());
+        contacts.disowned.retain(|it| it.seal != capture.seal);
+        contacts.disowned.push(Disowned { seal: capture.seal, by: HexKey(capture.thief) });
+        contacts
     }
 
     /// They stand in for a roster until there is one. Says whether they had changed.

@@ -5,6 +5,7 @@
 //! another, and the end of each sync brings a turn, which hands out what was waiting for it.
 
 mod billing;
+mod capture;
 mod clients;
 mod clock;
 mod directory;
@@ -47,7 +48,7 @@ use driftline_protocol::ledger::Ledger;
 use driftline_protocol::network::named_shipmates;
 use driftline_protocol::store::DiskError;
 use driftline_protocol::wait::{Cause, Wait, Work};
-use driftline_protocol::{Inspector, Peer, review_load};
+use driftline_protocol::{Inspector, Peer, review_load, take_capture};
 use handle::{Command, Inspection};
 use history::History;
 use pacing::{Admission, Pacing};
@@ -81,6 +82,9 @@ pub struct Engine {
     history: History,
     keeper: Keeper,
     commands: mpsc::Receiver<Command>,
+    own_handle: mpsc::WeakSender<Command>,
+    /// The data could not be set aside, so this peer stays forked.
+    stays_captured: bool,
     inspections: Vec<Inspection>,
     /// The state and epoch that were last logged.
     logged: Option<(State, u64)>,
@@ -204,6 +208,7 @@ impl Engine {
             is_silent: billing.silence.is_some(),
             guesses_address,
             contacts: directory.keys(),
+            disowned: directory.contacts.disowned.iter().map(|it| it.seal).collect(),
             mates: directory.mates.clone(),
             invitation: directory.contacts.invitation,
             inviter: directory.contacts.inviter,
@@ -238,6 +243,8 @@ impl Engine {
             overloaded: None,
             directory,
             commands,
+            own_handle: sender.downgrade(),
+            stays_captured: false,
             inspections: Vec::new(),
             logged: None,
             observed_stable: None,
@@ -259,6 +266,7 @@ impl Engine {
         let mut stop = std::pin::pin!(stop);
         let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let (mut commands, synced) = (Vec::new(), self.supervisor.synced.clone());
+        self.start_homecoming();
         loop {
             self.turn(&mut commands)?;
             if self.job.is_none() {
@@ -326,6 +334,7 @@ impl Engine {
             tracing::info!("this machine has slept");
             self.wire.start_afresh(now);
         }
+        self.leave_a_thief(now);
         let lives_on = self.supervisor.working().is_ok();
         match self.supervisor.retry(now, &self.clock)? {
             true if lives_on => self.clients.dismiss_subscribers(&mut self.supervisor, self.clock.now()),
@@ -355,6 +364,33 @@ impl Engine {
         self.wire.flush();
         self.weigh_turn(first_packet.unwrap_or(now).min(self.wake_by));
         Ok(())
+    }
+
+    /// See [`capture`].
+    fn leave_a_thief(&mut self, now: Instant) {
+        let proof = self.supervisor.working().ok().and_then(take_capture);
+        let Some((proof, witness)) = proof.filter(|_| !self.stays_captured) else { return };
+        tracing::warn!(witness = witness.name, "this peer has followed a revoked operator, and sets its data aside");
+        self.supervisor.reopen(now, &self.clock);
+        self.hand_out_last_outputs();
+        let contacts = self.directory.contacts_after(&proof, &witness);
+        if let Err(error) = self.folder.save_contacts(&contacts).and_then(|()| capture::set_data_aside(&self.folder)) {
+            tracing::error!("cannot set the data aside: {error:#}");
+            self.stays_captured = self.folder.data().exists();
+        }
+        self.directory = Directory::new(contacts, self.settings.addresses.clone(), &self.settings.site);
+        self.wire.transport.set_addresses(self.directory.addresses());
+        self.supervisor.config.contacts = self.directory.keys();
+        self.supervisor.config.disowned.push(proof.seal);
+        self.start_homecoming();
+    }
+
+    fn start_homecoming(&self) {
+        let thieves = Vec::from_iter(self.directory.contacts.disowned.iter().map(|it| it.by.0));
+        let Some(engine) = self.own_handle.upgrade().filter(|_| !thieves.is_empty()).map(Handle) else { return };
+        let (folder, key, runtime) = (self.folder.clone(), self.profile.key, tokio::runtime::Handle::current());
+        let clock_scale = self.supervisor.config.clock_scale.into();
+        std::thread::spawn(move || capture::Homecoming { engine, folder, key, thieves, clock_scale, runtime }.run());
     }
 
     /// Ends a turn that was `due` then. Once a second it sets the pace of edits by how the fleet's processors fare.
@@ -606,10 +642,11 @@ impl Engine {
     fn trouble(&mut self) -> Option<String> {
         let trouble =
             self.supervisor.trouble().or_else(|| self.other_versions.sentence(&self.directory, self.clock.now()));
-        trouble.or_else(|| {
+        let trouble = trouble.or_else(|| {
             let name = self.directory.name(self.overloaded?)?;
             Some(format!("edits are being slowed down, because the processor of {name} could not keep up with them"))
-        })
+        });
+        trouble.or_else(|| self.directory.contacts.disowned.first().and_then(|_| capture::sentence(&self.folder)))
     }
 
     /// A council that runs another version, or is beyond a silent link, seems lost from here, and to restore it would fork the fleet.

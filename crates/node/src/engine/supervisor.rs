@@ -218,7 +218,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Drops the peer after a jump of a clock, for the next [`Supervisor::retry`] to open again.
+    /// Drops the peer, as after a jump of a clock, for the next [`Supervisor::retry`] to open again.
     pub fn reopen(&mut self, now: Instant, clock: &Clock) {
         let error = DiskError::Failed("it is not open yet".into());
         let closed = Mode::Troubled { error, retry: now, stand_in: None };

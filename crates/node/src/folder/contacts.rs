@@ -34,6 +34,16 @@ pub struct Contacts {
     /// Whom it may call while its site is silent.
     #[serde(default)]
     pub mates: Mates,
+    /// The councils that it has followed, and never will again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disowned: Vec<Disowned>,
+}
+
+/// A restoration of the council by a key that the fleet has revoked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Disowned {
+    pub(crate) seal: u64,
+    pub(crate) by: HexKey,
 }
 
 /// The peers at one site, as a roster had them.

@@ -10,7 +10,7 @@ mod spares;
 mod unfinished;
 
 pub(crate) use address::{guess_address, is_local};
-pub use contacts::{Contact, Contacts, HexKey, Mates};
+pub use contacts::{Contact, Contacts, Disowned, HexKey, Mates};
 pub use founding::{found_fleet, found_in};
 pub(crate) use proxy_url::ProxyUrl;
 pub use settings::Settings;

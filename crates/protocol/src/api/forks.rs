@@ -34,9 +34,23 @@ pub struct AbandonedCopy {
     pub(crate) had: Version,
     /// The write-offs that the text has been through, each with the ids that it may have taken.
     pub(crate) write_offs: Vec<(Index, Version)>,
+    pub(crate) only: Option<OneAuthor>,
+}
+
+/// Shipmates that come home at once each bring their own text alone, so that none stands twice.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OneAuthor {
+    pub author: PeerId,
+    /// The text of authors with lower numbers is to come first. Taking turns keeps the order of what they wrote together.
+    pub waits: bool,
 }
 
 impl AbandonedCopy {
+    /// One author's text is to come home even if its shipmates' has not.
+    pub fn stop_waiting(&mut self) {
+        self.only.iter_mut().for_each(|only| only.waits = false);
+    }
+
     /// Only its inserts are to come home.
     pub fn forget_deletes(&mut self) {
         self.had = Version::default();

@@ -1,3 +1,4 @@
+mod captures;
 mod forgeries;
 mod frozen;
 mod signatures;

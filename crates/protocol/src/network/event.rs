@@ -51,6 +51,13 @@ pub enum Event {
         /// Which peer.
         key: Key,
     },
+    /// A trusted peer says that its side of a fork has revoked an operator.
+    Revoked {
+        /// Which peer.
+        key: Key,
+        /// Not checked yet. It is an encoded [`Revocation`](crate::ledger::Revocation), or the start of one.
+        bytes: Vec<u8>,
+    },
     /// A stranger says that it has joined since this peer's roster.
     Introduced {
         /// Which stranger.

@@ -572,6 +572,16 @@ pub fn named_shipmates(network: &Network) -> &[Profile] {
     &network.upkeep.shipmates.profiles
 }
 
+/// Sends an encoded [`Revocation`](crate::ledger::Revocation) across a fork, unless that key is out for good.
+pub(crate) fn show_revocation(network: &mut Network, key: Key, encoded: &[u8]) {
+    const PART_BYTES: usize = 900;
+    if network.neighbours.topology.trusts(&key) {
+        for (number, part) in encoded.chunks(PART_BYTES).enumerate() {
+            network.neighbours.send_control(key, &Control::Revoked { offset: number * PART_BYTES, bytes: part.into() });
+        }
+    }
+}
+
 /// Deals with these keys no more, and again with all others.
 pub(crate) fn shun(network: &mut Network, now: Time, keys: Vec<Key>) {
     keys.iter().for_each(|&key| network.handle_reset(now, key));

@@ -249,6 +249,11 @@ pub enum Control {
     },
     /// The sender has joined since the receiver's roster.
     Admitted(Credentials),
+    /// For the other side of a fork: a part of an encoded [`Revocation`](crate::ledger::Revocation), which may not fit a packet.
+    Revoked {
+        offset: usize,
+        bytes: Vec<u8>,
+    },
 }
 
 /// Asks for a session.

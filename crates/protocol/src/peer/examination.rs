@@ -1,7 +1,7 @@
 //! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
 
 use super::replica::Replica;
-use crate::api::{AbandonedCopy, Known, Lost, Outcome, Report, passages};
+use crate::api::{AbandonedCopy, Known, Lost, OneAuthor, Outcome, Report, passages};
 use crate::change::{DocId, Index};
 use crate::config::Config;
 use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_visible, stranded, text_beyond_damage};
@@ -14,7 +14,7 @@ use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
 use crate::time::{Time, Wall};
 use crate::upgrade;
-use driftline_text::{Document, Span};
+use driftline_text::{Document, Id, Span, deleters};
 use std::collections::BTreeMap;
 
 /// What was found on a disk.
@@ -136,10 +136,38 @@ impl Examination {
 
     /// Each document for the other side of a fork, or else its name, if it is damaged. There are none without a ledger.
     pub fn abandoned_copies(&mut self) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        self.live_docs().into_iter().filter_map(|doc| self.abandoned_copy(doc))
+    }
+
+    /// The same with only that key's edits, and only the documents that have any. A delete whose marker is gone has no author.
+    pub fn own_copies(&mut self, key: Key) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        let author = self.ledger.as_ref().and_then(|ledger| Some(ledger.roster().by_key(&key)?.id));
+        self.live_docs().into_iter().filter_map(move |doc| match self.abandoned_copy(doc)? {
+            Ok(copy) => self.narrow(doc, copy, author?).map(Ok),
+            damaged => Some(damaged),
+        })
+    }
+
+    fn narrow(&mut self, doc: DocId, copy: AbandonedCopy, author: PeerId) -> Option<AbandonedCopy> {
+        let is_own = |id: Id| PeerId::author_of(id.stream) == author;
+        let mut deleted = Vec::new();
+        for document in self.replica.documents.all_copies(&mut self.env, doc).iter().take(1) {
+            for ids in copy.had.spans() {
+                let mut start = ids.start;
+                for (len, delete) in deleters(document, ids) {
+                    deleted.extend(delete.is_some_and(is_own).then_some(Span { start, len }));
+                    start = start.plus(len);
+                }
+            }
+        }
+        let has_any = !deleted.is_empty() || copy.runs.iter().any(|ids| is_own(ids.start));
+        has_any.then(|| AbandonedCopy { had: deleted.into(), only: Some(OneAuthor { author, waits: true }), ..copy })
+    }
+
+    fn live_docs(&self) -> Vec<DocId> {
         let Replica { documents, names, .. } = &self.replica;
         let is_live = |&doc: &DocId| !names.closings().is_closed(documents.identity(doc));
-        let docs = Vec::from_iter(documents.catalog.ordinary_docs().filter(is_live));
-        docs.into_iter().filter_map(|doc| self.abandoned_copy(doc))
+        documents.catalog.ordinary_docs().filter(is_live).collect()
     }
 
     fn abandoned_copy(&mut self, doc: DocId) -> Option<Result<AbandonedCopy, String>> {
@@ -189,6 +217,7 @@ impl Examination {
             runs,
             had: shown,
             write_offs,
+            only: None,
         }))
     }
 

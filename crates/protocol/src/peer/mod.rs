@@ -46,6 +46,7 @@ mod waits;
 pub use conflicts::Conflicts;
 pub use examination::{Examination, Salvaged};
 pub use folders::Folders;
+pub use forks::take_capture;
 pub use founding::{Founding, Past, found, narrow};
 pub use gate::Gate;
 pub use history::{Recent, keep_history};

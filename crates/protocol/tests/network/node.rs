@@ -156,7 +156,9 @@ impl Node {
                 }
             }
             Event::Routed { from, bytes, .. } => self.routed.push((from, bytes)),
-            Event::Forked { .. } | Event::Introduced { .. } => unreachable!("these peers have no ledgers"),
+            Event::Forked { .. } | Event::Revoked { .. } | Event::Introduced { .. } => {
+                unreachable!("these peers have no ledgers")
+            }
             Event::Reverted => unreachable!("these peers keep their memory"),
         }
     }

@@ -1,0 +1,68 @@
+//! A ship that has followed a revoked operator's council comes back by itself.
+
+use crate::council::hears_of;
+use crate::files::write;
+use crate::fleet::join;
+use crate::forks::replace;
+use crate::station::{Station, fleet, until};
+use driftline_protocol::api::Reach;
+
+const TEXT: &str = "Wind 40. Ice thin. Fuel low.";
+
+/// The base is stopped. The thief runs, and the two laptops follow its council.
+async fn captured() -> [Station; 4] {
+    let [mut base, mut ship, mut mate] = fleet(["base", "ship", "mate"], TEXT).await;
+    base.says("voters base");
+    let mut thief = join("thief", &base.says("invite --operator"), "").await;
+    thief.shows(TEXT).await;
+    write(&base, "all", "here").await;
+    base.reaches("all know of all", |status| status.reach == Reach::Everyone && status.in_contact == 4).await;
+    for station in [&base, &ship, &mate, &thief] {
+        hears_of(station, &["base"]).await;
+    }
+    [&mut ship, &mut mate].into_iter().for_each(Station::stop);
+    // The thief must have read at least as far as the ship.
+    thief.says("invite");
+    thief.stop();
+    // So long a reason takes two packets.
+    base.says(&format!("revoke thief --reason {}", "x".repeat(1000)));
+    base.append("ashore", " Calm.").await.unwrap();
+    base.stop();
+    thief.start().await;
+    thief.says("restore-council --reason mine --yes");
+    thief.says("voters thief");
+    for station in [&mut ship, &mut mate] {
+        station.start().await;
+        hears_of(station, &["thief"]).await;
+    }
+    [base, thief, ship, mate]
+}
+
+#[tokio::test]
+async fn a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs() {
+    let [mut base, thief, mut ship, mate] = captured().await;
+    replace(&ship, "40", "55").await;
+    write(&ship, "soundings", "12 m").await;
+    mate.shows("Wind 55. Ice thin. Fuel low.").await;
+    replace(&mate, "55", "55 kn").await;
+    thief.shows("Wind 55 kn. Ice thin. Fuel low.").await;
+    replace(&thief, "thin", "safe").await;
+    for station in [&ship, &mate] {
+        station.shows("Wind 55 kn. Ice safe. Fuel low.").await;
+    }
+
+    base.start().await;
+    let aside = ship.folder.path().join("captured-1");
+    until("the ship has heard", async || aside.join("data").exists().then_some(())).await;
+    ship.kill();
+    ship.start().await;
+    for station in [&ship, &mate] {
+        station
+            .reaches("it says so", |it| it.problem.as_ref().is_some_and(|it| it.contains("back in the fleet")))
+            .await;
+    }
+    for station in [&base, &ship, &mate] {
+        station.shows("Wind 55 kn. Ice thin. Fuel low. Calm.").await;
+        until("it has the new one", async || station.read("soundings").await.ok().filter(|it| it.text == "12 m")).await;
+    }
+}

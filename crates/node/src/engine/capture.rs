@@ -1,0 +1,130 @@
+//! Brings a peer back that has followed a revoked operator's council.
+//!
+//! Its documents have held the thief's checkpoints, so they cannot be synced again. The data is set aside, and the peer fetches
+//! the fleet's as if it had lost its disk. Then it makes its own edits anew from the old data, which is never deleted.
+//! A crash may come anywhere: before the move the peer hears the news again, and after it a marker file says what is left to do.
+
+use super::Handle;
+use crate::disk::{self, BadPages, ScratchDisk};
+use crate::folder::Folder;
+use crate::platform;
+use crate::problem::{Code, Problem};
+use anyhow::{Result, ensure};
+use driftline_protocol::Examination;
+use driftline_protocol::api::{AbandonedCopy, Reply, Request};
+use driftline_protocol::identity::Key;
+use driftline_protocol::ledger::Standing;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tokio::runtime;
+
+const PREFIX: &str = "captured-";
+/// The marker's name until all has been tried.
+const PENDING: &str = "pending";
+/// Its name from then on, if some edits could not be made.
+const INCOMPLETE: &str = "incomplete";
+const PAUSE: Duration = Duration::from_millis(250);
+/// For shipmates whose turn comes first.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The peer must be closed.
+pub fn set_data_aside(folder: &Folder) -> Result<()> {
+    ensure!(!folder.data().is_symlink(), "{} is a link", folder.data().display());
+    let mut places = (1..=u32::MAX).map(|number| folder.path().join(format!("{PREFIX}{number}")));
+    let place = places.find(|place| !place.join("data").exists()).expect("some number is free");
+    if !place.exists() {
+        platform::create_private_folder(&place)?;
+    }
+    fs::write(place.join(PENDING), "")?;
+    [&place, folder.path()].into_iter().try_for_each(disk::sync_folder)?;
+    disk::rename(&folder.data(), &place.join("data"))?;
+    Ok(disk::sync_folder(folder.path())?)
+}
+
+fn places(folder: &Folder) -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir(folder.path()).into_iter().flatten().flatten();
+    let ours = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(PREFIX));
+    ours.map(|entry| entry.path()).filter(|place| place.join("data").exists())
+}
+
+/// What the user should know, for as long as any old data is kept.
+pub fn sentence(folder: &Folder) -> Option<String> {
+    let place = places(folder).max_by_key(|place| [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()))?;
+    let edits = match [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()) {
+        [true, _] => "it is fetching the fleet's text, and will then make its own edits again",
+        [_, true] => "some of its own edits could not be made again, which `driftline bring-home --no-deletes` lists",
+        _ => "it is back in the fleet with what it wrote, but not its renames, and text that it deleted may be back",
+    };
+    let place = place.display();
+    Some(format!(
+        "this peer had followed a revoked operator; {edits}; its old data is in {place}, to delete once you have checked the text"
+    ))
+}
+
+/// Makes this peer's own edits anew, from all the data that was set aside.
+pub struct Homecoming {
+    pub engine: Handle,
+    pub folder: Folder,
+    pub key: Key,
+    pub thieves: Vec<Key>,
+    pub clock_scale: f64,
+    pub runtime: runtime::Handle,
+}
+
+impl Homecoming {
+    /// Blocks until it is done, or the engine stops.
+    pub fn run(self) {
+        for place in places(&self.folder).filter(|place| place.join(PENDING).exists()) {
+            if let Err(error) = self.bring_home(&place) {
+                tracing::warn!("the edits in {} wait for the next start: {error:#}", place.display());
+            }
+        }
+    }
+
+    fn bring_home(&self, place: &Path) -> Result<()> {
+        while !self.has_the_fleets_ledger()? {
+            std::thread::sleep(PAUSE);
+        }
+        let disk = ScratchDisk::open_without(&place.join("data"), &BadPages::default())?;
+        let (mut examination, mut is_complete) = (Examination::of(Box::new(disk))?, true);
+        is_complete &= examination.has_a_ledger();
+        let waits_until = Instant::now() + PATIENCE.div_f64(self.clock_scale);
+        for copy in examination.own_copies(self.key) {
+            is_complete &= copy.map_or(Ok(false), |copy| self.send(copy, waits_until))?;
+        }
+        tracing::info!(is_complete, "this peer has made its edits again");
+        match is_complete {
+            true => fs::remove_file(place.join(PENDING))?,
+            false => disk::rename(&place.join(PENDING), &place.join(INCOMPLETE))?,
+        }
+        Ok(())
+    }
+
+    fn has_the_fleets_ledger(&self) -> Result<bool, Problem> {
+        let thieves = self.thieves.clone();
+        let answer = self.runtime.block_on(self.engine.glance(move |node| {
+            let roster = node.ledger()?.roster();
+            Ok(thieves.iter().all(|key| roster.by_key(key).is_some_and(|it| it.standing == Standing::Revoked)))
+        }));
+        answer.or_else(|problem| if problem.code == Code::Stopping { Err(problem) } else { Ok(false) })
+    }
+
+    /// Says whether all its edits were made.
+    fn send(&self, mut copy: AbandonedCopy, waits_until: Instant) -> Result<bool, Problem> {
+        loop {
+            if Instant::now() >= waits_until {
+                copy.stop_waiting();
+            }
+            match self.runtime.block_on(self.engine.request(Request::BringHome(copy.clone().into()))) {
+                Ok(Reply::BroughtHome(_, edits)) => return Ok(edits.iter().all(|edit| !edit.is_held_back)),
+                Ok(other) => unreachable!("a copy was answered with {other:?}"),
+                Err(problem) => match problem.code {
+                    Code::Stopping => return Err(problem),
+                    Code::Joining | Code::Busy | Code::DiskFull | Code::DiskFailed => std::thread::sleep(PAUSE),
+                    _ => return Ok(false),
+                },
+            }
+        }
+    }
+}

@@ -4,16 +4,15 @@
 - State: partly mended
 - Found by: an independent reader
 - Cases: none
-- Test: `one_host_s_announcements_push_out_no_other_s` in `crates/node/src/transport/address_book.rs`
+- Test: `one_host_s_announcements_push_out_no_other_s` in `crates/node/src/transport/address_book.rs`, `forged_announcements_do_not_push_out_where_a_shipmate_has_shown_its_key`
 
 **How it showed.** An independent reader saw it in the code.
 
 **Cause.** A peer keeps the last four addresses at which a key was announced, and one host could name four ports.
 
-**Fix.** Each host has one of the four places.
+**Fix.** Each host has one of the four places. That left a stranger who forges four addresses, so the address at which the key last finished a handshake now keeps its place whatever is announced.
 
-**Cost.** None. A stranger who forges four addresses of the local network can still do it, until the shipmate announces itself again.
+**Cost.** None.
 
-**Independent reading.** Read the change, and found nothing.
-
-**Reopened.** The forged addresses under "Cost" break X3.
+**What no fix can reach.** Until two shipmates have first met at their present addresses, forged announcements can delay that, if the roster's addresses are wrong too.
+Signing them would not end it: whoever can forge addresses on the local network can also answer ARP for the shipmate's, and then no packet arrives at all.

@@ -31,3 +31,11 @@ On a port below 1024 no other user can be the impostor.
 `known issue: a page that was loaded from an impostor learns nothing of a later sign-in`, in the same file, now shows what is left.
 
 A second reading found the argument sound for the page. But only some systems, as Linux does, keep ports below 1024 from other users. A port that the service manager holds between runs was not tried.
+
+**Why the rest has no fix.** Each way in leaves the impostor with all that our page has.
+
+- *A script or service worker that it left* runs in our origin. It can read what the page stores, use the keys that it cannot read, and replace the page. No check of ours need ever run.
+- *A connection that it kept* lets it pass each request to the real peer, and each answer back. The command line sees that, since the peer's proof covers both ends of the socket (`http/proof.rs`).
+  A browser tells a page nothing about its socket, so the page gets the same bytes with and without the relay.
+
+So the impostor must be kept from the origin. That takes a port that only root can give, a certificate that the user installs, or a new origin for each run, which strands typing. An unprivileged program can do only the last.

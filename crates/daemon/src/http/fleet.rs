@@ -283,7 +283,7 @@ fn sites(members: &[Member], blockers: &[Blocker]) -> Vec<Site> {
 }
 
 pub(super) fn links(node: &NodeView) -> Vec<Link> {
-    let links = node.peer.network().links(node.clock.now()).into_iter().map(|link| {
+    let links = node.peer.network().links(node.clock.now()).into_iter().filter(|link| !link.is_stranger).map(|link| {
         let profile = node.peer.ledger().and_then(|ledger| ledger.roster().by_key(&link.key)).map(|it| &it.profile);
         let traffic = node.traffic_with(&link.key);
         Link {

@@ -38,3 +38,4 @@ mod saved_files;
 mod search;
 mod service;
 mod station;
+mod strangers;

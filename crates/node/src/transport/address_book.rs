@@ -37,6 +37,8 @@ pub struct AddressBook {
     lookups: HashMap<String, Lookup>,
     /// What the local network says, the newest first. Anyone there can say anything, so these only ever add to a listing.
     sightings: HashMap<KeyPrefix, Vec<SocketAddr>>,
+    /// The sighting at which each listed key last finished a handshake. No announcement pushes that one out.
+    proven: HashMap<KeyPrefix, SocketAddr>,
 }
 
 /// Where a key may be, as far as is known now.
@@ -68,6 +70,7 @@ impl AddressBook {
             said_here: HashMap::new(),
             lookups: HashMap::new(),
             sightings: HashMap::new(),
+            proven: HashMap::new(),
         }
     }
 
@@ -125,12 +128,22 @@ impl AddressBook {
         }
         let addresses = self.sightings.entry(prefix).or_default();
         // A host can name any port, so it gets one place, and cannot push the others out.
+        let proven = self.proven.get(&prefix).copied();
         addresses.retain(|&(mut known)| {
+            let is_proven = Some(known) == proven;
             known.set_port(address.port());
-            known != address
+            known != address && !is_proven
         });
-        addresses.truncate(MAX_ADDRESSES - 1);
-        addresses.insert(0, address);
+        addresses.splice(..0, [address].into_iter().chain(proven.filter(|&it| it != address)));
+        addresses.truncate(MAX_ADDRESSES);
+    }
+
+    /// That key has finished a handshake from there.
+    pub fn note_proof(&mut self, key: Key, address: SocketAddr) {
+        let prefix = key_prefix(&key);
+        if self.listings.contains_key(&key) && self.sightings.get(&prefix).is_some_and(|it| it.contains(&address)) {
+            self.proven.insert(prefix, address);
+        }
     }
 
     /// Names may mean something else on another network.

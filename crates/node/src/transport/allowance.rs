@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 #[derive(Clone, Copy)]
 pub struct Rate {
     /// So many may go at once.
-    pub burst: u8,
+    pub burst: u16,
     /// Between tries, while peers are being heard.
     pub shortest_gap: Duration,
     /// The gap grows evenly to this, while none is.
@@ -36,6 +36,11 @@ impl Allowance {
     /// Something else has cost as much as so many tries.
     pub fn charge(&mut self, tries: u8) {
         self.tokens = (self.tokens - f64::from(tries)).max(-f64::from(tries));
+    }
+
+    /// Undoes a [`Allowance::take`].
+    pub fn refund(&mut self) {
+        self.tokens += 1.0;
     }
 
     /// Whether a try may go now. If so, it is counted.

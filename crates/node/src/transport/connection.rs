@@ -5,11 +5,12 @@
 
 use super::attempt::Carrier;
 use super::meter::Traffic;
+use super::reception::Charge;
 use super::tuning::{Patience, newest_acknowledged};
 use super::tunnel::{TunnelId, Way, carrier_of};
 use driftline_protocol::identity::Key;
 use quinn_proto::Transmit;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 /// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
@@ -29,6 +30,8 @@ pub struct Connection {
     pub established: bool,
     /// Its key has shown a good ticket.
     pub is_invited: bool,
+    /// What is refunded once its key is known or invited.
+    pub charge: Option<Charge>,
     settled: bool,
     pub started: Instant,
     /// When it was established, or last brought a packet.
@@ -51,6 +54,14 @@ pub struct Connection {
     pub uncounted: Traffic,
 }
 
+/// On IPv6, one host has a whole /64.
+pub fn host_of(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
 impl Connection {
     pub fn new(now: Instant, quic: quinn_proto::Connection, key: Option<Key>) -> Connection {
         let (established, settled, [started, heard, sent, used, timers_ran]) = (false, false, [now; 5]);
@@ -58,6 +69,7 @@ impl Connection {
             quic,
             key,
             established,
+            charge: None,
             is_invited: false,
             settled,
             started,
@@ -76,10 +88,7 @@ impl Connection {
 
     /// The other end's address, without the part that a host can choose for itself.
     pub fn host(&self) -> IpAddr {
-        match self.quic.remote_address().ip().to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        }
+        host_of(self.quic.remote_address())
     }
 
     pub fn carrier(&self) -> Carrier {

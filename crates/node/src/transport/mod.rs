@@ -11,6 +11,7 @@ mod connection;
 mod dialler;
 mod echo;
 mod meter;
+mod reception;
 mod replies;
 mod silence;
 mod site;
@@ -30,7 +31,7 @@ pub use tunnel::{TunnelId, TunnelOrder};
 pub use versions::{FIRST_WIRE_FORMAT, WIRE_FORMAT};
 
 use anyhow::Result;
-use connection::Connection;
+use connection::{Connection, host_of};
 use dialler::{Dialler, Need, Step};
 use driftline_protocol::identity::Key;
 use echo::Echo;
@@ -39,6 +40,7 @@ use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, ServerConfig,
     Transmit, TransportConfig, TransportErrorCode,
 };
+use reception::Reception;
 use replies::Replies;
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -90,6 +92,8 @@ pub struct Transport {
     site: String,
     dialler: Dialler,
     replies: Replies,
+    rebuffs: Replies,
+    reception: Reception,
     /// Boxed, because each is kilobytes, and the table never shrinks.
     connections: HashMap<ConnectionHandle, Box<Connection>>,
     /// The connection to send on: the one that was last heard from.
@@ -140,6 +144,8 @@ impl Transport {
             site: site.into(),
             dialler: Dialler::new(patience, rates),
             replies: Replies::new(rates.replies),
+            rebuffs: Replies::new(rates.rebuffs),
+            reception: Reception::new(rates.strange_handshakes),
             connections: HashMap::new(),
             routes: HashMap::new(),
             waiting: HashMap::new(),
@@ -173,7 +179,10 @@ impl Transport {
 
     /// This stranger has shown a good ticket, so no other stranger takes its place.
     pub fn note_invited(&mut self, key: Key) {
-        self.connections.values_mut().filter(|it| it.key == Some(key)).for_each(|it| it.is_invited = true);
+        for connection in self.connections.values_mut().filter(|it| it.key == Some(key)) {
+            connection.is_invited = true;
+            self.reception.refund(connection.charge.take());
+        }
     }
 
     /// Says, every few seconds, who acknowledges nothing. Only so does a connection show that is blocked in one direction.
@@ -217,8 +226,7 @@ impl Transport {
         self.count_at(from.remote, Traffic::received(from.remote, bytes.len()));
         match echo {
             Echo::Request(token) => {
-                let is_listed = self.dialler.book.keys_at(from.remote).next().is_some();
-                if self.replies.take(now, from.remote, is_listed) {
+                if self.replies.take(now, from.remote, self.is_listed(from.remote)) {
                     self.send_echo(from, Echo::reply(token, &self.key));
                 }
             }
@@ -238,7 +246,7 @@ impl Transport {
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
             Some(DatagramEvent::Response(transmit)) => {
-                self.answer_stranger(transmit);
+                self.answer_stranger(now, transmit);
                 None
             }
             None => None,
@@ -381,6 +389,10 @@ impl Transport {
         self.dialler.book.get(key).is_some()
     }
 
+    fn is_listed(&self, address: SocketAddr) -> bool {
+        self.dialler.book.keys_at(address).next().is_some()
+    }
+
     fn dial(&mut self, now: Instant, key: Key, need: Need) {
         if self.is_silent && !self.is_mate(&key) {
             return;
@@ -414,26 +426,32 @@ impl Transport {
 
     fn accept(&mut self, now: Instant, incoming: Incoming) -> Option<ConnectionHandle> {
         let handshakes = self.handles(|other| other.key.is_none());
-        if handshakes.len() >= HANDSHAKES_BEFORE_RETRY && !incoming.remote_address_validated() {
+        let (address, is_proven) = (incoming.remote_address(), incoming.remote_address_validated());
+        let has_room = is_proven || handshakes.len() < HANDSHAKES_BEFORE_RETRY;
+        let charge = has_room.then(|| self.reception.charge(now, is_proven.then(|| host_of(address)))).flatten();
+        if charge.is_none() && !(is_proven && self.is_listed(address)) {
+            // It fails for one that has had its retry already.
             match self.endpoint.retry(incoming, &mut self.buffer) {
-                Ok(transmit) => self.answer_stranger(transmit),
+                Ok(transmit) => self.answer_stranger(now, transmit),
                 Err(error) => self.endpoint.ignore(error.into_incoming()),
             }
             return None;
         }
         self.thin_out(handshakes, MAX_HANDSHAKES - 1);
-        let address = incoming.remote_address();
         match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
             Ok((handle, quic)) => {
-                self.connections.insert(handle, Box::new(Connection::new(now, quic, None)));
+                let mut connection = Box::new(Connection::new(now, quic, None));
+                connection.charge = charge;
+                self.connections.insert(handle, connection);
                 Some(handle)
             }
             Err(refusal) => {
                 tracing::debug!(%address, error = %refusal.cause, "refused a connection");
+                self.reception.refund(charge);
                 if self.tls.greeter.take_first_release() {
                     self.events.push_back(Event::Mismatch { from: None, wire_format: FIRST_WIRE_FORMAT });
                 }
-                refusal.response.into_iter().for_each(|transmit| self.answer_stranger(transmit));
+                refusal.response.into_iter().for_each(|transmit| self.answer_stranger(now, transmit));
                 None
             }
         }
@@ -486,6 +504,9 @@ impl Transport {
 
     fn establish(&mut self, now: Instant, handle: ConnectionHandle, connection: &mut Connection) {
         let Some(key) = tls::proven_key(&connection.quic) else { return };
+        if self.is_known(&key) {
+            self.reception.refund(connection.charge.take());
+        }
         if let Some(wire_format) = versions::callers_if_apart(&connection.quic) {
             if connection.quic.side().is_server() {
                 self.events.push_back(Event::Mismatch { from: Some(key), wire_format });
@@ -498,6 +519,7 @@ impl Transport {
         // Anybody can name a site, so a stranger must also be on a private network.
         let is_credible = self.is_known(&key) || silence::is_private(connection.quic.remote_address());
         self.dialler.book.note_site(key, is_credible && site::is_shared(&connection.quic));
+        self.dialler.book.note_proof(key, connection.quic.remote_address());
         match connection.tunnel().map(|id| self.tunnels.dialled(id)) {
             None if connection.quic.side().is_client() => {
                 _ = self.reached.insert(key, connection.quic.remote_address())
@@ -631,7 +653,10 @@ impl Transport {
         self.meter.count(&self.dialler.book, key, traffic);
     }
 
-    fn answer_stranger(&mut self, transmit: Transmit) {
+    fn answer_stranger(&mut self, now: Instant, transmit: Transmit) {
+        if !self.rebuffs.take(now, transmit.destination, self.is_listed(transmit.destination)) {
+            return self.buffer.clear();
+        }
         let (address, sent) = (transmit.destination, self.emit(transmit));
         self.count_at(address, sent);
     }

@@ -4,6 +4,7 @@
 //! addresses get no more than all rations together. A caller that goes unanswered still gets through by its handshakes.
 
 use super::allowance::{Allowance, Rate};
+use super::connection::host_of;
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::time::Instant;
@@ -27,7 +28,7 @@ impl Replies {
     pub fn take(&mut self, now: Instant, to: SocketAddr, is_listed: bool) -> bool {
         match is_listed {
             true => self.to_members[self.spread.hash_one(to) as usize % RATIONS].take(now),
-            false => self.to_others[self.spread.hash_one(to.ip()) as usize % RATIONS].take(now),
+            false => self.to_others[self.spread.hash_one(host_of(to)) as usize % RATIONS].take(now),
         }
     }
 }

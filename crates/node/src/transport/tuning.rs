@@ -75,6 +75,10 @@ pub struct Rates {
     pub echoes_to_mates: Rate,
     /// Of each ration of [replies](super::replies) to echoes. Those for strangers add up to 4.6 kbit/s, or 7.2 on IPv6.
     pub replies: Rate,
+    /// The same for QUIC's short answers to packets of no connection: retries, resets and refusals, of some 130 bytes each.
+    pub rebuffs: Rate,
+    /// Of each ration of the [reception](super::reception).
+    pub strange_handshakes: Rate,
     /// Those at an address that has not just answered: some 1,250 bytes each.
     pub handshakes: Rate,
     /// Up to nine SYNs each.
@@ -98,6 +102,8 @@ impl Rates {
             echoes: rate(16, 0.1, 2.0),
             echoes_to_mates: rate(32, 0.02, 15.0),
             replies: rate(64, 1.0, 1.0),
+            rebuffs: rate(32, 2.0, 2.0),
+            strange_handshakes: rate(16, 30.0, 30.0),
             handshakes: rate(6, 0.25, 1200.0),
             tunnels: rate(4, 1.0, 300.0),
             lookups: rate(8, 0.25, 90.0),

@@ -78,6 +78,8 @@ pub struct LinkStatus {
     pub key: Key,
     /// `None` unless it is a member.
     pub peer: Option<PeerId>,
+    /// It is in no roster here, is no contact, and has shown no good ticket.
+    pub is_stranger: bool,
     /// Whether that is at this site.
     pub local: bool,
     /// Whether that is this peer's parent.

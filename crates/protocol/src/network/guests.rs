@@ -85,6 +85,11 @@ impl Guests {
         self.newcomer.take()
     }
 
+    /// Whether nothing says that the other end has anything to do with this fleet.
+    pub fn is_stranger(&self, topology: &Topology, link: &Link) -> bool {
+        self.kind_of(topology, &link.key, link.invitation) == Kind::Stranger
+    }
+
     fn kind_of(&self, topology: &Topology, key: &Key, invitation: Option<TicketProof>) -> Kind {
         if topology.trusts(key) {
             Kind::Trusted

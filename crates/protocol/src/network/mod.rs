@@ -525,6 +525,7 @@ impl Network {
             link: link.id,
             key: link.key,
             peer: link.peer,
+            is_stranger: self.upkeep.handshake.guests.is_stranger(&self.neighbours.topology, link),
             local: link.session.is_local(),
             upward: link.upward,
             alive: !link.session.is_stalled(),

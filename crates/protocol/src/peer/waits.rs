@@ -148,7 +148,10 @@ impl Reasons<'_, '_> {
         let peer = &*self.0;
         let mut reasons: Vec<Reason> = Vec::new();
         for link in peer.links.iter().filter(|link| peer.network.is_alive(link.id())) {
-            let Some(cause) = link.obstacle(ledger.index()) else { continue };
+            // Anyone can claim a longer ledger. If it is a member after all, its own status says why nothing passes.
+            let Some(cause) = link.obstacle(ledger.index()).filter(|&it| it != Cause::UnknownNeighbour) else {
+                continue;
+            };
             match reasons.iter_mut().find(|reason| reason.cause == cause) {
                 Some(reason) => reason.whom.push(link.key),
                 None => reasons.push(cause.about([link.key])),

@@ -54,7 +54,7 @@ fn a_ship_at_sea_and_the_shore_each_say_whom_they_wait_for() {
 }
 
 #[test]
-fn a_newcomer_on_a_cut_off_ship_and_the_ship_both_say_why_nothing_passes() {
+fn a_newcomer_that_can_prove_nothing_says_why_it_waits_and_the_ship_names_no_stranger() {
     let mut fleet = Fleet::new(Plan { founders: 4, ..Plan::new(&[0, 1, 2, 3, 3, 0, 0, 0, 0, 0], "wind") });
     let [base, ship, newcomer] = [0, 3, 4];
     fleet.settle();
@@ -67,7 +67,7 @@ fn a_newcomer_on_a_cut_off_ship_and_the_ship_both_say_why_nothing_passes() {
     fleet.settle();
     assert!(fleet.waits(newcomer, Work::Delivery).contains(&(Cause::UnknownToNeighbour, vec![ship])));
     assert!(!fleet.waits(newcomer, Work::Delivery).iter().any(|wait| matches!(wait.0, Cause::CatchingUp { .. })));
-    assert!(fleet.waits(ship, Work::Delivery).contains(&(Cause::UnknownNeighbour, vec![newcomer])));
+    assert!(fleet.waits(ship, Work::Delivery).iter().all(|(_, whom)| !whom.contains(&newcomer)));
     fleet.assert_promises_kept();
 }
 

@@ -1,6 +1,7 @@
 //! Transports on a satellite link in virtual time.
 
 mod dialling;
+mod floods;
 mod isolation;
 mod tunnels;
 
@@ -73,6 +74,13 @@ impl Sky {
             opening: Vec::new(),
             tunnels_tried: 0,
         }
+    }
+
+    /// End 0 answers every handshake, as if each came from another host, or they were spread over hours.
+    fn unrationed(ends: usize) -> Sky {
+        let (mut sky, rate) = (Sky::new(ends), allowance::Rate { burst: u16::MAX, ..Rates::new(1.0).rebuffs });
+        (sky.ends[0].reception, sky.ends[0].rebuffs) = (Reception::new(rate), Replies::new(rate));
+        sky
     }
 
     fn connected() -> Sky {
@@ -274,7 +282,7 @@ fn the_first_release_is_known_whichever_end_calls() {
 
 #[test]
 fn strangers_are_few_and_do_not_push_members_out() {
-    let mut sky = Sky::new(200);
+    let mut sky = Sky::unrationed(200);
     sky.seconds_to_deliver(1, 0);
     (2..200).for_each(|stranger| sky.send(stranger, 0, 20));
     sky.run(30.0);
@@ -284,7 +292,7 @@ fn strangers_are_few_and_do_not_push_members_out() {
 
 #[test]
 fn strangers_at_one_host_do_not_push_out_a_quiet_newcomer_at_another() {
-    let mut sky = Sky::new(200);
+    let mut sky = Sky::unrationed(200);
     sky.seconds_to_deliver(2, 0);
     (3..200).for_each(|stranger| sky.send(stranger, 0, 20));
     sky.run(30.0);
@@ -293,7 +301,7 @@ fn strangers_at_one_host_do_not_push_out_a_quiet_newcomer_at_another() {
 
 #[test]
 fn strangers_at_its_own_host_do_not_push_out_a_newcomer_that_has_shown_its_ticket() {
-    let mut sky = Sky::new(200);
+    let mut sky = Sky::unrationed(200);
     sky.seconds_to_deliver(3, 0);
     sky.ends[0].note_invited(key(3));
     (4..200).for_each(|stranger| sky.send(stranger, 0, 20));
@@ -303,7 +311,7 @@ fn strangers_at_its_own_host_do_not_push_out_a_newcomer_that_has_shown_its_ticke
 
 #[test]
 fn handshakes_that_one_host_never_finishes_keep_nobody_else_out() {
-    let mut sky = Sky::new(3);
+    let mut sky = Sky::unrationed(3);
     let host = |port: u16| SocketAddr::from(([127, 0, 0, 1], 2000 + port));
     for port in 0..2 * MAX_HANDSHAKES as u16 {
         // It answers a retry, and then says no more.

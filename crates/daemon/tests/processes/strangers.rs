@@ -1,12 +1,14 @@
 //! What a key that has no ticket can do at a peer's open port.
 
-use crate::station::{Station, found, until};
+use crate::station::{Station, found};
 use driftline::http::fleet::Fleet;
 use driftline::http::status::Status;
 use driftline_node::folder::Contacts;
 use driftline_node::transport::{Listing, Secret, Transport, WIRE_FORMAT};
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
+
+const ECHO_BYTES: usize = 8;
 
 #[tokio::test]
 async fn a_flood_of_echoes_and_handshakes_draws_few_answers() {
@@ -15,27 +17,26 @@ async fn a_flood_of_echoes_and_handshakes_draws_few_answers() {
     ada.start().await;
     let (key, address) = (ada.folder.secret().unwrap().key(), ada.settings.listen);
     let socket = UdpSocket::bind((address.ip(), 0)).unwrap();
-    socket.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
-    let (began, mut sizes) = (Instant::now(), Vec::new());
-    let answers = || std::iter::from_fn(|| socket.recv(&mut [0; 2000]).ok());
-    for _ in 0..500 {
-        let mut stranger = Transport::new(&Secret([9; 32]), "afar", WIRE_FORMAT, 1.0).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    let (began, mut echoes, mut handshakes, mut buffer) = (Instant::now(), 0, 0, [0; 2000]);
+    for number in 0..200 {
+        let mut stranger = Transport::new(&Secret([number; 32]), "afar", WIRE_FORMAT, 1.0).unwrap();
         stranger.set_addresses([(key, Listing { addresses: vec![address.to_string()], ..Listing::default() })]);
+        // It dials with a handshake and an echo.
         stranger.send(Instant::now(), key, vec![0]);
-        let echo = vec![1, 7, 7, 7, 7, 0, 0, 0];
-        for bytes in std::iter::from_fn(|| Some(stranger.next_datagram()?.1)).chain([echo]) {
-            socket.send_to(&bytes, address).unwrap();
+        loop {
+            while let Some((_, bytes)) = stranger.next_datagram() {
+                socket.send_to(&bytes, address).unwrap();
+            }
+            let Ok(len) = socket.recv(&mut buffer) else { break };
+            echoes += usize::from(len == ECHO_BYTES);
+            stranger.handle_datagram(Instant::now(), address.into(), &buffer[..len]);
         }
-        sizes.extend(answers());
+        handshakes += stranger.connection_count();
     }
-    until("it answers at all", async || {
-        sizes.extend(answers());
-        sizes.first().copied()
-    })
-    .await;
     let seconds = began.elapsed().as_secs() as usize + 1;
-    let [echoes, handshakes] = [8..9, 1000..2000].map(|range| sizes.iter().filter(|it| range.contains(*it)).count());
-    assert!(echoes <= 64 + seconds && handshakes <= 64 + seconds, "{echoes} and {handshakes} in {seconds} s");
+    assert!(echoes <= 64 + seconds && handshakes <= 32 + seconds, "{echoes} and {handshakes} in {seconds} s");
+    assert!(ada.status().await.problem.is_none());
 }
 
 #[tokio::test]

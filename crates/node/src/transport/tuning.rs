@@ -102,7 +102,7 @@ impl Rates {
             echoes: rate(16, 0.1, 2.0),
             echoes_to_mates: rate(32, 0.02, 15.0),
             replies: rate(64, 1.0, 1.0),
-            rebuffs: rate(32, 2.0, 2.0),
+            rebuffs: rate(128, 2.0, 2.0),
             strange_handshakes: rate(16, 30.0, 30.0),
             handshakes: rate(6, 0.25, 1200.0),
             tunnels: rate(4, 1.0, 300.0),

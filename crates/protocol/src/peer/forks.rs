@@ -14,13 +14,7 @@ pub(super) struct Forks {
     /// Each with when that was last seen.
     seen: BTreeMap<Key, Time>,
     /// With the peer that has shown it.
-    capture: Option<(Capture, Profile)>,
-}
-
-/// Proof that this peer follows a revoked operator's council, and who has shown it. The driver should then set the disk aside,
-/// and open an empty one with that restoration [disowned](crate::config::Config::disowned).
-pub fn take_capture(peer: &mut super::Peer) -> Option<(Capture, Profile)> {
-    peer.forks.capture.take()
+    pub capture: Option<(Capture, Profile)>,
 }
 
 impl Forks {

@@ -6,6 +6,8 @@ use super::{Peer, filing};
 use crate::abandoned;
 use crate::api::{AbandonedCopy, Filing, Known, Rejection, Reply};
 use crate::clients::edit;
+use crate::identity::Profile;
+use crate::ledger::Capture;
 use crate::naming::{FORKS, Identity};
 
 pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply, Rejection> {
@@ -46,4 +48,10 @@ pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply,
         let _or_the_reply_shows_that_it_differs = filing::file(peer, None, &filing);
     }
     Ok(Reply::BroughtHome(peer.replica.names.known(&identity), edits))
+}
+
+/// Proof that this peer follows a revoked operator's council, and who has shown it. The driver should then set the disk aside,
+/// and open an empty one with that restoration [disowned](crate::config::Config::disowned).
+pub fn take_capture(peer: &mut Peer) -> Option<(Capture, Profile)> {
+    peer.forks.capture.take()
 }

@@ -8,7 +8,7 @@ use driftline_node::transport::{Listing, Secret, Transport, WIRE_FORMAT};
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
-const ECHO_BYTES: usize = 8;
+const ECHO: [u8; 8] = [1, 7, 7, 7, 7, 0, 0, 0];
 
 #[tokio::test]
 async fn a_flood_of_echoes_and_handshakes_draws_few_answers() {
@@ -22,14 +22,14 @@ async fn a_flood_of_echoes_and_handshakes_draws_few_answers() {
     for number in 0..200 {
         let mut stranger = Transport::new(&Secret([number; 32]), "afar", WIRE_FORMAT, 1.0).unwrap();
         stranger.set_addresses([(key, Listing { addresses: vec![address.to_string()], ..Listing::default() })]);
-        // It dials with a handshake and an echo.
+        socket.send_to(&ECHO, address).unwrap();
         stranger.send(Instant::now(), key, vec![0]);
         loop {
             while let Some((_, bytes)) = stranger.next_datagram() {
                 socket.send_to(&bytes, address).unwrap();
             }
             let Ok(len) = socket.recv(&mut buffer) else { break };
-            echoes += usize::from(len == ECHO_BYTES);
+            echoes += usize::from(len == ECHO.len());
             stranger.handle_datagram(Instant::now(), address.into(), &buffer[..len]);
         }
         handshakes += stranger.connection_count();

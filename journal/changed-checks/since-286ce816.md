@@ -1,6 +1,6 @@
 # Changed checks since 286ce816
 
-By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is d84844c2.
+By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 0194ee99.
 
 ## Wrongly weaker
 
@@ -16,6 +16,9 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` has moved to the simulator | No reason is recorded. | It demands the same text, and one more. But its carrier no longer restarts, and the real command is not used. |
 | `a_step_that_both_add_in_different_places…` | No. It is the cost of offering no side that relies on a twin. | That side is shown in part, and cannot be chosen. The demand is as exact. |
 | [A verdict behind a refusal, and an erasure in a successor](reverts-refusals-and-successors.md) | Yes: both blamed a sound peer. | Just those cases. |
+| `known_issue_a_voter_that_wrecks_every_election_is_not_revoked` has gone | No. Its input, a revocation alone, still fails. | Its successor also gives `restore-council`, and demands success only then. |
+| [A ship names no unproven newcomer](strangers-are-rationed.md) | No. It is the cost of a fix. | A ship's `status` that does not say why nothing passes. |
+| `a_box_can_be_unticked_after_a_colleagues_entry` | No. It was new, and that part of its fix was undone for undoing a correction. | A needless conflict. The text is exact, and the entry still may not double. |
 
 ## The two [that were wrongly weaker](since-df0ec23d.md)
 
@@ -40,3 +43,5 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | Expected failures that are now plain tests | They demand the right result on the same input. |
 | The layers of the protocol | `retyped` has moved down a layer. There is still no circle. |
 | `it_takes_two_voters_clocks_to_end_a_ticket` | It went with its fix, which was undone. The bug has an expected failure. |
+| [Four tests of strangers](strangers-are-rationed.md), and set-ups that are now shared with new expected failures | Their inputs, limits and demands are the same. |
+| Undo beside a colleague's typing | Stricter: the text must also outlast four series of redos. |

@@ -6,6 +6,7 @@ use crate::api::{Conflict, ConflictId, Rejection, Reply};
 use crate::change::DocId;
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::Attempt;
+use crate::naming::FORKS;
 use crate::seals::{self, Contact, Editor, Intent, Issuer, Settlement};
 use std::sync::Arc;
 
@@ -20,7 +21,9 @@ pub(super) enum Before {
 /// Must come before each edit, and in each poll.
 pub(super) fn advance(peer: &mut Peer, before: Before) {
     let Some(me) = peer.me().filter(|me| !me.standing.is_final() && !me.is_reader()).map(|me| me.id) else { return };
-    let Peer { env, replica: Replica { documents, reports, recovery, seals, .. }, council, links, network, .. } = peer;
+    let Peer {
+        env, replica: Replica { documents, reports, recovery, seals, names, .. }, council, links, network, ..
+    } = peer;
     let Some(ledger) = council.ledger() else { return };
     // A ship's crew keep each other fresh.
     let voters = ledger.voters().iter().filter(|&&voter| voter == me || network.contact().contains(voter));
@@ -36,15 +39,19 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         _ => Contact::Behind,
     };
     let is_crew = |peer| site_of(peer) == site_of(me);
+    let may_write = |peer| ledger.roster().get(peer).is_some_and(|member| !member.is_reader());
+    let shipmates = || network.contact().iter().filter(|&peer| peer != me && is_crew(peer));
+    seals.author.has_no_stand_in = is_cut_off && shipmates().next().is_some() && !shipmates().any(may_write);
     let mut editor = Editor { env, documents, recovery };
     seals.author.advance(&mut editor, &mut seals.reviews, contact, is_crew, before == Before::Edit);
     if before == Before::Commit {
         // A reader cannot write seals, so behind such a gateway the others do.
-        let may_write = |peer| ledger.roster().get(peer).is_some_and(|member| !member.is_reader());
         let mut gateways = links.iter().filter(|link| link.upward && link.local && link.freshness(network).is_some());
         let is_gateway = !gateways.any(|link| link.neighbour.is_none_or(may_write));
         seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && is_crew(peer));
-        seals.reviews.advance(&mut editor, &mut seals.author.kept, is_crew, |doc| {
+        let notes = editor.documents.catalog.find(names.closings().current(FORKS));
+        seals.reviews.note_retyped(editor.documents, notes, editor.env.now);
+        seals.reviews.advance(&mut editor, &mut seals.author, is_crew, |doc| {
             matches!(contact(doc), Contact::Fresh | Contact::Certain)
         });
     }
@@ -56,11 +63,10 @@ pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Res
     super::filing::require_standing(peer, false)?;
     advance(peer, Before::Edit);
     let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
-    let Settlement { doc, splice, place, lines } = seals.reader.settlement(env, documents, id, text)?;
+    let Settlement { doc, splices, place, lines } = seals.reader.settlement(env, documents, id, text)?;
     if let Some(place) = &place {
         let revision = documents.catalog[doc].revision;
-        let (id, draft) =
-            (format!("settle-{:016x}", revision.0), Draft::Patches(Some(revision), Vec::from_iter(splice)));
+        let (id, draft) = (format!("settle-{:016x}", revision.0), Draft::Patches(Some(revision), splices));
         let issuer = Issuer { recovery, author: Some(&mut seals.author), intent: Intent::Settling(place) };
         edit::save(env, documents, reports, issuer, doc, Attempt { id, run: None }, draft)?;
     }

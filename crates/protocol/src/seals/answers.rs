@@ -7,7 +7,7 @@ use super::retyping::{Gone, dispute_over_the_end};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, covers, touch};
 use super::twins::AddedLines;
-use super::{latest, neighbours, pairs, wording};
+use super::{latest, moves, neighbours, pairs, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Span, Version};
@@ -23,6 +23,8 @@ const MOST_SIDES: usize = 3;
 /// edits off the links. Those seals go within minutes, and that starts another review. A wording that would mark a garbled
 /// word does not wait, since the seal that it has crossed may be among those that go.
 const MOST_LATE_AUTHORS: usize = 4;
+/// So many wordings that have been corrected since are brought up to date, though they call for nothing as they are.
+const MOST_CORRECTED: usize = 8;
 
 /// One of this peer's wordings that still has a place in the text.
 struct Candidate<'a> {
@@ -164,7 +166,7 @@ fn due(
             gone.iter().filter(|it| candidate.may_have_crossed(it.seal) && !is_settled(it.seal.edit, UNCUT, place));
         undone.find_map(|it| it.placed_by(kept, ours, place).dispute_with(text, ours, place)).map(Due::Objection)
     };
-    let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
+    let (mut due, mut given, mut spare) = (Vec::new(), vec![0; clashes.len()], 0..MOST_CORRECTED);
     let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));
     // Its author has seen every prompt edit, so no third peer takes it for a rival.
     let objection = |seal| Seal { is_answer: false, seen: UNCUT, follows: Vec::new(), ..seal };
@@ -174,7 +176,15 @@ fn due(
         .filter(|(cut, it)| it.seen != UNCUT && (may_object(*cut) || !clashes.is_empty() || it.is_gone_from(text)))
     {
         // Few come so far, and to bring one up to date takes a pass through the others.
-        let latest = consider(ours, *cut, &given, &marked).map(|_| up_to_date(ours, *cut, kept, seals));
+        let is_corrected = |spare: &mut Range<usize>| {
+            let is_near = |place: Range<usize>| intact.iter().any(|(_, theirs)| pairs::are_near(&place, theirs));
+            spare.start < spare.end
+                && !ours.passage.still_stands(text)
+                && ours.passage.remains(text).is_some_and(is_near)
+                && spare.next().is_some()
+        };
+        let may_be_due = consider(ours, *cut, &given, &marked).is_some() || is_corrected(&mut spare);
+        let latest = may_be_due.then(|| up_to_date(ours, *cut, kept, seals));
         let new = latest.and_then(|it| consider(&it, *cut, &given, &marked)).map(|due| match due {
             Due::Answer(seal, at) => {
                 given[at] += 1;
@@ -188,13 +198,30 @@ fn due(
         });
         due.extend(new.map(|new| (ours.clone(), new)));
     }
+    let lines = LazyCell::new(|| moves::Lines::of(text));
+    marked.extend(due.iter().filter(|(_, it)| !it.is_answer).filter_map(|(_, it)| it.place(text)));
+    for (cut, swap) in kept.iter().filter(|(cut, it)| it.seen != UNCUT && may_object(*cut) && !intact.is_empty()) {
+        let Some(deleted) = moves::deleted_by(swap) else { continue };
+        let rivals = Vec::from_iter(intact.iter().filter(|(theirs, _)| may_have_crossed(swap, *cut, theirs)));
+        if !rivals.is_empty() {
+            let mut all = moves::disputes(text, &lines, (swap, &deleted), &rivals);
+            all.retain(|(_, place)| {
+                !marked.iter().any(|it| it.start < place.end && place.start < it.end)
+                    && !is_settled(swap.edit, *cut, place)
+            });
+            due.extend(all.into_iter().map(|(dispute, _)| (swap.clone(), dispute)));
+        }
+    }
     let (spent, new) = due.into_iter().rev().unzip();
     Response { new, spent, ..Response::default() }
 }
 
 /// `ours`, which lies in this `cut`, with those of its author's later edits that crossed the same `seals`.
 fn up_to_date(ours: &Seal, cut: Index, kept: &[(Index, Seal)], seals: &[&Seal]) -> Seal {
-    let rivals = Vec::from_iter(seals.iter().filter(|seal| may_have_crossed(ours, cut, seal)));
+    let rivals = Vec::from_iter(seals.iter().filter(|seal| {
+        may_have_crossed(ours, cut, seal)
+            || is_an_objection(seal) && seal.author() != ours.author() && !has_met(ours, seal)
+    }));
     // Each start begins a stream, and those come in the order in which they were kept.
     let mut streams = Vec::from_iter(kept.iter().map(|(_, it)| it.edit.stream));
     streams.dedup();
@@ -251,7 +278,7 @@ impl Candidate<'_> {
                     .only_additions(text, seals)
                     .is_some_and(|it| self.ours.passage.all_runs().all(|run| is_in_it(&it.sealed, run.ids)))
         };
-        let (all, mut seals) = (seals, clash.seals.iter().map(|&at| seals[at]));
+        let (all, mut seals) = (seals, clash.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
         let others = seals.clone().map(Seal::author).filter(|&author| author != self.ours.author());
         if BTreeSet::from_iter(others).len() >= MOST_SIDES {
             return false;
@@ -265,13 +292,17 @@ impl Candidate<'_> {
             None if is_implied() => false,
             None if seals.clone().any(|seal| self.is_outdated_by(seal) && says_all(seal)) => false,
             None => {
-                still_stands(text, self.ours)
+                let is_informed =
+                    seals.clone().any(|it| it.author() != self.ours.author() && self.ours.has_seen(it.edit));
+                self.ours.passage.still_stands(text)
                     && (self.is_broken
                         || self.extent.is_empty()
                         || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end)
                     && !self.is_superseded(text, clash, all)
                     && seals.any(|seal| {
-                        self.may_have_crossed(seal) || is_late && is_an_objection(seal) || self.goes_on_from(seal)
+                        self.may_have_crossed(seal)
+                            || is_late && is_an_objection(seal)
+                            || !is_informed && self.goes_on_from(seal)
                     })
             }
         }
@@ -352,7 +383,7 @@ impl Candidate<'_> {
         };
         if seals.iter().any(has_cut_it_off) && self.has_a_garbled_word_outside(text, &[]) {
             return true;
-        } else if !still_stands(text, self.ours) {
+        } else if !self.ours.passage.still_stands(text) {
             return false;
         } else if self.ours.passage.added().next().is_some() && seals.iter().any(has_pushed_it_away) {
             return true;
@@ -376,8 +407,11 @@ impl Candidate<'_> {
                         Verdict::Intact(place) if theirs.passage.right.is_none() && place.end <= self.extent.end => {
                             true
                         }
-                        // The last line of a restored section may be one that this edit deleted.
-                        Verdict::Intact(place) => theirs.demand == Demand::Settled && touch(&place, &self.extent),
+                        // The last line of a section that was typed anew may be one that this edit deleted.
+                        Verdict::Intact(place) => {
+                            touch(&place, &self.extent)
+                                && (theirs.demand == Demand::Settled || has_deleted_beside(text, self.ours, theirs))
+                        }
                         Verdict::Broken(_) => names(&named),
                         Verdict::Spent => true,
                     }
@@ -442,6 +476,15 @@ pub fn may_have_undone(text: Text, theirs: &Seal, ours: &Seal) -> bool {
         })
 }
 
+/// Whether `ours` has only deleted, and the new text of `theirs` stands right where it did.
+fn has_deleted_beside(text: Text, ours: &Seal, theirs: &Seal) -> bool {
+    let mut added = theirs.passage.added().flat_map(|ids| text.stretches(ids));
+    !ours.demand.only_adds()
+        && ours.passage.runs.first().is_none_or(|run| !run.is_added())
+        && ours.passage.start(text).is_none()
+        && ours.passage.place(text).is_some_and(|place| added.any(|it| it.end == place.start))
+}
+
 /// Whether `ours` shows that its author had the edit of `theirs`.
 fn has_met(ours: &Seal, theirs: &Seal) -> bool {
     ours.has_seen(theirs.edit) || theirs.newest().is_some_and(|ids| names(ours, ids))
@@ -449,9 +492,4 @@ fn has_met(ours: &Seal, theirs: &Seal) -> bool {
 
 fn names(seal: &Seal, ids: Span) -> bool {
     seal.all_runs().any(|run| run.ids.start < ids.end() && ids.start < run.ids.end())
-}
-
-/// Otherwise someone has corrected it since, and it is nobody's wording any longer.
-fn still_stands(text: Text, answer: &Seal) -> bool {
-    answer.passage.runs.iter().filter(|run| run.is_added()).all(|run| stand_in_a_row(text, [run], None))
 }

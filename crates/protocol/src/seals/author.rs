@@ -106,6 +106,8 @@ pub struct Author {
     /// The other seals of those documents, as they were at the last edit here.
     published: BTreeMap<DocId, Published>,
     pub kept: OwnWordings,
+    /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
+    pub has_no_stand_in: bool,
     /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
     touched: BTreeSet<DocId>,
     pass: Pass,
@@ -255,6 +257,12 @@ impl Author {
         self.pending.get(&doc).is_some_and(|pending| !pending.seals.is_empty())
     }
 
+    /// The wordings that are not kept yet, oldest first. Like a retired one, each only says what became of those before it.
+    pub(super) fn pending_wordings(&self, doc: DocId) -> impl Iterator<Item = (Index, Seal)> {
+        let all = self.pending.get(&doc).into_iter().flat_map(|pending| &pending.seals);
+        all.map(|own| (UNCUT, Seal { seen: UNCUT, is_answer: true, ..own.wording().clone() }))
+    }
+
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
         self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
     }
@@ -325,6 +333,12 @@ impl Author {
             let is_prompt =
                 |it: &Own| is_news && is_cut(it.seal.edit.into()) && (it.is_live() || shown.cut.contains(it.seal.edit));
             let mut late = Vec::new();
+            for own in pending.seals.iter_mut().filter(|it| self.has_no_stand_in && !it.is_published) {
+                if matches!(own.seal.demand, Demand::Words | Demand::Inserted) {
+                    (own.is_late, own.is_published) = (true, true);
+                    late.push(own.seal.brief());
+                }
+            }
             for own in pending.take(|_, it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
                 // Only the first of an author's entries in a row can be run into.
                 let Seal { demand, passage, .. } = &own.seal;
@@ -333,7 +347,8 @@ impl Author {
                 let goes_on = *demand == Demand::Appended
                     && !is_headed()
                     && passage.left.as_ref().is_some_and(|it| is_own_entry(it.ids));
-                if own.is_late && *demand != Demand::Swap && !(goes_on && passage.ends_its_line()) {
+                if own.is_late && !own.is_published && *demand != Demand::Swap && !(goes_on && passage.ends_its_line())
+                {
                     env.counts.bump("seal published");
                     let mut seal = own.seal.brief();
                     let [above, below] =

@@ -1,5 +1,8 @@
 //! The conflicts of a text: a pure function of its live characters and its seals, and so the same on every peer.
 
+use super::asides;
+use super::kept::UNCUT;
+use super::passage::stand_in_a_row;
 use super::seal::{Demand, Seal, Verdict};
 use super::sequels::{self, Sequels};
 use super::text::{IdSet, Text, covers, hull, touch};
@@ -68,6 +71,16 @@ fn beside_a_dispute(text: Text, seals: &[&Seal], dispute: &Seal) -> Unseen {
     Unseen { changed: others.filter_map(|seal| seal.place(text)).collect(), disputed, ..Unseen::default() }
 }
 
+/// Whether these `words` are just the passage of a `dispute` over their `author`'s new text, and that has been edited since. The
+/// rival who wrote them down may not have had all of that author's edits yet.
+fn is_outdated(text: Text, dispute: &Seal, author: Option<PeerId>, words: &str) -> bool {
+    let runs = &dispute.passage.runs;
+    dispute.seen == UNCUT
+        && author == Some(dispute.author())
+        && runs.iter().map(|run| run.ids.len).sum::<u64>() == words.chars().count() as u64
+        && !stand_in_a_row(text, runs, None)
+}
+
 /// Only a live neighbour says how far that reached.
 fn may_have_deleted(text: Text, seal: &Seal) -> Range<usize> {
     seal.passage.start(text).unwrap_or(0)..seal.passage.end(text).unwrap_or(text.len())
@@ -86,18 +99,18 @@ impl Clash {
         let is_near = |(at, seal): &(usize, &&Seal)| {
             self.seals.binary_search(at).is_ok() || seal.passage.all_runs().any(|run| around.touches(run.ids))
         };
-        let near = Vec::from_iter(seals.iter().enumerate().filter(is_near).map(|(_, &seal)| seal));
+        let near = Vec::from_iter(
+            seals.iter().enumerate().filter(is_near).map(|(_, &seal)| seal).filter(|it| !it.only_marks()),
+        );
         let seals = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
         let (mut sides, mut authors) = (Vec::new(), Vec::new());
         for seal in &seals {
             if let (Demand::Disputed(disputed), Verdict::Broken(replaces)) = (&seal.demand, seal.judge(text)) {
                 for Side { author, text: words, is_partial } in disputed.iter().cloned() {
-                    let wording = vec![Wording {
-                        replaces: replaces.clone(),
-                        text: words,
-                        is_partial,
-                        is_bounded: [replaces.start == self.extent.start, replaces.end == self.extent.end],
-                    }];
+                    let is_outdated = is_outdated(text, seal, author, &words);
+                    let is_bounded = [replaces.start == self.extent.start, replaces.end == self.extent.end];
+                    let wording = Wording { replaces: replaces.clone(), text: words, is_partial, is_bounded };
+                    let wording = vec![if is_outdated { wording.cut_short() } else { wording }];
                     let unseen = beside_a_dispute(text, &near, seal);
                     sides.push((author, wording::join(text, wording, self.extent.clone(), &unseen)));
                 }
@@ -111,8 +124,9 @@ impl Clash {
                 wording::join(text, Vec::new(), self.extent.clone(), &Unseen { added: sealed, ..Unseen::default() });
             sides.push((Some(PeerId::author_of(longest.start.stream)), wording));
         }
-        let mut distinct = Vec::new();
-        for (author, Wording { text, is_partial, .. }) in sides {
+        let (mut distinct, asides) = (Vec::new(), asides::find(text, &self.extent, &seals));
+        for (author, wording) in sides {
+            let Wording { text, is_partial, .. } = asides::put_into(text, &asides, wording);
             let side = Side { author, text, is_partial };
             if !distinct.contains(&side) {
                 distinct.push(side);
@@ -123,7 +137,7 @@ impl Clash {
 
     /// If its late authors have only added, the other side is the merged text without their additions, and needs no answer.
     pub fn only_additions(&self, text: Text, seals: &[&Seal]) -> Option<Additions> {
-        let (all, mut seals) = (seals, self.seals.iter().map(|&at| seals[at]));
+        let (all, mut seals) = (seals, self.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
         let bounds = |Seal { demand, passage, is_answer, .. }: &Seal| {
             let end = if passage.right.is_none() { text.len() } else { passage.end(text)? };
             Some(passage.start(text)?..end).filter(|_| demand.only_adds() && *demand != Demand::FirstText && !is_answer)

@@ -20,6 +20,8 @@ use std::ops::Range;
 
 const LONGEST_WORDING_BYTES: usize = 64 << 10;
 const MOST_SIDES_CARRIED: usize = 6;
+/// A conflict with more is not likely to lose them all.
+const MOST_SEALS_TO_MARK_WORDS: usize = 24;
 const LONGEST_SIDE_OF_A_REMNANT: usize = 64;
 
 pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
@@ -34,7 +36,9 @@ pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, 
 pub fn check(text: Text, passage: &api::Passage, ids: Span, seen: Index) -> Option<Result<Range<usize>, Seal>> {
     let start = passage.after.map_or(Some(0), |after| Some(text.position(after)? + 1))?;
     let end = passage.before.map_or(Some(text.len()), |before| text.position(before)).filter(|&end| start <= end)?;
-    if passage.rival.is_none() && text.slice(start..end) == passage.text {
+    if passage.rival.as_ref().is_none_or(|rival| *rival == passage.text && rival.trim().is_empty())
+        && text.slice(start..end) == passage.text
+    {
         return Some(Ok(start..end));
     }
     let side = |stream: Option<_>, text: &str| Side {
@@ -85,6 +89,8 @@ pub struct Touched {
     is_typed_anew: bool,
     /// It does so with one or more whole lines.
     is_whole_line: bool,
+    /// The edit deletes a character that one of its seals names.
+    is_loosened: bool,
     /// All that it takes to show it again, if the edit deletes all of it.
     pub dormant: Option<Seal>,
 }
@@ -110,7 +116,10 @@ impl Touched {
             let is_deleted =
                 start < end && changed.touching(&clash.extent).iter().any(|it| covers(&it.old, &clash.extent));
             let is_garbled = sides.iter().all(|side| side.text != text.slice(start..end));
+            let deleted =
+                Version::from_iter(changed.touching(&clash.extent).iter().flat_map(|it| text.ids(it.old.clone())));
             Touched {
+                is_loosened: parties.iter().flat_map(|it| it.passage.all_runs()).any(|run| deleted.touches(run.ids)),
                 dormant: (is_deleted && is_garbled)
                     .then(|| dispute(text, start..end, sides.clone(), parties[0].edit, UNCUT)),
                 garbled: garbled_words(text, start..end, &parties),
@@ -128,8 +137,28 @@ impl Touched {
         touched.map(describe).collect()
     }
 
+    /// The seals that go, and those that come.
+    ///
+    /// A conflict's extent follows from the characters that its seals name, and people who are apart may each delete some of those.
+    /// So once one is deleted, each garbled word gets a seal of its own.
+    pub fn after(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> (Vec<usize>, Vec<Seal>) {
+        let is_due = self.is_loosened && self.seals.len() <= MOST_SEALS_TO_MARK_WORDS;
+        let mut words = if is_due { text.words(self.new.clone()) } else { Vec::new() };
+        let disputes = self.seals.iter().map(|&at| all[at]).filter(|it| matches!(it.demand, Demand::Disputed(_)));
+        let marked = Version::from_iter(disputes.flat_map(|it| &it.passage.runs).map(|run| run.ids));
+        words.retain(|(at, word)| {
+            self.garbled.contains(word) && !text.ids(at.clone()).iter().all(|&it| marked.covers(it))
+        });
+        words.truncate(MOST_SEALS_TO_MARK_WORDS);
+        let (gone, new) = self.replace(text, all, edit, seen).unwrap_or_default();
+        let replaced = new.as_ref().and_then(|it| it.passage.remains(text));
+        words.retain(|(at, _)| gone.is_empty() && !replaced.as_ref().is_some_and(|it| covers(it, at)));
+        let marks = words.into_iter().map(|(at, _)| dispute(text, at, Vec::new(), edit, UNCUT));
+        (gone, new.into_iter().chain(marks).collect())
+    }
+
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.
-    pub fn after(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
+    fn replace(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
         let Touched {
             seals,
             mut sides,

@@ -100,9 +100,13 @@ impl OwnWordings {
         }
     }
 
+    pub fn has_dormant(&self, doc: DocId) -> bool {
+        self.docs.get(&doc).is_some_and(|it| it.has_dormant)
+    }
+
     /// See [`super::dormant`].
     pub fn dormant(&self, store: &mut Store, doc: DocId) -> Vec<Seal> {
-        let all = if self.docs.get(&doc).is_some_and(|it| it.has_dormant) { entries(store, doc) } else { Vec::new() };
+        let all = if self.has_dormant(doc) { entries(store, doc) } else { Vec::new() };
         all.iter().filter(|it| it.cut == DORMANT).filter_map(|it| line::read(&it.line)).collect()
     }
 

@@ -13,7 +13,8 @@ pub fn after(ours: &Seal, later: &Seal) -> Option<Seal> {
     let shared = ids_of(ours.all_runs()).intersection(&ids_of(later.all_runs()));
     let (had, has) = (ours.has_text_ends(), later.has_text_ends());
     if shared.is_empty() {
-        return (had[0] && has[0] || had[1] && has[1]).then(|| later.clone());
+        return (had[0] && has[0] || had[1] && has[1])
+            .then(|| Seal { seen: later.seen.min(ours.seen), ..later.clone() });
     }
     let [old, new] = [ours, later].map(|seal| Vec::from_iter(seal.all_runs().cloned()));
     let (first, last) = (new.first()?.ids, new.last()?.ids);

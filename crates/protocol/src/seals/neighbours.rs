@@ -10,7 +10,7 @@ use super::entries::{self, is_among};
 use super::kept::UNCUT;
 use super::passage::{Origins, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict, share_a_line};
-use super::text::{Text, hull, touch};
+use super::text::{Text, covers, hull, touch};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::collections::BTreeSet;
@@ -69,6 +69,9 @@ fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal>
     expected.insert(0, id_of(&passage.left));
     expected.push(id_of(&passage.right));
     for swap in swaps {
+        if !demand.only_adds() && has_cut_the_same_lines(text, seal, swap) {
+            return None;
+        }
         take_in(text, &mut expected, swap)?;
         let ours = hull(swap.passage.added().flat_map(|ids| text.stretches(ids))).unwrap_or(0..0);
         let repeats = |theirs| share_a_line(text, theirs, ours.clone());
@@ -98,6 +101,18 @@ fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal>
     let found = ids_of(&new.passage.runs)?.into_iter().map(Some).chain([id_of(&new.passage.right)]);
     let is_sound = matches!(new.judge(text), Verdict::Intact(_)) && (new.was_unique || !seal.was_unique);
     (found.eq(expected.into_iter().skip(1)) && is_sound).then(|| new.brief())
+}
+
+/// Whether lines of `seal` stand between the new lines of a `swap` and a live neighbour of those. They have then replaced
+/// lines that the swap's author had deleted before.
+fn has_cut_the_same_lines(text: Text, seal: &Seal, swap: &Seal) -> bool {
+    let Some(new) = swap.passage.remains(text).filter(|_| swap.passage.runs.iter().any(|run| !run.is_added())) else {
+        return false;
+    };
+    let end = if swap.passage.right.is_none() { Some(text.len()) } else { swap.passage.end(text) };
+    let gaps = [swap.passage.start(text).map(|start| start..new.start), end.map(|end| new.end..end)];
+    let added = hull(seal.passage.added().flat_map(|ids| text.stretches(ids)));
+    added.is_some_and(|added| gaps.into_iter().flatten().any(|gap| covers(&gap, &added) && text.is_whole_lines(gap)))
 }
 
 /// Makes a swap in a passage that is given with its neighbours, of which None is an end of the text. It fails unless the

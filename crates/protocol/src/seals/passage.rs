@@ -185,6 +185,11 @@ impl Passage {
         beside.flat_map(|range| text.ids(range)).any(|ids| !known.covers(ids))
     }
 
+    /// Whether all that it added does. Otherwise someone has corrected it since, and it is nobody's wording any longer.
+    pub fn still_stands(&self, text: Text) -> bool {
+        self.runs.iter().filter(|run| run.is_added()).all(|run| stand_in_a_row(text, [run], None))
+    }
+
     /// False if that cannot be told.
     pub fn ends_its_line(&self) -> bool {
         self.runs.last().and_then(|run| run.text.as_ref()).is_some_and(|text| text.ends_with('\n'))

@@ -73,6 +73,8 @@ pub struct Own {
     /// When it is published, if it is late by then.
     pub due: Time,
     pub is_late: bool,
+    /// It has been published before it was due.
+    pub is_published: bool,
     /// Changes that come may have been made apart from it. If none breaks it, it is prompt after all. None at its birth.
     pub is_in_doubt: Option<bool>,
     /// It was live until an interruption, and no checkpoint has come since.
@@ -97,12 +99,17 @@ impl Own {
             prompt_until: now + PROMPT_WITHIN,
             due,
             is_late,
+            is_published: false,
             is_in_doubt: None,
             may_have_left: false,
             lacks_context: false,
             trace: Trace::default(),
             crossing: Crossing::Unproved,
         }
+    }
+
+    pub fn wording(&self) -> &Seal {
+        self.meant.as_ref().unwrap_or(&self.seal)
     }
 
     pub fn into_wording(self) -> Seal {
@@ -223,7 +230,7 @@ impl Own {
 
     fn change_to(&mut self, seal: Seal) {
         self.meant.get_or_insert(std::mem::replace(&mut self.seal, seal));
-        self.is_dirty = true;
+        (self.is_dirty, self.is_published) = (true, false);
     }
 }
 

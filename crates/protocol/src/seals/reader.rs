@@ -3,6 +3,7 @@
 use super::conflicts;
 use super::published::{Published, companion, look_at, rest_after};
 use super::seal::Seal;
+use super::settling;
 use super::text::Text;
 use crate::api::{Conflict, ConflictId, Rejection, Revision, Side};
 use crate::change::DocId;
@@ -33,8 +34,8 @@ const RECOUNT_CREDIT: Duration = Duration::from_secs(60);
 /// What it takes to settle a conflict.
 pub struct Settlement {
     pub doc: DocId,
-    /// None if the passage reads as it should.
-    pub splice: Option<Splice>,
+    /// Empty if the passage reads as it should.
+    pub splices: Vec<Splice>,
     /// Where the wording will stand. None if it has been settled so already.
     pub place: Option<Range<usize>>,
     /// Of its seals.
@@ -114,11 +115,11 @@ impl Reader {
             if let Some((conflict, lines)) =
                 self.look(env, documents, doc).iter().find(|(it, _)| it.id.is_of_same_passage(id))
             {
-                let splice =
-                    wording.filter(|&wording| wording != conflict.text).map(|wording| replace(conflict, wording));
+                let new = wording.filter(|&wording| wording != conflict.text);
+                let splices = new.map(|wording| settling::splices(conflict, wording)).unwrap_or_default();
                 let place =
                     Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
-                return Ok(Settlement { doc, splice, place, lines: lines.clone() });
+                return Ok(Settlement { doc, splices, place, lines: lines.clone() });
             }
         }
         let &(_, doc, [after, before]) =
@@ -133,7 +134,7 @@ impl Reader {
             |it: &Conflict| it.position <= passage.end && passage.start <= it.position + it.text.chars().count();
         match self.conflicts(env, documents, doc).any(is_there) {
             true => Err(Rejection::NoSuchConflict),
-            false => Ok(Settlement { doc, splice: None, place: None, lines: BTreeSet::new() }),
+            false => Ok(Settlement { doc, splices: Vec::new(), place: None, lines: BTreeSet::new() }),
         }
     }
 
@@ -235,9 +236,4 @@ impl ConflictId {
     pub fn is_of_same_passage(self, other: ConflictId) -> bool {
         self.0 >> SIDE_BITS == other.0 >> SIDE_BITS
     }
-}
-
-/// All of the wording is typed anew. Any text that it kept might be just what another, who chooses otherwise, is deleting.
-fn replace(conflict: &Conflict, wording: &str) -> Splice {
-    Splice { position: conflict.position, deleted: conflict.text.chars().count(), inserted: wording.into() }
 }

@@ -29,16 +29,19 @@ impl<'a> Gone<'a> {
             .then(|| Gone { seal, at: seal.passage.all_runs().find_map(|run| text.marker_position(run.ids.start)) })
     }
 
-    /// The same, at the `place` of the wording `ours`, if its author's `kept` note of that edit says that it replaced this passage.
+    /// The same, at the `place` of the wording `ours`, if its author's `kept` notes say that it replaced this passage there.
     pub fn placed_by(&self, kept: &[(Index, Seal)], ours: &Seal, place: &Range<usize>) -> Gone<'a> {
-        let swaps = kept.iter().filter(|(_, it)| it.demand == Demand::Swap && it.edit == ours.edit);
         let is_replaced = || {
+            let named = Version::from_iter(ours.passage.all_runs().map(|run| run.ids));
+            let is_there =
+                |swap: &Seal| swap.edit == ours.edit || swap.passage.all_runs().any(|run| named.touches(run.ids));
+            let swaps = kept.iter().filter(|(_, it)| it.demand == Demand::Swap && is_there(it));
             let replaced = Version::from_iter(swaps.flat_map(|(_, it)| &it.passage.runs).map(|run| run.ids));
             self.seal.passage.all_runs().any(|run| replaced.touches(run.ids))
         };
         Gone {
             at: self.at.or_else(|| {
-                (!ours.demand.only_adds() && ours.newest().is_some_and(|it| it.len > 1) && is_replaced())
+                (!ours.demand.only_adds() && ours.passage.added().any(|it| it.len > 1) && is_replaced())
                     .then_some(place.start)
             }),
             ..*self
@@ -79,7 +82,16 @@ impl<'a> Gone<'a> {
         // A seal that has been mended has the other's lines in it.
         let mut own = anew.clone();
         own.passage.runs.retain(|run| run.ids.start.stream != self.seal.edit.stream || run.ids.start < self.seal.edit);
-        sides.extend(Clash { extent: place.clone(), seals: vec![0] }.sides(text, &[&own]));
+        for Side { author, text: words, is_partial } in
+            (Clash { extent: place.clone(), seals: vec![0] }).sides(text, &[&own])
+        {
+            let is_outdated = !is_partial && !own.passage.still_stands(text);
+            sides.push(Side {
+                author,
+                text: words + if is_outdated { "…" } else { "" },
+                is_partial: is_partial || is_outdated,
+            });
+        }
         Some(dispute(text, place.clone(), sides, anew.edit, UNCUT).brief())
     }
 }

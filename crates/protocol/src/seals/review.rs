@@ -9,11 +9,15 @@
 //! With no checkpoint for days, seals must still follow the text. So one whose characters have all been deleted goes without
 //! waiting for any.
 
-use super::kept::{OwnWordings, UNCUT};
+use super::author::Author;
+use super::kept::UNCUT;
 use super::published::{self, Editor, Published, look_at};
+use super::reader::sealed_docs;
+use super::retyping::Gone;
 use super::seal::{Demand, Seal};
 use super::text::Text;
-use super::{answers, conflicts, copies, line};
+use super::{answers, conflicts, copies, dormant, line, put_back};
+use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, shows};
 use crate::env::Env;
@@ -65,6 +69,8 @@ pub struct Reviews {
     pub last_edit: Option<Time>,
     /// Some review waits for the next such change, to remove seals that have served.
     awaits_an_edit: bool,
+    /// The fleet's notes of text that was typed again, as they last were.
+    retyped: Option<(DocId, Revision)>,
     /// No review is due before this.
     next: Time,
 }
@@ -94,6 +100,14 @@ impl Reviews {
         self.next = self.next.min(review.due);
     }
 
+    /// `notes` is the document that says which text was typed again. Any seal may be about that.
+    pub fn note_retyped(&mut self, documents: &Documents, notes: Option<DocId>, now: Time) {
+        let retyped = notes.map(|notes| (notes, documents.catalog[notes].revision));
+        if std::mem::replace(&mut self.retyped, retyped) != retyped {
+            sealed_docs(documents).into_iter().for_each(|doc| self.note(doc, now));
+        }
+    }
+
     /// Somebody has edited some document.
     pub fn note_edit(&mut self, now: Time) {
         self.last_edit = Some(now);
@@ -115,7 +129,7 @@ impl Reviews {
     pub fn advance(
         &mut self,
         editor: &mut Editor,
-        kept: &mut OwnWordings,
+        author: &mut Author,
         is_crew: impl Fn(PeerId) -> bool,
         is_fresh: impl Fn(DocId) -> bool,
     ) {
@@ -127,14 +141,19 @@ impl Reviews {
         if let Some((doc, review)) =
             due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
         {
-            let published = Published::read(editor.env, editor.documents, doc);
+            dormant::wake_all(editor, &mut author.kept, doc);
+            let mut published = Published::read(editor.env, editor.documents, doc);
+            let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));
+            published.refresh(editor.env, editor.documents, doc);
             let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
-            let due = review.run(editor, kept, doc, &published, [is_fresh(doc), is_busy], is_crew);
+            let due = review.run(editor, author, doc, &published, [is_fresh(doc), is_busy], is_crew);
             let judged = published.seals.len() + std::mem::take(&mut review.wordings);
             let rests_until = now + published::rest_after(editor.documents, doc, judged);
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
-            review.due = due.max(rests_until);
+            let again =
+                if awaits_text && now < review.changed + SERVED_AFTER { review.again_at(now) } else { Time::NEVER };
+            review.due = due.min(again).max(rests_until);
             self.awaits_an_edit |= review.has_served;
             if review.due == Time::NEVER && !review.has_served {
                 self.docs.remove(&doc);
@@ -163,7 +182,7 @@ impl Review {
     fn run(
         &mut self,
         editor: &mut Editor,
-        kept: &mut OwnWordings,
+        author: &mut Author,
         doc: DocId,
         published: &Published,
         [is_fresh, is_busy]: [bool; 2],
@@ -174,7 +193,7 @@ impl Review {
         let (now, me) = (env.now, documents.me());
         let (lines, seals) = published.counting(documents, doc);
         let is_own = |seal: &Seal| Some(seal.author()) == me;
-        let concerns_us = |seal: &Seal| is_own(seal) || kept.has_after(doc, seal.seen);
+        let concerns_us = |seal: &Seal| is_own(seal) || author.kept.has_after(doc, seal.seen);
 
         let cut = &documents.progress.newest().cut;
         let own = Vec::from_iter(published.seals.iter().filter(|(_, seal)| is_own(seal)));
@@ -198,8 +217,9 @@ impl Review {
         let calls = seals.iter().filter(|seal| concerns_us(seal) && (is_fresh || !is_own(seal) && has_news));
         let Some(seen) = calls.map(|seal| seal.seen).min() else { return next };
 
-        let wordings = kept.after(&mut env.store, doc, seen);
+        let wordings = author.kept.after(&mut env.store, doc, seen);
         self.wordings = wordings.len();
+        let newest = documents.progress.newest().index;
         let judge = |text: Text| {
             let clashes = conflicts::find(text, &seals);
             let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
@@ -212,14 +232,16 @@ impl Review {
             let is_at_odds =
                 !clashes.is_empty() || has_a_rival && seals.iter().any(|it| is_gone(it) && may_be_undone(it));
             let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || is_at_odds;
-            let wordings =
-                Vec::from_iter(wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?))));
+            let wordings = wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?)));
+            let wordings = Vec::from_iter(wordings.chain(author.pending_wordings(doc)));
             let response = answers::respond(text, &seals, &clashes, &wordings, &is_crew);
+            // A rival whose edit has come with a new checkpoint may have no seal, and must find this one.
+            let may_be_wanted = |own: &Seal| own.seen < newest && Gone::of(text, own).is_some() || may_be_undone(own);
             let gone = BTreeSet::from_iter(
                 lines
                     .iter()
                     .zip(&seals)
-                    .filter(|(_, it)| !is_fresh && is_gone(it) && !may_be_undone(it))
+                    .filter(|(_, it)| !is_fresh && is_gone(it) && !may_be_wanted(it))
                     .map(|(&line, _)| line),
             );
             let repeated = copies::spare(text, &seals, is_own);
@@ -240,7 +262,7 @@ impl Review {
                 false => next = next.min(since + SERVED_AFTER),
             }
         }
-        kept.retire(&mut env.store, doc, &response.spent);
+        author.kept.retire(&mut env.store, doc, &response.spent);
         let count = if response.replaced.is_empty() { "conflict answered" } else { "seal mended" };
         response.new.iter().for_each(|_| env.counts.bump(count));
         served.extend(response.replaced.iter().map(|&at| lines[at]));

@@ -1,8 +1,8 @@
 //! One author's word on how a passage should read, and how a reader checks it.
 
-use super::entries;
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
+use super::{entries, sections};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -131,6 +131,11 @@ impl Seal {
         PeerId::author_of(self.edit.stream)
     }
 
+    /// Whether it keeps a garbled word marked, and says nothing of any wording.
+    pub fn only_marks(&self) -> bool {
+        matches!(&self.demand, Demand::Disputed(sides) if sides.is_empty())
+    }
+
     /// Whether it is of a later edit by the same author.
     pub fn is_later_than(&self, other: &Seal) -> bool {
         self.edit.stream == other.edit.stream && self.edit > other.edit
@@ -211,9 +216,9 @@ impl Seal {
 
     pub fn judge(&self, text: Text) -> Verdict {
         let passage = &self.passage;
-        let is_undone =
-            passage.runs.iter().any(|run| run.origin == Origin::Pasted && run.ids.end() == self.edit.plus(1))
-                && passage.added().all(|ids| text.stretches(ids).is_empty());
+        let is_undone = passage.runs.iter().any(|run| {
+            run.origin == Origin::Pasted && (run.ids.end() == self.edit.plus(1) || self.demand == Demand::Settled)
+        }) && passage.added().all(|ids| text.stretches(ids).is_empty());
         let verdict = match self.demand {
             _ if is_undone => None,
             Demand::Words | Demand::Inserted | Demand::Settled => {
@@ -288,7 +293,8 @@ impl Seal {
             (words.contains('\n') && left + right >= added.len())
                 .then(|| added.start - left..added.end + added.len() - left)
         };
-        earlier.or(later.map(|rest| added.start..added.end + len(&after, rest))).or_else(shifted)
+        let section = || is_entry.then(|| sections::beside(text, &self.passage, &added))?;
+        earlier.or(later.map(|rest| added.start..added.end + len(&after, rest))).or_else(shifted).or_else(section)
     }
 
     /// Nothing is left of the passage or its neighbours. That is no harm if a rival has deleted whole words around it,
@@ -319,7 +325,18 @@ impl Seal {
         } else if stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)) {
             return Some(Verdict::Intact(place));
         }
-        Some(Verdict::Broken(text.words_around(place)))
+        let mut extent = text.words_around(place.clone());
+        // A line that was appended in one piece is no part of it.
+        let next_line = || place.end..text.line_around(place.end..place.end).end + 1;
+        if is_followed
+            && !place.is_empty()
+            && text.is_line_start(place.end)
+            && text.is_line_start(next_line().end)
+            && text.ids(next_line()).len() == 1
+        {
+            extent.end = place.end;
+        }
+        Some(Verdict::Broken(extent))
     }
 
     /// Like [`entries::without_subject`], if its `lines` depend on the one above.

@@ -4,12 +4,12 @@
 //! that was made without seeing a seal can break it.
 
 use super::changed::{Changed, Stretch};
-use super::conflicts;
 use super::disputes::Touched;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
-use super::text::{IdSet, Text, hull};
+use super::text::{IdSet, Text, hull, touch};
+use super::{asides, conflicts};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
@@ -22,6 +22,7 @@ const MOST_RUNS_IN_A_LINE: usize = 256;
 const NEAR: usize = 80;
 /// A longer conflict is not settled by an edit that only deletes or only inserts.
 const LONGEST_CHOSEN: usize = 4000;
+const LONGEST_MOVED: usize = 2000;
 const MOST_FOLLOWED: usize = 8;
 
 /// A stretch of the new text that needs a seal.
@@ -65,8 +66,8 @@ pub struct Sealing {
     changed: Changed,
     /// For each changed stretch.
     only_adds: Vec<bool>,
-    /// Where whole lines will stand in the place of others, with the ids of those.
-    swaps: Vec<(Range<usize>, Vec<Span>)>,
+    /// Where whole lines will stand in the place of others, with the runs of those.
+    swaps: Vec<(Range<usize>, Vec<Run>)>,
     /// Where in the new text it has deleted part of a line, or an edit has whose seal it may take over.
     cuts: Vec<usize>,
     is_first_text: bool,
@@ -158,7 +159,7 @@ impl Sealing {
                 && text.is_line_start(it.old.end)
         };
         let stretches = changed.0.iter().filter(|_| !is_key).filter(is_lines);
-        let swaps = stretches.map(|it| (it.new.clone(), text.ids(it.old.clone()))).collect();
+        let swaps = stretches.map(|it| (it.new.clone(), old_lines(text, it))).collect();
         let has_cut_the_end = changed.0.last().is_some_and(|it| {
             it.old.end == text.len() && it.old.len() > usize::from(!text.is_line_start(it.old.start))
         }) || continued.iter().any(|it| pending[it.at].bounds.has_cut_the_end);
@@ -207,11 +208,17 @@ impl Sealing {
         let mut dormant = Vec::new();
         for mut conflict in conflicts {
             let deleted = conflict.dormant.take();
-            let (seals, dispute) = conflict.after(text, published, edit, seen).unwrap_or_default();
-            dormant.extend(deleted.filter(|_| dispute.is_none()));
+            let (seals, disputes) = conflict.after(text, published, edit, seen);
+            dormant.extend(deleted.filter(|_| disputes.is_empty()));
             removed.extend(seals);
-            new.extend(dispute);
+            new.extend(disputes);
         }
+        new.extend(notes(
+            text,
+            &changed,
+            near.iter().filter(|(at, _)| !removed.contains(at)).map(|(at, it)| (published[*at], it)),
+            ids.start,
+        ));
         let broken = near.iter().filter(|(at, it)| !published[*at].is_answer && matches!(it, Verdict::Broken(_)));
         let follows = Vec::from_iter(broken.map(|&(at, _)| published[at].edit).take(MOST_FOLLOWED));
         // The inside of a paste is not checked, but for the words that a later edit has gone on with.
@@ -306,6 +313,33 @@ impl Sealing {
     }
 }
 
+/// For each place where the `edit` adds a line within a broken seal that is `near`, an [`asides::note`], unless it has one there.
+fn notes<'a>(
+    text: Text,
+    changed: &Changed,
+    near: impl Iterator<Item = (&'a Seal, &'a Verdict)> + Clone,
+    edit: Id,
+) -> Vec<Seal> {
+    let broken =
+        near.filter_map(|(seal, it)| if let Verdict::Broken(extent) = it { Some((seal, extent)) } else { None });
+    let mut notes = Vec::new();
+    for stretch in changed.0.iter().filter(|it| it.old.is_empty()) {
+        let is_noted = |extent: &Range<usize>| {
+            broken
+                .clone()
+                .any(|(seal, at)| asides::is_a_note(seal) && seal.edit.stream == edit.stream && touch(at, extent))
+        };
+        if let Some((seal, extent)) = broken.clone().find(|(_, extent)| touch(extent, &stretch.old))
+            && text.slice(stretch.new.clone()).contains('\n')
+            && !is_noted(extent)
+        {
+            notes.push(asides::note(seal, edit));
+        }
+    }
+    notes.dedup();
+    notes
+}
+
 /// [`Sealing::cuts`], from the old text and the `earlier` seals with their places there.
 fn cuts<'a>(text: Text, changed: &Changed, earlier: impl Iterator<Item = (&'a Seal, &'a Range<usize>)>) -> Vec<usize> {
     let earlier = earlier.filter(|&(seal, place)| !changed.touching(place).is_empty() && seal.has_cut_a_line());
@@ -318,11 +352,19 @@ fn is_appended(text: Text, changed: &Changed, range: &Range<usize>) -> bool {
     matches!(changed.touching(range), [it] if it.old == (range.end..range.end) && !range.is_empty() && text.is_whole_lines(it.new.clone()))
 }
 
-fn swap(text: Text, lines: Range<usize>, old: Vec<Span>, edit: Id, seen: Index) -> Seal {
+/// Those that are only deleted keep their text, by which they are known if they have been moved.
+fn old_lines(text: Text, Stretch { old, new }: &Stretch) -> Vec<Run> {
+    match new.is_empty() && old.len() <= LONGEST_MOVED {
+        true => Run::all_in(text, old.clone(), &Origins::default()),
+        false => text.ids(old.clone()).into_iter().map(|ids| Run { ids, origin: Origin::Found, text: None }).collect(),
+    }
+}
+
+fn swap(text: Text, lines: Range<usize>, old: Vec<Run>, edit: Id, seen: Index) -> Seal {
     let run = |origin| move |ids| Run { ids, origin, text: None };
     let neighbour = |at: usize| text.ids(at..at + 1).pop().map(run(Origin::Found));
     let (left, right) = (lines.start.checked_sub(1).and_then(neighbour), neighbour(lines.end));
-    let runs = old.into_iter().map(run(Origin::Found)).chain(text.ids(lines).into_iter().map(run(Origin::Pasted)));
+    let runs = old.into_iter().chain(text.ids(lines).into_iter().map(run(Origin::Pasted)));
     let (passage, context) = (Passage { left, runs: runs.collect(), right }, Default::default());
     Seal {
         demand: Demand::Swap,

@@ -16,6 +16,8 @@ pub struct Sequels<'a> {
     extent: Range<usize>,
     /// Its characters from left to right, each run with its position.
     runs: Vec<(Span, usize)>,
+    /// The character on each side of the conflict, with that edge.
+    neighbours: Vec<(Id, usize)>,
     /// Its seals that may have deleted, each with its place.
     changes: Vec<(&'a Seal, Range<usize>)>,
 }
@@ -27,7 +29,14 @@ impl<'a> Sequels<'a> {
         let runs = text.ids(extent.clone()).into_iter().scan(extent.start, place);
         let runs = runs.filter(|(ids, _)| PeerId::author_of(ids.start.stream) == author).collect();
         let deleters = all.iter().filter(|seal| seal.author() == author && !seal.demand.only_adds());
-        Sequels { extent, runs, changes: deleters.filter_map(|&seal| Some((seal, seal.place(text)?))).collect() }
+        let outside = [(extent.start.checked_sub(1), extent.start), (Some(extent.end), extent.end)].into_iter();
+        let neighbours = outside.filter_map(|(at, edge)| Some((text.ids(at?..at? + 1).pop()?.start, edge))).collect();
+        Sequels {
+            extent,
+            runs,
+            neighbours,
+            changes: deleters.filter_map(|&seal| Some((seal, seal.place(text)?))).collect(),
+        }
     }
 }
 
@@ -38,8 +47,16 @@ pub fn wording(text: Text, seal: &Seal, sequels: &Sequels) -> Option<Wording> {
     let Some(place) = seal.place(text).filter(|_| !seal.demand.is_of_lines()).or(seal.passage.remains(text)) else {
         return wording::of_seal(text, &seal, extent).filter(|_| typed.is_empty());
     };
-    typed.retain(|it| !covers(&place, it));
-    let changed = Vec::from_iter(sequels.changes.iter().filter(|it| it.0.is_later_than(&seal)).map(|it| it.1.clone()));
+    // Whole lines can be put among added ones, and leave their seal as it is.
+    let pastes = seal.passage.runs.iter().filter(|run| run.origin == Origin::Pasted).flat_map(|run| run.places(text));
+    let told = if seal.demand.is_of_lines() { pastes.collect() } else { vec![place.clone()] };
+    typed.retain(|it| {
+        !told.iter().any(|told| covers(told, it)) && (!covers(&place, it) || text.is_whole_lines(it.clone()))
+    });
+    let changed = sequels.changes.iter().filter(|it| it.0.is_later_than(&seal)).map(|it| it.1.clone());
+    let beside = sequels.neighbours.iter().filter(|(id, _)| id.stream == seal.edit.stream && *id > seal.edit);
+    let beside = beside.filter(|(id, _)| !seal.all_runs().any(|run| (run.ids.start..run.ids.end()).contains(id)));
+    let changed = Vec::from_iter(changed.chain(beside.map(|&(_, edge)| edge..edge)));
     for (side, beyond) in [extent.start..place.start, place.end..extent.end].into_iter().enumerate() {
         // Who has deleted from the context cannot be told then.
         let has_gone_on = typed.iter().chain(&changed).any(|it| touch(it, &beyond));
@@ -101,12 +118,13 @@ fn typed_since(text: Text, seal: &Seal, runs: &[(Span, usize)]) -> Vec<Range<usi
     let mut typed = Vec::new();
     for &(run, at) in runs {
         let position = |counter: u64| at + (counter - run.start.counter) as usize;
-        let later = |ids: Span| match ids.start.stream == stream {
-            true => {
-                (ids.end().counter > first).then(|| position(ids.start.counter.max(first))..position(ids.end().counter))
+        let later = |ids: Span| {
+            let all = position(ids.start.counter)..position(ids.end().counter);
+            match reach.as_ref().is_some_and(|reach| covers(reach, &all)) {
+                true => Some(all),
+                false => (ids.start.stream == stream && ids.end().counter > first)
+                    .then(|| position(ids.start.counter.max(first))..all.end),
             }
-            false => Some(position(ids.start.counter)..position(ids.end().counter))
-                .filter(|it| reach.as_ref().is_some_and(|reach| covers(reach, it))),
         };
         match named.touches(run) {
             true => typed.extend(Version::from(vec![run]).without(&named).spans().filter_map(later)),

@@ -79,6 +79,9 @@ impl Seals {
         let Some(doc) = sealed_by(documents.identity(doc)).and_then(|identity| documents.catalog.find(identity)) else {
             self.stand_in.note(now);
             self.reviews.note_edit(now);
+            if self.author.kept.has_dormant(doc) && change.is_none_or(|it| it.inserts() && it.span().len > 2) {
+                self.reviews.note(doc, now);
+            }
             return self.author.note(documents, doc, change);
         };
         self.last_change = now;

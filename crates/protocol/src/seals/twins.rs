@@ -3,6 +3,7 @@
 use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::seal::{Demand, Seal};
+use super::sections::{bytes, standing_twice, telling_lines};
 use super::text::{Text, hull};
 use crate::api::Side;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,8 @@ use std::ops::Range;
 
 /// In bytes. Less than this, such as a tick or a name, may well be meant in both places.
 const LEAST_SHARED: usize = 30;
+/// Additions that are no further apart are likely to be about one thing.
+const NEAR: usize = 1000;
 const LONGEST_COMPARED: usize = 20_000;
 
 /// The seals that have added each line.
@@ -33,7 +36,7 @@ impl<'a> AddedLines<'a> {
             tried.insert(theirs.key())
                 && [ours, theirs].iter().any(|it| it.demand != Demand::Appended)
                 && is_rival(theirs)
-                && are_twins(text, &lines, &lines_of(text, theirs))
+                && are_twins(text, &lines, &lines_of(text, theirs), gap(text, [ours, theirs]))
         })?;
         // Both authors may find it, and must choose the same copy.
         let mut both = [ours, theirs];
@@ -50,18 +53,22 @@ impl<'a> AddedLines<'a> {
     }
 }
 
-/// A third of the shorter must be in both.
-fn are_twins(text: Text, ours: &BTreeSet<String>, theirs: &BTreeSet<String>) -> bool {
-    let [own, other] = [ours, theirs].map(|lines| lines.iter().map(String::len).sum::<usize>());
-    let least = LEAST_SHARED.max(own.min(other) / 3);
-    let mut counts = BTreeMap::from_iter(ours.intersection(theirs).map(|line| (line.as_str(), 0)));
-    if counts.keys().map(|line| line.len()).sum::<usize>() < least {
-        return false;
+/// The wider the `gap` between them, the more must be in both.
+fn are_twins(text: Text, ours: &BTreeSet<String>, theirs: &BTreeSet<String>, gap: Range<usize>) -> bool {
+    let is_near = gap.len() <= NEAR;
+    if is_near && text.slice(gap).matches('\n').count() < 2 {
+        return true;
     }
-    for line in text.slice(0..text.len()).lines() {
-        counts.get_mut(line.trim()).into_iter().for_each(|count| *count += 1);
-    }
-    counts.iter().filter(|(_, count)| **count == 2).map(|(line, _)| line.len()).sum::<usize>() >= least
+    let least = if is_near { LEAST_SHARED } else { LEAST_SHARED.max(bytes(ours).min(bytes(theirs)) / 3) };
+    let shared = Vec::from_iter(ours.intersection(theirs).map(String::as_str));
+    bytes(&shared) >= least && bytes(standing_twice(shared, &text.slice(0..text.len()))) >= least
+}
+
+/// What lies between the additions of two seals.
+fn gap(text: Text, both: [&Seal; 2]) -> Range<usize> {
+    let [a, b] = both.map(|seal| added(text, seal).unwrap_or_default());
+    let end = a.start.max(b.start);
+    a.end.min(b.end).min(end)..end
 }
 
 fn added(text: Text, seal: &Seal) -> Option<Range<usize>> {
@@ -75,5 +82,5 @@ fn lines_of(text: Text, seal: &Seal) -> BTreeSet<String> {
         return BTreeSet::new();
     }
     let all = text.slice(added(text, seal).unwrap_or_default());
-    all.lines().filter(|line| line.contains(char::is_alphanumeric)).map(|line| line.trim().into()).collect()
+    telling_lines(&all).map(String::from).collect()
 }

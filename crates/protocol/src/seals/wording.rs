@@ -32,10 +32,21 @@ enum Piece {
     Unknown,
 }
 
-fn pieces_of(text: Text, run: &Run) -> Vec<Piece> {
+/// A paste that `is_earlier` than its seal's last edit may have been seen, and cut, by a rival of that edit.
+fn pieces_of(text: Text, run: &Run, is_earlier: bool) -> Vec<Piece> {
     let stretches = text.stretches(run.ids);
     let is_all_live = stretches.iter().map(|stretch| stretch.len() as u64).sum::<u64>() == run.ids.len;
     match &run.text {
+        _ if is_earlier && run.lost_ends(text).contains(&true) => {
+            let offset = |at: usize| {
+                text.ids(at..at + 1)[0].start.counter.saturating_sub(run.ids.start.counter).min(run.ids.len - 1)
+            };
+            let as_typed = |run: Run| pieces_of(text, &Run { origin: Origin::Typed, ..run }, false);
+            let Some((first, last)) = stretches.first().zip(stretches.last()) else { return as_typed(run.clone()) };
+            let ([head, _], [_, tail]) = (run.split(offset(first.start)), run.split(offset(last.end - 1) + 1));
+            let [head, tail] = [head, tail].map(|it| if it.ids.len > 0 { as_typed(it) } else { Vec::new() });
+            head.into_iter().chain(hull(stretches).map(Piece::Live)).chain(tail).collect()
+        }
         // Whoever has changed it since meant to, so its author's wording has that change.
         _ if run.origin == Origin::Pasted && run.ids.len <= LONGEST_REPEATED && stretches.is_empty() => Vec::new(),
         _ if run.origin == Origin::Pasted => vec![hull(stretches).map_or(Piece::Unknown, Piece::Live)],
@@ -72,7 +83,8 @@ pub fn of_runs<'a>(
     runs: impl IntoIterator<Item = &'a Run>,
     extent: &Range<usize>,
 ) -> Option<Wording> {
-    let mut pieces = Vec::from_iter(runs.into_iter().flat_map(|run| pieces_of(text, run)));
+    let is_earlier = |run: &Run| run.ids.end() != seal.edit.plus(1) && seal.demand != Demand::Settled;
+    let mut pieces = Vec::from_iter(runs.into_iter().flat_map(|run| pieces_of(text, run, is_earlier(run))));
     let live = |piece: &Piece| if let Piece::Live(stretch) = piece { Some(stretch.clone()) } else { None };
     let within = |at: usize| at.clamp(extent.start, extent.end);
     let reach = hull(pieces.iter().filter_map(live).chain(seal.passage.place(text)))?;

@@ -284,7 +284,7 @@ fn an_emptied_document_is_put_back_though_a_reader_has_brought_the_ships_edits_h
 
 /// Nobody else has touched the text, so it should have no conflict.
 #[test]
-fn known_issue_a_correction_in_text_that_was_put_back_is_a_conflict() {
+fn a_correction_in_text_that_was_put_back_is_no_conflict() {
     let mut fleet = at_sea("Set to 45 psi.\nOpen the bypass.\n");
     fleet.agree(BASE, driftline_lab::host::Order::Remove(vec![SHIP, MATE]));
     empty(&mut fleet, BASE, "log");
@@ -293,7 +293,7 @@ fn known_issue_a_correction_in_text_that_was_put_back_is_a_conflict() {
     file(&mut fleet, BASE, Filing::Restore { doc: "log".into() });
     fleet.settle();
     assert_eq!(fleet.text(BASE), "Set to 55 psi.\nOpen the bypass.\n");
-    assert_eq!(fleet.conflicts(BASE).unwrap().len(), 1);
+    assert!(fleet.run_until(|fleet| fleet.conflicts(BASE).unwrap().is_empty()));
 }
 
 /// Each is shut until then, and has an hour.

@@ -156,11 +156,20 @@ fn every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correc
 }
 
 #[test]
+fn a_garbled_word_stays_marked_though_two_people_each_delete_an_end_of_its_conflict() {
+    for seed in [794018587, 794020803, 794023064, 794047754] {
+        let mut voyage = Voyage::new(seed);
+        for _ in 0..3 {
+            voyage.leg();
+            assert!(voyage.invented().iter().all(|(_, is_shown)| *is_shown), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "it is unmarked")]
 fn known_issue_a_few_invented_words_stay_unmarked() {
-    let mut voyage = Voyage::new(794018587);
-    for _ in 0..3 {
-        voyage.leg();
-        assert!(voyage.invented().iter().all(|(_, is_shown)| *is_shown), "it is unmarked");
-    }
+    let mut voyage = Voyage::new(794024596);
+    voyage.leg();
+    assert!(voyage.invented().iter().all(|(_, is_shown)| *is_shown), "it is unmarked");
 }

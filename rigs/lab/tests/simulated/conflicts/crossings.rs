@@ -475,14 +475,12 @@ fn a_shipmate_seals_the_last_key_though_the_gateway_is_a_reader() {
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_a_reader_alone_brings_a_last_key_home_unsealed() {
+fn a_reader_alone_brings_a_last_key_home_with_its_seal() {
     assert_eq!(shut_beside_a_reader(false), 1, "it is unmarked");
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_a_garbled_word_that_one_wipes_and_another_restores_has_lost_its_conflict() {
+fn a_garbled_word_that_one_wipes_and_another_restores_has_its_conflict_again() {
     let mut fleet = corrected_apart(|_| {});
     let text = fleet.text(SHORE);
     fleet.splice(SHORE, 0..text.len(), "");

@@ -53,8 +53,7 @@ fn two_who_each_choose_another_copy_of_a_paragraph_leave_both() {
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_a_delete_is_undone_unmarked_if_its_author_has_also_replaced_the_next_line() {
+fn an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line() {
     let mut fleet = apart("Mast up\nBoat out\nHut shut\n", |fleet| {
         fleet.splice(SHIP, 0..8, "Mast down\n");
         (0..8).for_each(|_| fleet.splice(SHORE, 0..1, ""));
@@ -64,8 +63,107 @@ fn known_issue_a_delete_is_undone_unmarked_if_its_author_has_also_replaced_the_n
 }
 
 #[test]
-#[should_panic(expected = "a whole side lacks a word")]
-fn known_issue_a_side_can_lack_words_after_several_changes_by_both() {
-    let tally = fuzz::run_crossings(594498436, false);
-    assert!(tally.failures.is_empty(), "{tally}");
+fn several_changes_by_both_leave_true_sides_and_no_undone_delete() {
+    let seeds = [
+        594498436, 849747587, 849748455, 849749386, 849750399, 849751550, 849757050, 849760295, 849762155, 849762880,
+        849763467, 849765605, 849766320,
+    ];
+    for seed in seeds {
+        let tally = fuzz::run_crossings(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}
+
+/// The text that each side of the only conflict would leave, in order.
+fn choices(fleet: &mut Fleet) -> Vec<String> {
+    let (text, conflicts) = (fleet.text(READER), fleet.conflicts(READER).unwrap());
+    let [it] = &conflicts[..] else { panic!("{conflicts:?}") };
+    let choose = |side: &str| [&text[..it.position], side, &text[it.position + it.text.len()..]].concat();
+    let mut all = Vec::from_iter(it.sides.iter().map(|side| choose(&side.text)));
+    all.sort();
+    all
+}
+
+#[test]
+fn a_line_that_is_added_within_a_conflict_outlasts_either_choice() {
+    for (writer, is_typed) in [(READER, false), (SHIP, false), (SHORE, true), (READER, true)] {
+        let mut fleet = apart("Time\n12:00 4\n13:00 9\n", |fleet| {
+            fleet.import_lines(SHIP, 13..21, "13:00 5\n");
+            fleet.import_lines(SHORE, 13..21, "13:00 6\n");
+        });
+        for (at, line) in [(29, "14:00 7\n"), (13, "12:30 3\n")] {
+            match is_typed {
+                true => (0..line.len()).for_each(|key| fleet.splice(writer, at + key..at + key, &line[key..=key])),
+                false => fleet.splice(writer, at..at, line),
+            }
+        }
+        fleet.run_for(HOUR / 2);
+        fleet.create(READER, "another");
+        meet(&mut fleet);
+        assert_eq!(choices(&mut fleet), [5, 6].map(|it| format!("Time\n12:00 4\n12:30 3\n13:00 {it}\n14:00 7\n")));
+    }
+}
+
+#[test]
+fn a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed() {
+    let mut fleet = fleet("End\n");
+    fleet.run_for(HOUR);
+    fleet.splice(SHIP, 0..0, "Stop it.\nNever smoke here.\nOpen the cap.\n");
+    fleet.run_to_the_moment(|fleet| fleet.text(SHORE).starts_with("Stop"));
+    fleet.isolate(&[SHIP, MATE]);
+    fleet.import_lines(SHIP, 0..9, "Stop all.\n");
+    fleet.splice(SHORE, 9..27, "");
+    fleet.run_for(HOUR);
+    fleet.pause(SHORE);
+    meet(&mut fleet);
+    fleet.start(SHORE);
+    for conflict in fleet.conflicts(READER).unwrap() {
+        assert!(conflict.sides.iter().all(|side| !side.text.contains("Never Open")), "{conflict:?}");
+    }
+}
+
+#[test]
+fn a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit() {
+    for (old, new, merged) in [(11..14, "bar", "Set 55 psi bar.\n"), (6..10, "", "Set 55 now.\n")] {
+        let mut fleet = apart("Pump\nSet 45 psi now.\nEnd\n", |fleet| {
+            fleet.splice(SHIP, 5..21, "Set 55 psi now.\n");
+            fleet.splice(SHORE, 9..11, "48");
+        });
+        let conflict = fleet.conflicts(READER).unwrap().remove(0);
+        let line = fleet.text(SHIP).find("Set 55").unwrap();
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.settle_conflict(READER, &conflict, Some("Set 55 psi now.\nEnd")).unwrap();
+        fleet.splice(SHIP, line + old.start..line + old.end, new);
+        meet(&mut fleet);
+        assert_eq!(fleet.text(READER), format!("Pump\n{merged}End\n"));
+    }
+}
+
+#[test]
+fn a_line_that_one_moves_and_another_deletes_is_a_conflict() {
+    const STEP: &str = "Fill the day tank.\n";
+    for [mover, deleter] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        for to in [0, 20] {
+            let rest = "Top\nOne\nTwo\nSix\nEnd\n";
+            let mut fleet = apart(&[&rest[..12], STEP, &rest[12..]].concat(), |fleet| {
+                [mover, deleter].into_iter().for_each(|peer| fleet.delete(peer, STEP));
+                fleet.splice(mover, to..to, STEP);
+            });
+            let mut due = [rest.into(), [&rest[..to], STEP, &rest[to..]].concat()];
+            due.sort();
+            assert_eq!(choices(&mut fleet), due);
+        }
+    }
+}
+
+#[test]
+fn a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none() {
+    const BODY: &str = "\n\nThe generator runs normally.\nThe fuel line has been checked for leaks.\n";
+    for (headings, conflicts) in [(["# Daily checks"; 2], 1), (["# Monday, Ana", "# Monday, Bo"], 0)] {
+        let mut fleet = apart("Log\n", |fleet| {
+            fleet.append(SHIP, &format!("{}{BODY}No ice.\n", headings[0]));
+            fleet.append(SHORE, &format!("{}{BODY}Some fog.\n", headings[1]));
+        });
+        assert_eq!(shown(&mut fleet, READER).len(), conflicts);
+    }
 }

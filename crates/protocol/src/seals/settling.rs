@@ -1,0 +1,71 @@
+//! The edit that puts a wording in the place of a conflict.
+//!
+//! Two people may settle one conflict differently while they are apart. If each kept the copy of a line that the other deletes,
+//! neither would be left. So a settlement keeps only what every side has in the same place, and types the rest anew.
+
+use super::text::ends_word;
+use crate::api::Conflict;
+use driftline_text::Splice;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// So that one change can hold the edit.
+const MOST_KEPT: usize = 500;
+
+/// From right to left.
+pub fn splices(conflict: &Conflict, wording: &str) -> Vec<Splice> {
+    let all = [&conflict.text, wording].into_iter().chain(conflict.sides.iter().map(|side| &*side.text));
+    let all = Vec::from_iter(all.map(words_and_spaces));
+    // A side that has yet to come may lack any word.
+    let mut kept = if conflict.sides.len() > 1 { shared_stretches(&all) } else { Vec::new() };
+    kept.truncate(MOST_KEPT);
+    kept.push([0, 1].map(|text| all[text].len()..all[text].len()));
+    let len = |words: Range<usize>| all[0][words].iter().map(|word| word.chars().count()).sum::<usize>();
+    let (mut splices, mut position, mut done) = (Vec::new(), conflict.position, [0; 2]);
+    for [old, new] in kept {
+        let (deleted, inserted) = (len(done[0]..old.start), all[1][done[1]..new.start].concat());
+        if deleted > 0 || !inserted.is_empty() {
+            splices.push(Splice { position, deleted, inserted: inserted.into() });
+        }
+        (position, done) = (position + len(done[0]..old.end), [old.end, new.end]);
+    }
+    splices.reverse();
+    splices
+}
+
+fn words_and_spaces(text: &str) -> Vec<&str> {
+    let pairs = text.split_inclusive(ends_word).map(|it| it.split_at(it.trim_end_matches(ends_word).len()));
+    pairs.flat_map(<[&str; 2]>::from).filter(|it| !it.is_empty()).collect()
+}
+
+/// The stretches of words that `all` texts have, in one order, each around a word that every text has just once. Gives their
+/// places in the first two.
+fn shared_stretches(all: &[Vec<&str>]) -> Vec<[Range<usize>; 2]> {
+    let counts = Vec::from_iter(all.iter().map(|words| census(words)));
+    let is_doubled =
+        |word: &&str| !word.ends_with(ends_word) && counts[1].get(word).is_none_or(|it| it.0 < counts[0][word].0);
+    let (mut stretches, mut done) = (Vec::new(), vec![0; all.len()]);
+    for word in all[0].iter().filter(|it| !it.ends_with(ends_word)) {
+        let found = counts
+            .iter()
+            .zip(&done)
+            .map(|(counts, &done)| counts.get(word).filter(|&&(count, at)| count == 1 && done <= at).map(|it| it.1));
+        let Some(found) = found.collect::<Option<Vec<_>>>() else { continue };
+        let is_shared = |&offset: &isize| {
+            let word =
+                |text: usize| all[text].get(found[text].checked_add_signed(offset).filter(|&at| done[text] <= at)?);
+            word(0).is_some_and(|it| !is_doubled(it)) && (1..all.len()).all(|text| word(text) == word(0))
+        };
+        let (before, after) = ((1..).map(|n| -n).take_while(is_shared).count(), (0..).take_while(is_shared).count());
+        stretches.push([0, 1].map(|text| found[text] - before..found[text] + after));
+        done = found.iter().map(|at| at + after).collect();
+    }
+    stretches
+}
+
+/// How often each word stands, and where it first does.
+fn census<'a>(words: &[&'a str]) -> BTreeMap<&'a str, (usize, usize)> {
+    let mut census = BTreeMap::new();
+    words.iter().enumerate().for_each(|(at, &word)| census.entry(word).or_insert((0, at)).0 += 1);
+    census
+}

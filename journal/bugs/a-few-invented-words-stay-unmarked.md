@@ -19,11 +19,11 @@
 | A side was partly the merged text, so typing a key and taking it back "chose" that side, and settled the conflict. | No edit settles one while it leaves a garbled word. |
 | A seal took over an older one's additions, and passed for undone or already seen by those. | Only its own last edit counts for that. |
 | A paste that had lost its last character was intact whatever followed. | Whoever deletes that character seals the passage anew. |
+| Two people who were apart each deleted a character by which an open conflict held its place. | The first such delete gives each garbled word a seal of its own. |
 
 **Seen.** `fuzz --corrections --seeds 20000 --first 3860507463` passes, with 9,702 invented words, on the seals of 0713a064. 139 times one was unmarked while a laptop was still shut.
 
-**What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them, and now finds 12 of 118,202.
-They were not read. In the run before, those that were not mended had several people editing inside one unsettled conflict, while apart. A conflict's extent follows from characters that each of them may delete.
-Giving a conflict a seal of its own at the first edit inside it should end that, and would cost bytes.
+**What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them, and found 12 before the last fix above and 5 after it.
+One of those five is a word that its typist had written, which the model does not count. In seed 794024596, a rival's new text parts the halves of a word beyond the conflict.
 
 `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` let one word in 200 pass for a time. It again allows none, and 100,000 seeds with 77,250 invented words pass.

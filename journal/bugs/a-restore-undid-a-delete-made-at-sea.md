@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent test of conflicts
 - Cases: `restore_undoes_a_ships_deletion`, `k29_invented_word_has_no_conflict`
-- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `known_issue_a_delete_is_undone_unmarked_if_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`
+- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`
 
 **How it showed.** The step was back on every peer, with no conflict. So was a last line that one person deleted and another pasted anew.
 
@@ -24,5 +24,7 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 | A prompt edit took over the seal of its author's late one, and published nothing. | It is late too. |
 | A paste over several words passed for live typing. | Its seal is published if another's change names what it deleted. Counting pastes amid typing too filled the link of `small-and-busy`. |
 | Lines that were added afterwards stood between the new text and the markers. | They are passed over. |
-
-**What is left.** A seal that is mended over a neighbouring line takes its mender's wording out of use, with any delete that was part of that.
+| A seal was mended over a neighbouring line, though its mender had deleted the sealed lines before. | It is not mended. |
+| The deleted line was the last of a section that was pasted anew. | Its deleter objects. |
+| Cleanup had taken the markers, and the paste had been edited since. | Any of its author's notes of replaced lines gives the place. |
+| A returning ship dropped the seal of its delete before the rival had seen it. | It stays once a newer checkpoint has come. |

@@ -7,6 +7,7 @@
 mod context;
 mod edit;
 mod regions;
+mod sections;
 #[cfg(test)]
 mod tests;
 mod theirs;
@@ -86,6 +87,7 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
     let texts = Texts { base, document, file };
     let regions = regions(&texts, theirs, ours);
     let lifted = texts.lifted(&regions);
+    let is_repeated = texts.repeated_sections(&regions);
     let is_same = |it: &Region| texts.document.all[it.document.clone()] == texts.file.all[it.file.clone()];
     let has_one_source = doubts.may_be_in_already
         || regions.iter().any(|it| it.is_theirs && it.is_ours && !it.base.is_empty() && is_same(it));
@@ -102,7 +104,7 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
                 Change { finding, ..Change::insert(region.document.start, region.file.end..region.file.end) }
             }
         };
-        if has_lifted(&texts.file.all[change.typed.clone()]) {
+        if is_repeated[at] || has_lifted(&texts.file.all[change.typed.clone()]) {
             change = change.in_conflict(region.clone());
         }
         change

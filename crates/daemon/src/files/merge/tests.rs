@@ -96,6 +96,19 @@ fn two_wordings_of_a_line_both_stay_whole_as_a_conflict() {
 }
 
 #[test]
+fn a_section_that_both_add_is_a_conflict_in_another_place_or_with_more() {
+    const SECTION: &str = "\n# Daily checks\nThe fuel line has been checked for leaks and for ice.\n";
+    for (file, is_conflict) in [
+        (format!("a\n{SECTION}b\nc\n"), true),
+        (format!("a\nb\nc\n{SECTION}More\n"), true),
+        (format!("a\nb\nc\n{}", SECTION.replace("Daily", "Bo's")), false),
+    ] {
+        let findings = edited(&format!("a\nb\nc\n{{|{SECTION}}}")).import(&file).findings;
+        assert_eq!(findings.iter().any(|it| it.0 == Conflict), is_conflict, "{file:?}");
+    }
+}
+
+#[test]
 fn a_conflict_takes_in_only_the_row_that_both_changed() {
     check("a {1|2}\nb {1|2}\nc {1|2}\n", "a 1\nb 3\nc 1\n", "a 2\nb 2\nb 3\nc 2\n", &[(Conflict, 2)]);
 }

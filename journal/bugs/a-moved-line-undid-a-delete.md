@@ -1,0 +1,15 @@
+# A line that one person moved and another deleted came back unmarked
+
+- Class: wrong
+- State: mended
+- Found by: an independent test of the clients
+- Cases: none
+- Test: `a_line_that_one_moves_and_another_deletes_is_a_conflict` in `rigs/lab/tests/simulated/conflicts/sides.rs`
+
+**How it showed.** Ada moved a step while Bo deleted it. Everyone had it back, with no conflict.
+
+**Cause.** A move is a delete and an insert, and two equal deletes break no seal.
+
+**Fix.** An author keeps the text of whole lines that it deletes. It disputes such a line if that stands once, and either a rival has added it, or it has added it itself and a rival has deleted the same place (`seals/moves.rs`).
+
+**Cost.** Up to 2,000 characters on the author's disk for each delete, for 30 days. It does not see a line under 12 bytes, one that was deleted key by key, or a run of over 400 characters.

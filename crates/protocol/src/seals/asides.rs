@@ -36,6 +36,16 @@ pub fn find(text: Text, extent: &Range<usize>, seals: &[&Seal]) -> Vec<Range<usi
             found.push(start..at);
         }
     }
+    // A line that is typed before another has its note only with its last key.
+    for lines in found.iter_mut().filter(|it| !text.is_whole_lines((*it).clone())) {
+        let head = text.line_around(lines.start..lines.start).start..lines.start;
+        let is_named = |ids: Span| {
+            seals.iter().any(|seal| seal.passage.added().any(|it| it.start < ids.end() && ids.start < it.end()))
+        };
+        if text.authors(head.start..lines.start + 1).len() == 1 && !text.ids(head.clone()).into_iter().any(is_named) {
+            lines.start = head.start;
+        }
+    }
     found.retain(|it| text.is_whole_lines(it.clone()) || it.end == extent.end && text.is_line_start(it.start));
     found
 }

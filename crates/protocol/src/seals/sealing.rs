@@ -330,7 +330,7 @@ fn notes<'a>(
                 .any(|(seal, at)| asides::is_a_note(seal) && seal.edit.stream == edit.stream && touch(at, extent))
         };
         if let Some((seal, extent)) = broken.clone().find(|(_, extent)| touch(extent, &stretch.old))
-            && text.slice(stretch.new.clone()).contains('\n')
+            && (text.slice(stretch.new.clone()).contains('\n') || text.is_whole_lines(stretch.new.clone()))
             && !is_noted(extent)
         {
             notes.push(asides::note(seal, edit));

@@ -57,6 +57,8 @@ fn shared_stretches(all: &[Vec<&str>]) -> Vec<[Range<usize>; 2]> {
             word(0).is_some_and(|it| !is_doubled(it)) && (1..all.len()).all(|text| word(text) == word(0))
         };
         let (before, after) = ((1..).map(|n| -n).take_while(is_shared).count(), (0..).take_while(is_shared).count());
+        // A line that is typed anew has its own end, so that another's wording does not run into it.
+        let before = before - all[0][found[0] - before..].iter().take_while(|it| matches!(**it, "\r" | "\n")).count();
         stretches.push([0, 1].map(|text| found[text] - before..found[text] + after));
         done = found.iter().map(|at| at + after).collect();
     }

@@ -10,6 +10,6 @@
 
 **Cause.** A move is a delete and an insert, and two equal deletes break no seal.
 
-**Fix.** An author keeps the text of whole lines that it deletes. It disputes such a line if that stands once, and either a rival has added it, or it has added it itself and a rival has deleted the same place (`seals/moves.rs`).
+**Fix.** An author keeps a checksum of each whole line that it deletes. It disputes such a line if that stands once, and either a rival has added it, or it has added it itself and a rival has deleted the same place (`seals/moves.rs`).
 
-**Cost.** Up to 2,000 characters on the author's disk for each delete, for 30 days. It does not see a line under 12 bytes, one that was deleted key by key, or a run of over 400 characters.
+**Cost.** About 16 bytes on the author's disk for each deleted line, for 30 days. We first kept the text itself, which would have left deleted secrets there. It does not see a line under 12 characters, one that was deleted key by key, or a delete of over 5,000.

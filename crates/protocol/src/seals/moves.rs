@@ -1,39 +1,70 @@
 //! A line that one author has moved, and another has deleted. Two equal deletes break no seal, and the line is back.
 
+use super::changed::Stretch;
 use super::disputes::dispute;
 use super::kept::UNCUT;
+use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal};
-use super::sections::telling_lines;
 use super::text::{Text, covers};
 use crate::api::Side;
 use crate::identity::PeerId;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// In bytes. A shorter line may well be added by chance.
+/// A shorter line may well be added by chance.
 const SHORTEST_MOVED: usize = 12;
+const LONGEST_MOVED: usize = 5000;
+const CHECKSUM_DIGITS: usize = 8;
 
-/// Where each line of a text stands, with its line end. None if it stands more than once.
+/// Where each line of a text stands, with its line end, by its checksum. None if it stands more than once.
 pub struct Lines(BTreeMap<String, Option<Range<usize>>>);
 
 impl Lines {
     pub fn of(text: Text) -> Lines {
-        let (mut lines, mut at) = (BTreeMap::new(), 0);
-        for line in text.slice(0..text.len()).split_inclusive('\n') {
-            let place = at..at + line.chars().count();
-            at = place.end;
-            if line.trim().len() >= SHORTEST_MOVED {
-                lines.entry(line.trim().into()).and_modify(|it| *it = None).or_insert(Some(place));
-            }
+        let mut lines = BTreeMap::new();
+        for (checksum, place) in checksums(text, 0..text.len()) {
+            lines.entry(checksum).and_modify(|it| *it = None).or_insert(Some(place));
         }
         Lines(lines)
     }
 }
 
-/// The lines that a `swap` has deleted, if it has put none in their place.
+/// Of those of these `lines` that are long enough, each with its place.
+fn checksums(text: Text, lines: Range<usize>) -> Vec<(String, Range<usize>)> {
+    let (mut all, mut at) = (Vec::new(), lines.start);
+    for line in text.slice(lines).split_inclusive('\n') {
+        let place = at..at + line.chars().count();
+        at = place.end;
+        if line.trim().chars().count() >= SHORTEST_MOVED && line.contains(char::is_alphanumeric) {
+            all.push((format!("{:0CHECKSUM_DIGITS$x}", crc32fast::hash(line.trim().as_bytes())), place));
+        }
+    }
+    all
+}
+
+/// The runs of the lines that a swap replaces. If it only deletes them, each line's checksum stands in for the text of its first
+/// characters. So the line is known if it has been moved, and no deleted text is kept.
+pub fn old_lines(text: Text, Stretch { old, new }: &Stretch) -> Vec<Run> {
+    let bare = |range| text.ids(range).into_iter().map(|ids| Run { ids, origin: Origin::Found, text: None });
+    let (mut runs, mut at) = (Vec::new(), old.start);
+    let is_noted = new.is_empty() && old.len() <= LONGEST_MOVED;
+    for (checksum, line) in if is_noted { checksums(text, old.clone()) } else { Vec::new() } {
+        runs.extend(bare(at..line.start));
+        at = line.start + CHECKSUM_DIGITS;
+        let mut digits = checksum.chars();
+        runs.extend(
+            bare(line.start..at)
+                .map(|run| Run { text: Some(digits.by_ref().take(run.ids.len as usize).collect()), ..run }),
+        );
+    }
+    runs.extend(bare(at..old.end));
+    runs
+}
+
+/// The checksums of the lines that a `swap` has deleted, in a row.
 pub fn deleted_by(swap: &Seal) -> Option<String> {
-    let runs = Some(&swap.passage.runs).filter(|_| swap.demand == Demand::Swap)?;
-    runs.iter().map(|run| run.text.as_deref().filter(|_| !run.is_added())).collect()
+    let runs = swap.passage.runs.iter().take_while(|_| swap.demand == Demand::Swap);
+    Some(String::from_iter(runs.filter_map(|run| run.text.as_deref()))).filter(|it| !it.is_empty())
 }
 
 /// A dispute and its place, for each stretch of the lines that a `swap` has `deleted` which stands elsewhere: either one of its
@@ -44,7 +75,8 @@ pub fn disputes(
     (swap, deleted): (&Seal, &str),
     rivals: &[&(&Seal, Range<usize>)],
 ) -> Vec<(Seal, Range<usize>)> {
-    let mut places = Vec::from_iter(telling_lines(deleted).filter_map(|line| lines.0.get(line)?.clone()));
+    let checksums = (0..deleted.len()).step_by(CHECKSUM_DIGITS).filter_map(|at| deleted.get(at..at + CHECKSUM_DIGITS));
+    let mut places = Vec::from_iter(checksums.filter_map(|line| lines.0.get(line)?.clone()));
     places.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
     let has_deleted_them = |(theirs, place): &&&(&Seal, Range<usize>)| {
         theirs.demand == Demand::Words

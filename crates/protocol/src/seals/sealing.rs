@@ -9,7 +9,7 @@ use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
 use super::text::{IdSet, Text, hull, touch};
-use super::{asides, conflicts};
+use super::{asides, conflicts, moves};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
@@ -22,7 +22,6 @@ const MOST_RUNS_IN_A_LINE: usize = 256;
 const NEAR: usize = 80;
 /// A longer conflict is not settled by an edit that only deletes or only inserts.
 const LONGEST_CHOSEN: usize = 4000;
-const LONGEST_MOVED: usize = 2000;
 const MOST_FOLLOWED: usize = 8;
 
 /// A stretch of the new text that needs a seal.
@@ -159,7 +158,7 @@ impl Sealing {
                 && text.is_line_start(it.old.end)
         };
         let stretches = changed.0.iter().filter(|_| !is_key).filter(is_lines);
-        let swaps = stretches.map(|it| (it.new.clone(), old_lines(text, it))).collect();
+        let swaps = stretches.map(|it| (it.new.clone(), moves::old_lines(text, it))).collect();
         let has_cut_the_end = changed.0.last().is_some_and(|it| {
             it.old.end == text.len() && it.old.len() > usize::from(!text.is_line_start(it.old.start))
         }) || continued.iter().any(|it| pending[it.at].bounds.has_cut_the_end);
@@ -350,14 +349,6 @@ fn cuts<'a>(text: Text, changed: &Changed, earlier: impl Iterator<Item = (&'a Se
 /// Whether the edit only goes on after this `range` of the old text, on a new line.
 fn is_appended(text: Text, changed: &Changed, range: &Range<usize>) -> bool {
     matches!(changed.touching(range), [it] if it.old == (range.end..range.end) && !range.is_empty() && text.is_whole_lines(it.new.clone()))
-}
-
-/// Those that are only deleted keep their text, by which they are known if they have been moved.
-fn old_lines(text: Text, Stretch { old, new }: &Stretch) -> Vec<Run> {
-    match new.is_empty() && old.len() <= LONGEST_MOVED {
-        true => Run::all_in(text, old.clone(), &Origins::default()),
-        false => text.ids(old.clone()).into_iter().map(|ids| Run { ids, origin: Origin::Found, text: None }).collect(),
-    }
 }
 
 fn swap(text: Text, lines: Range<usize>, old: Vec<Run>, edit: Id, seen: Index) -> Seal {

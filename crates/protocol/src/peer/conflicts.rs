@@ -43,7 +43,13 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let shipmates = || network.contact().iter().filter(|&peer| peer != me && is_crew(peer));
     seals.author.has_no_stand_in = is_cut_off && shipmates().next().is_some() && !shipmates().any(may_write);
     let mut editor = Editor { env, documents, recovery };
-    seals.author.advance(&mut editor, &mut seals.reviews, contact, is_crew, before == Before::Edit);
+    seals.author.advance(
+        &mut editor,
+        |doc, now| seals.reviews.note(doc, now),
+        contact,
+        is_crew,
+        before == Before::Edit,
+    );
     if before == Before::Commit {
         // A reader cannot write seals, so behind such a gateway the others do.
         let mut gateways = links.iter().filter(|link| link.upward && link.local && link.freshness(network).is_some());

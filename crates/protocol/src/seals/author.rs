@@ -5,7 +5,6 @@ use super::changed::Changed;
 use super::kept::{OwnWordings, UNCUT};
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
-use super::review::Reviews;
 use super::seal::{Demand, Seal};
 use super::sealing::{Sealed, Sealing, Word, sketch_of_edit};
 use super::sketch::Sketch;
@@ -296,7 +295,7 @@ impl Author {
     pub fn advance(
         &mut self,
         editor: &mut Editor,
-        reviews: &mut Reviews,
+        mut ask_for_a_review: impl FnMut(DocId, Time),
         contact: impl Fn(DocId) -> Contact,
         is_crew: impl Fn(PeerId) -> bool,
         is_before_an_edit: bool,
@@ -362,7 +361,7 @@ impl Author {
             if pending.seals.len() < count {
                 pending.save(&mut env.store, doc);
                 // A rival's seal may have come while these were pending.
-                companion(documents, doc).into_iter().for_each(|_| reviews.note(doc, now));
+                companion(documents, doc).into_iter().for_each(|_| ask_for_a_review(doc, now));
             }
             publish(editor, doc, BTreeSet::new(), &late);
             !pending.seals.is_empty()

@@ -61,4 +61,4 @@ By reckoning, 600 members send 42 kB of rows for each checkpoint, or 11 kbit/s, 
 
 Nothing in a stored ledger changes: the certificate follows its bytes, and an old one has none. The first entry that upgraded voters commit has one, and each peer demands them from then on.
 Unsigned rows that a cut-off peer had kept are dropped, and each member signs its own when it starts.
-Waiting checkpoints from before have nothing to prove their cuts, so cleanup goes on once all members hold the newest.
+Waiting checkpoints from before have nothing to prove their cuts, so two voters [sign them afresh](bugs/acknowledged-markers-waited-for-a-ship.md).

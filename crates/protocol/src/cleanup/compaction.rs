@@ -122,6 +122,11 @@ impl Compactor {
         if views.is_unfinished || documents.catalog.iter().any(|(_, meta)| !meta.is_clean() && can_wait(env, meta)) {
             self.review_later(env.now);
         }
+        // No further checkpoint need come, while a member is away and nobody types.
+        let due_times = documents.catalog.iter().filter_map(|(_, meta)| markers_due_at(documents, meta, self.started));
+        if let Some(due_at) = due_times.filter(|&at| at > env.now && !is_quiet).min() {
+            self.review_at = self.review_at.min(due_at.max(env.now + REVIEW_WAIT));
+        }
         self.step_at = self.step_at.min(env.now);
         true
     }
@@ -228,17 +233,22 @@ fn has_many_markers(meta: &Metadata) -> bool {
     (meta.base.markers + meta.journal.deleted) * 2 > meta.base.live_bytes.max(4096)
 }
 
-/// Whether a compaction is worth its cost even under load. Nothing says how long markers have waited before the peer `started`.
+/// Whether a compaction is worth its cost even under load.
 fn pays(env: &Env, documents: &Documents, meta: &Metadata, started: Time) -> bool {
     let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
     let share = if meta.has_segments { env.thresholds.segment_bytes } else { base.bytes / REPLAY_COST };
     let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(share);
     let is_cheap = base.bytes < SMALL_BASE_BYTES || meta.has_segments;
     let frees_room = env.store.room == Room::Spent && journal.bytes > 0 && is_cheap;
-    let is_overdue = match has_many_markers(meta) {
-        true => meta.dirty_since <= started || env.now - meta.dirty_since > MANY_MARKERS_WAIT,
-        false => env.now - meta.dirty_since > FEW_MARKERS_WAIT,
-    };
     ((has_outgrown || frees_room) && base.at < progress.held().index)
-        || (is_overdue && base.purged < progress.purged().index)
+        || markers_due_at(documents, meta, started).is_some_and(|at| env.now >= at)
+}
+
+/// When the document is to be purged even in a fleet that is not quiet. Nothing says how long markers have waited before the peer `started`.
+fn markers_due_at(documents: &Documents, meta: &Metadata, started: Time) -> Option<Time> {
+    (!meta.is_clean() && meta.base.purged < documents.progress.purged().index).then(|| match has_many_markers(meta) {
+        true if meta.dirty_since <= started => started,
+        true => meta.dirty_since + MANY_MARKERS_WAIT,
+        false => meta.dirty_since + FEW_MARKERS_WAIT,
+    })
 }

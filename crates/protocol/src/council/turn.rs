@@ -84,6 +84,8 @@ pub(super) struct Turn<'a, 'cx> {
     pub is_copy: bool,
     /// The disk had no ledger until now.
     pub is_first_ledger: bool,
+    /// See `Council::last_alone`.
+    pub last_alone: Option<(PeerId, Index)>,
     pub write_off: &'a mut Option<Index>,
     pub ledger: &'a mut Ledger,
     pub mail: &'a mut Mailbox,

@@ -168,7 +168,7 @@ impl Voter {
             (Message::ConfirmRequest(ask), ..) => self.answer_confirmation(turn, from, ask),
             (Message::Uptime(uptime), ..) => self.presence.note_uptime(turn.now, from, uptime),
             (Message::FetchWaiting { above }, ..) => self.waiting.answer(turn, from, above),
-            (Message::WaitingCut { above, kept }, ..) => self.waiting.receive(turn, above, kept),
+            (Message::WaitingCut { above, kept }, ..) => self.waiting.receive(turn, from, above, kept),
             (Message::ConfirmReply(answer, _), Some(confirmation), _) => confirmation.receive(from, answer),
             (Message::Nudge { .. }, _, None) => {
                 self.election.expect_work(turn.now);

@@ -2,7 +2,7 @@
 //!
 //! Stable advances to the newest of these that every member has acknowledged. Rounding down is always safe, so this is
 //! only a cache: it may be thinned, and need not be the same on every voter. The ledger no longer has their cuts, so each
-//! is kept with the signatures of a state that had.
+//! is kept with the signatures of a state that had. Where those prove nothing, or no longer do, two voters sign it afresh.
 
 use super::message::{Message, WaitingCut};
 use super::slots::{WAITING_SLOT, attestation_slot, cut_slot};
@@ -11,7 +11,7 @@ use crate::archive::StoredCut;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
-use crate::ledger::{Attestation, Checkpoint, Ledger, attestation, attests};
+use crate::ledger::{Attestation, Checkpoint, Ledger, attest, attestation, attests};
 use crate::store::Store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -23,6 +23,7 @@ const MAX_KEPT: usize = 48;
 const WORTH_OF_A_ROW: u128 = 64;
 
 const REPEAT: Duration = Duration::from_secs(20);
+const LONGEST_REPEAT: Duration = Duration::from_secs(3600);
 
 pub(super) struct Waiting {
     /// In order. Their cuts are on disk.
@@ -31,12 +32,14 @@ pub(super) struct Waiting {
     fetch: Option<(Index, Time)>,
     /// The last whose attestation was taken from the ledger.
     attested: Index,
+    /// How often the leader has asked in vain for a second signature, and when it asks next.
+    asked: (u32, Time),
 }
 
 impl Waiting {
     pub fn open(store: &mut Store) -> Waiting {
         let kept: Vec<Index> = store.load(WAITING_SLOT).unwrap_or_default();
-        Waiting { fetch: kept.is_empty().then(Default::default), kept, attested: Index(0) }
+        Waiting { fetch: kept.is_empty().then(Default::default), kept, attested: Index(0), asked: Default::default() }
     }
 
     pub fn clear(self, store: &mut Store) {
@@ -72,9 +75,13 @@ impl Waiting {
     }
 
     pub fn fetch(&mut self, turn: &mut Turn, leader: Option<PeerId>) {
+        if leader == Some(turn.me) && self.fetch.is_none() {
+            self.seek_attestation(turn);
+        }
         let Some((above, again)) = &mut self.fetch else { return };
-        let mut others = leader.into_iter().chain(turn.other_voters());
-        if let Some(other) = others.find(|&other| other != turn.me && turn.reaches(other))
+        let others = leader.into_iter().chain(turn.other_voters());
+        let others = Vec::from_iter(others.filter(|&other| other != turn.me && turn.reaches(other)));
+        if let Some(&other) = others.iter().cycle().nth(self.asked.0 as usize)
             && turn.is_due(*again)
         {
             *again = turn.now + REPEAT;
@@ -83,9 +90,27 @@ impl Waiting {
         }
     }
 
+    /// A checkpoint that all have acknowledged waits only if it has no proof. The other voters are asked in turn.
+    fn seek_attestation(&mut self, turn: &mut Turn) {
+        let limit = turn.ledger.silence().stable_limit(&turn.ledger.rows());
+        let Some(stuck) = self.kept.iter().rfind(|&&index| index <= limit && index < turn.ledger.news()) else {
+            return self.asked = Default::default();
+        };
+        if turn.is_due(self.asked.1) {
+            self.fetch = Some((Index(stuck.0 - 1), turn.now));
+            self.asked = (self.asked.0 + 1, turn.now + (REPEAT * (self.asked.0 + 1)).min(LONGEST_REPEAT));
+        }
+    }
+
     pub fn answer(&self, turn: &mut Turn, from: PeerId, above: Index) {
         let mut later = self.kept.iter().filter(|&&index| index > above);
-        let next = later.find_map(|&index| load_attested(turn.cx.store, turn.ledger, index));
+        let next = later.find_map(|&index| {
+            load_attested(turn.cx.store, turn.ledger, index).or_else(|| {
+                let checkpoint = load(turn.cx.store, turn.ledger, index)?;
+                let own_word = Box::new(attest(&checkpoint, turn.me, turn.secret));
+                Some((checkpoint, own_word))
+            })
+        });
         let kept = next.map(|(Checkpoint { index, cut }, attestation)| {
             let stable = turn.ledger.stable();
             WaitingCut { index, stable: stable.index, cut: encode_version(&cut, &stable.cut), attestation }
@@ -93,22 +118,23 @@ impl Waiting {
         turn.send(from, Message::WaitingCut { above, kept });
     }
 
-    pub fn receive(&mut self, turn: &mut Turn, above: Index, kept: Option<WaitingCut>) {
+    pub fn receive(&mut self, turn: &mut Turn, from: PeerId, above: Index, kept: Option<WaitingCut>) {
         if self.fetch.is_none_or(|fetch| fetch.0 != above) {
             return;
         }
-        let Some(kept) = kept.filter(|kept| kept.index > above && kept.index < turn.ledger.news()) else {
+        let Some(mut kept) = kept.filter(|kept| kept.index > above && kept.index < turn.ledger.news()) else {
             return self.fetch = None;
         };
         let stable = turn.ledger.stable();
-        if kept.stable == stable.index
-            && let Ok(cut) = decode_version(&kept.cut, &stable.cut)
-            && attests(turn.ledger, &kept.attestation, kept.index, &cut)
-            && kept.index > stable.index
-        {
+        let fits = kept.stable == stable.index && kept.index > stable.index;
+        let Some(cut) = decode_version(&kept.cut, &stable.cut).ok().filter(|_| fits) else { return };
+        self.fetch = Some((kept.index, turn.now));
+        if !attests(turn.ledger, &kept.attestation, kept.index, &cut) && can_witness(turn, from, kept.index, &cut) {
+            kept.attestation.add_witness(turn.me, turn.secret);
+        }
+        if attests(turn.ledger, &kept.attestation, kept.index, &cut) {
             turn.cx.store.save(attestation_slot(kept.index), &kept.attestation);
             self.keep(turn, kept.index, &cut);
-            self.fetch = Some((kept.index, turn.now));
             turn.counts.bump("checkpoint-recalled");
         }
     }
@@ -137,6 +163,14 @@ impl Waiting {
         if self.kept != before {
             store.save(WAITING_SLOT, &self.kept);
         }
+    }
+}
+
+/// Whether this voter has the same cut, or has taken the whole ledger of that time on the word of the voter that it comes `from`.
+fn can_witness(turn: &mut Turn, from: PeerId, index: Index, cut: &Version) -> bool {
+    match load(turn.cx.store, turn.ledger, index) {
+        Some(own) => *own.cut == *cut,
+        None => turn.last_alone.is_some_and(|(voter, until)| voter == from && index <= until),
     }
 }
 

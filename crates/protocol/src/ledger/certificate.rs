@@ -68,3 +68,9 @@ pub(crate) struct Attestation {
     pub(super) leader: Signature,
     pub(super) witness: Option<Signer>,
 }
+
+impl Attestation {
+    pub fn add_witness(&mut self, peer: PeerId, secret: &Secret) {
+        self.witness = Some(Signer { peer, signature: self.statement.sign(secret) });
+    }
+}

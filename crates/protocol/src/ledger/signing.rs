@@ -6,6 +6,7 @@
 //!
 //! A fleet's first state has no certificate, nor has any from before folder format 11. A peer demands one from the first that it sees.
 
+use super::Checkpoint;
 use super::certificate::{Attestation, Backing, Certificate, Signer, Statement};
 use super::roster::{Member, Standing};
 use super::state::Ledger;
@@ -83,6 +84,13 @@ pub(crate) fn attestation(ledger: &Ledger) -> Option<Attestation> {
         leader: leader.signature,
         witness,
     })
+}
+
+/// One voter's word on a `checkpoint` that has no other proof. No state has this hash, so the signature proves nothing else.
+pub(crate) fn attest(checkpoint: &Checkpoint, voter: PeerId, secret: &Secret) -> Attestation {
+    let news = (checkpoint.index, checkpoint.cut.digest());
+    let statement = Statement { hash: [0; 32], leader: voter, alone: None, news };
+    Attestation { leader: statement.sign(secret), statement, witness: None }
 }
 
 /// Whether it shows that the checkpoint at `index` had this cut. The word of a key that has been revoked since shows nothing.

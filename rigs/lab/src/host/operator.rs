@@ -18,6 +18,8 @@ pub enum Order {
     Revoke(Vec<usize>),
     Invite(usize),
     InviteReader(usize),
+    /// It may edit, and is no operator.
+    InviteWriter(usize),
     SetVoters(Vec<usize>),
     SetPolicy(Policy),
     RestoreCouncil,
@@ -54,14 +56,18 @@ impl Order {
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
             Order::RestoreCouncil => Motion::Restore { reason: REASON.into() },
             Order::GiveUp(_) | Order::BeginAnew(_) => return None,
-            Order::Invite(peer) | Order::InviteReader(peer) => {
+            Order::Invite(peer) | Order::InviteReader(peer) | Order::InviteWriter(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
                 Motion::Invite {
                     ticket: setup.invitation(*peer).into(),
                     uses: 1,
                     asked: Default::default(),
                     expires,
-                    rights: if matches!(self, Order::Invite(_)) { Rights::Operate } else { Rights::Read },
+                    rights: match self {
+                        Order::Invite(_) => Rights::Operate,
+                        Order::InviteWriter(_) => Rights::Write,
+                        _ => Rights::Read,
+                    },
                 }
             }
         })

@@ -487,3 +487,44 @@ fn a_council_never_has_six_seats_and_so_outlives_two_sites_as_a_ship_takes_its_s
     [d1, d2, ship].into_iter().for_each(|peer| fleet.stop(peer));
     fleet.agree(a, Order::Remove(vec![d1, d2, ship]));
 }
+
+/// Peers 3 and 4 are no operators. Two ships acknowledge a deletion one after the other, and the `change` comes in between.
+fn markers_go_while_a_ship_that_has_acknowledged_them_is_away(voters: &[usize], change: impl FnOnce(&mut Fleet)) {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3, 4], "wind 40 kn") });
+    let [base, early, late] = [0, 1, 2];
+    for writer in [3, 4] {
+        fleet.agree(base, Order::InviteWriter(writer));
+        fleet.name_inviter(writer, base);
+        fleet.start(writer);
+    }
+    fleet.settle();
+    fleet.seat(base, voters);
+    fleet.settle();
+    fleet.stop(late);
+    fleet.delete(base, " 40");
+    fleet.settle();
+    fleet.stop(early);
+    fleet.append(base, ", ice");
+    fleet.settle();
+    change(&mut fleet);
+    fleet.settle();
+    assert_eq!(fleet.markers(base), 3);
+    fleet.start(late);
+    fleet.run_for(DAY / 4);
+    assert_eq!(fleet.markers(base), 0);
+    fleet.start(early);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated() {
+    markers_go_while_a_ship_that_has_acknowledged_them_is_away(&[3], |fleet| fleet.seat(0, &[0, 3, 4]));
+}
+
+#[test]
+fn a_checkpoint_becomes_stable_after_one_of_its_two_signers_is_revoked() {
+    markers_go_while_a_ship_that_has_acknowledged_them_is_away(&[3, 4], |fleet| {
+        fleet.agree(0, Order::Revoke(vec![4]));
+        fleet.seat(0, &[0, 3]);
+    });
+}

@@ -11,8 +11,9 @@ use super::guests::Guests;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Offer, site_hash};
 use super::session::Terms;
+use super::side_links::SideLink;
 use super::twins::Twins;
-use super::wire::{Control, EarlyJoin, End, Join, SessionId, Welcome};
+use super::wire::{Control, EarlyJoin, End, Join, Purpose, SessionId, Welcome};
 use crate::identity::{Key, Profile};
 use crate::time::Time;
 use rand::Rng;
@@ -112,7 +113,7 @@ impl Handshake {
         join: &Join,
         rng: &mut SmallRng,
     ) -> Option<SessionId> {
-        let &Join { nonce, start, end, rtt_micros, insists, invitation, .. } = join;
+        let &Join { nonce, start, end, rtt_micros, ref purpose, invitation, .. } = join;
         let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
         match neighbours.links.by_key(&from) {
             Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id().at_the_other_end()),
@@ -124,6 +125,11 @@ impl Handshake {
         }
         neighbours.refresh_branch(now);
         let peer = neighbours.topology.member(&from).map(|member| member.id);
+        let role = match purpose {
+            Purpose::Side(_) if peer.is_none() || neighbours.topology.me().is_none() => return None,
+            Purpose::Side(folders) => Role::Side(SideLink { folders: folders.clone(), is_ours: false }),
+            Purpose::Child | Purpose::InsistentChild => Role::Child,
+        };
         // Of two that ask each other, the lower key gives way. If both refused, they might do so again and again.
         let has_priority =
             self.joining.as_ref().is_some_and(|joining| joining.key == from && *neighbours.topology.key() > from);
@@ -132,7 +138,7 @@ impl Handshake {
             && neighbours.topology.me().is_some()
             && neighbours.topology.removed().contains(&from);
         let is_one_too_many = match peer {
-            Some(_) => end.site != self.end.site && !insists && neighbours.is_full_for(&from),
+            Some(_) => end.site != self.end.site && *purpose == Purpose::Child && neighbours.is_full_for(&from),
             None if takes_turns && self.guests.hold_back(now, neighbours, from, end.site) => true,
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
@@ -145,8 +151,8 @@ impl Handshake {
         self.joining.take_if(|joining| joining.key == from);
         self.twins.note_welcome(now, from, start);
         let session = SessionId(rng.random());
-        let terms = self.terms(neighbours, (from, Role::Child), session.at_the_other_end(), end, rtt);
-        let id = neighbours.open_link(now, from, Role::Child, nonce, &terms);
+        let terms = self.terms(neighbours, (from, &role), session.at_the_other_end(), end, rtt);
+        let id = neighbours.open_link(now, from, role, nonce, &terms);
         neighbours.links.get_mut(id)?.invitation = invitation;
         if takes_turns {
             self.guests.begin_turn(now, end.site, id, rtt);
@@ -168,7 +174,12 @@ impl Handshake {
         }
         // An early join that is granted after all must open the same session.
         let nonce = self.early.take().filter(|early| early.0 == key).map_or(nonce, |(_, nonce)| nonce);
-        let request = Control::Join(Join { insists: offer.is_full, ..self.request(neighbours, key, rtt, nonce) });
+        let purpose = match role {
+            Role::Side(_) => Purpose::Side(neighbours.topology.folders.clone()),
+            _ if offer.is_full => Purpose::InsistentChild,
+            _ => Purpose::Child,
+        };
+        let request = Control::Join(Join { purpose, ..self.request(neighbours, key, rtt, nonce) });
         self.joining = Some(Joining {
             key,
             role,
@@ -210,7 +221,7 @@ impl Handshake {
             start: self.twins.own_start(&key),
             end: self.end,
             rtt_micros: rtt.as_micros() as u32,
-            insists: false,
+            purpose: Purpose::Child,
             invitation: neighbours.topology.invitation(),
             your_last: self.twins.last_start_of(&key),
         }
@@ -246,14 +257,14 @@ impl Handshake {
         session: SessionId,
         theirs: End,
     ) -> LinkId {
-        let terms = self.terms(neighbours, (joining.key, joining.role), session, theirs, joining.rtt);
-        neighbours.open_link(now, joining.key, joining.role, joining.nonce, &terms)
+        let terms = self.terms(neighbours, (joining.key, &joining.role), session, theirs, joining.rtt);
+        neighbours.open_link(now, joining.key, joining.role.clone(), joining.nonce, &terms)
     }
 
     fn terms(
         &self,
         neighbours: &Neighbours,
-        (key, role): (Key, Role),
+        (key, role): (Key, &Role),
         id: SessionId,
         theirs: End,
         rtt: Duration,
@@ -265,7 +276,7 @@ impl Handshake {
         Terms {
             id,
             local,
-            dials: role != Role::Child || !(local || neighbours.topology.has_address()),
+            dials: role.is_sought() || !(local || neighbours.topology.has_address()),
             caps_kbit,
             found_kbit,
             rtt,

@@ -5,6 +5,7 @@ use super::event::LinkId;
 use super::overlay::{Advice, News, NewsHeard, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
+use super::side_links::SideLink;
 use super::traffic::Traffic;
 use super::wire::SessionId;
 use crate::identity::{Key, PeerId, PeerSet};
@@ -28,6 +29,7 @@ pub struct Link {
     pub invitation: Option<TicketProof>,
     /// It is our parent.
     pub upward: bool,
+    pub side: Option<SideLink>,
     pub session: Session,
     /// Of the join that opened it, to tell a repeat of that from a new one.
     pub nonce: u32,
@@ -60,7 +62,12 @@ impl Link {
 
     /// A child through which the members beneath it can be reached.
     pub fn is_branch(&self) -> bool {
-        !self.upward && self.peer.is_some() && !self.session.is_stalled()
+        !self.upward && self.is_in_tree()
+    }
+
+    /// It leads to a member that answers, as a parent or a child.
+    pub fn is_in_tree(&self) -> bool {
+        self.peer.is_some() && self.side.is_none() && !self.session.is_stalled()
     }
 
     /// A child that takes a share of the uplink.
@@ -70,7 +77,7 @@ impl Link {
 
     /// Whether members at another site can be heard by way of it.
     pub fn leads_out(&self) -> bool {
-        self.peer.is_some() && !self.session.is_stalled() && (self.has_way_out || !self.session.is_local())
+        self.is_in_tree() && (self.has_way_out || !self.session.is_local())
     }
 
     pub fn tell(&mut self, news: &News, traffic: &mut Traffic) {
@@ -96,7 +103,7 @@ impl Link {
 
     /// How much later than usual a member's answer comes, because either end is overloaded or the way is long.
     pub fn lateness(&self) -> Duration {
-        let answers = self.peer.is_some() && !self.session.is_stalled();
+        let answers = self.is_in_tree();
         if answers { self.session.lag() + self.session.rtt().saturating_sub(USUAL_ROUND_TRIP) } else { Duration::ZERO }
     }
 

@@ -29,6 +29,7 @@ mod queued;
 mod routing;
 mod session;
 mod shipmates;
+mod side_links;
 mod traffic;
 mod twins;
 mod unanswered;
@@ -47,6 +48,7 @@ pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Bookmark, Credentials, Roster, Tickets, Trail};
+use crate::selection::Selection;
 use crate::time::Time;
 use aside::Aside;
 use lag::Lag;
@@ -171,6 +173,16 @@ impl Network {
         if std::mem::replace(&mut self.neighbours.topology.is_partial, is_partial) != is_partial {
             self.neighbours.note_reshaped();
         }
+    }
+
+    /// The folders that this peer holds, by which it chooses its side links.
+    pub fn set_folders(&mut self, held: &Selection) {
+        self.neighbours.topology.folders = offer::FolderHashes::of(held.folders().into_iter().flatten());
+    }
+
+    /// Whether it joins two sites that hold only some folders, outside the tree.
+    pub fn is_side_link(&self, link: LinkId) -> bool {
+        self.neighbours.links.get(link).is_some_and(|link| link.side.is_some())
     }
 
     /// Stands aside for the shipmates at the end of these links, whose folders this peer cannot join. With none, it ceases to.

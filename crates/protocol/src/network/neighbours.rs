@@ -8,6 +8,7 @@ use super::links::{Link, Links};
 use super::overlay::{Advice, Branch, NewsHeard, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
+use super::side_links::SideLink;
 use super::traffic::Traffic;
 use super::unanswered::Unanswered;
 use super::wire::{Control, OVERHEAD_BYTES};
@@ -30,12 +31,20 @@ const MAX_VISITORS: usize = 256;
 const GOODBYES: usize = 2;
 
 /// What the other end of a link is to this peer.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq)]
 pub enum Role {
     Parent,
     Child,
     /// A removed peer that this one, removed too, has linked to.
     Crewmate,
+    Side(SideLink),
+}
+
+impl Role {
+    /// Whether this peer has asked for the link.
+    pub fn is_sought(&self) -> bool {
+        !matches!(self, Role::Child | Role::Side(SideLink { is_ours: false, .. }))
+    }
 }
 
 pub struct Neighbours {
@@ -225,6 +234,7 @@ impl Neighbours {
             access,
             invitation: None,
             upward,
+            side: if let Role::Side(side) = role { Some(side) } else { None },
             session,
             nonce,
             beneath: PeerSet::default(),

@@ -15,6 +15,36 @@ pub fn site_hash(name: &str) -> SiteHash {
     *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")
 }
 
+/// A peer's folders, in few enough bytes for the narrowest path.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FolderHashes(Vec<[u8; 3]>);
+
+impl FolderHashes {
+    /// A list of this length may have been cut short.
+    const MAX: usize = 16;
+
+    pub fn of<'a>(names: impl Iterator<Item = &'a String>) -> FolderHashes {
+        let hash = |name: &String| *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer");
+        FolderHashes(names.take(Self::MAX).map(hash).collect())
+    }
+
+    /// Whether both may have something that none of the `others` has. Every peer has the ledger and the names.
+    pub fn may_share_more<'a>(&self, theirs: &FolderHashes, others: impl Iterator<Item = &'a FolderHashes>) -> bool {
+        let others = Vec::from_iter(others);
+        let is_only_theirs = |folder| theirs.0.contains(folder) && others.iter().all(|other| !other.0.contains(folder));
+        others.is_empty() || self.0.iter().any(is_only_theirs) || self.0.len().max(theirs.0.len()) >= Self::MAX
+    }
+}
+
+/// What a peer that lacks some folders says of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partial {
+    /// It is no parent for a member at another site than this, which a roster may not have yet.
+    pub site: SiteHash,
+    /// Empty unless the listener is a member.
+    pub folders: FolderHashes,
+}
+
 /// Lower is better: peers of the best-connected sites come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u64);
@@ -69,8 +99,7 @@ pub struct Offer {
     pub is_behind: bool,
     /// Its disk is full, so edits would wait at it for a checkpoint.
     pub stands_aside: bool,
-    /// It lacks some folders, so it is no parent for a member at another site than this, which a roster may not have yet.
-    pub partial_at: Option<SiteHash>,
+    pub partial: Option<Partial>,
     /// How much later than a sound peer it may answer.
     pub lag: Duration,
     /// Its uplink has as many children as it can feed.
@@ -85,7 +114,7 @@ pub struct Offer {
 
 impl Offer {
     pub fn is_partial(&self) -> bool {
-        self.partial_at.is_some()
+        self.partial.is_some()
     }
 
     /// Whether edits would pass its maker without waiting.

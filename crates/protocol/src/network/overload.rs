@@ -31,7 +31,7 @@ pub fn anyone(now: Time, neighbours: &Neighbours) -> Option<PeerId> {
 pub fn spread(now: Time, neighbours: &mut Neighbours) -> Time {
     let own = own(neighbours);
     let sources = Vec::from_iter(neighbours.links.iter().filter_map(|link| Some((link.id, heard(now, link)?))).take(2));
-    for link in neighbours.links.iter_mut().filter(|link| link.peer.is_some() && !link.session.is_stalled()) {
+    for link in neighbours.links.iter_mut().filter(|link| link.is_in_tree()) {
         let word = own.or(sources.iter().find(|&&(from, _)| from != link.id).map(|&(_, who)| who));
         let (told, told_at) = link.news_sent.overloaded;
         if told != word || (word.is_some() && now >= told_at + REPEAT_EVERY) {

@@ -3,7 +3,7 @@
 //! A [`Segment`] belongs to a session and is coded by hand, because nearly every packet is one. A [`Control`] stands
 //! alone: it asks after a parent, or opens or ends a session.
 
-use super::offer::{Offer, Tree};
+use super::offer::{FolderHashes, Offer, Tree};
 use super::twins::Start;
 use crate::identity::PeerId;
 use crate::ledger::{Bookmark, Credentials, TicketProof};
@@ -263,12 +263,21 @@ pub struct Join {
     pub start: Start,
     pub end: End,
     pub rtt_micros: u32,
-    /// The sender knows that the receiver has children enough, and has found nobody else.
-    pub insists: bool,
+    pub purpose: Purpose,
     /// From a peer that its own roster lacks.
     pub invitation: Option<TicketProof>,
     /// As in an answer.
     pub your_last: Option<Start>,
+}
+
+/// What the sender of a join asks to be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    Child,
+    /// It knows that the receiver has children enough, and has found nobody else.
+    InsistentChild,
+    /// One end of a side link, with these folders.
+    Side(FolderHashes),
 }
 
 /// A join that rides on a solicitation. It counts only if the receiver has lost the sender's parent too.

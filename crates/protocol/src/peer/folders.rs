@@ -46,6 +46,7 @@ pub(super) fn choose(peer: &mut Peer, folders: Selection) {
         set_own(&mut peer.folders, &mut peer.env.store, chosen.clone());
     }
     peer.config.folders = folders;
+    peer.network.set_folders(peer.replica.documents.holding.selection());
     review_relaying(peer);
     review_profile(peer);
 }
@@ -325,6 +326,7 @@ fn drop_all_but(peer: &mut Peer, kept: &Selection) {
 /// Whatever a neighbour has said or assumed was about other folders, so every link begins again.
 fn note_change(peer: &mut Peer) {
     folders::seek(&mut peer.replica.documents, &peer.folders.wanted);
+    peer.network.set_folders(peer.replica.documents.holding.selection());
     review_relaying(peer);
     for id in Vec::from_iter(peer.links.iter().map(Link::id).filter(|_| Rule::Resubscribe.holds())) {
         peer.network.leave_link(peer.env.now, id, Duration::ZERO);

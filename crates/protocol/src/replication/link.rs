@@ -176,7 +176,9 @@ impl Link {
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
         let is_heard = matches!(self.trust, Trust::Member | Trust::VouchingHost)
             && !self.has_not_read_of_us()
-            && network.is_alive(self.id());
+            && network.is_alive(self.id())
+            // Side links can form a ring, round which a word would come back to its giver.
+            && !network.is_side_link(self.id());
         is_heard.then_some(&self.intake.freshness)
     }
 

@@ -51,8 +51,8 @@ impl Fleet {
         !chosen.covers(doc) || !chosen.is_all() && self.setup.fleet_record.closed_at(doc).is_some()
     }
 
-    /// Whether edits pass between these two whenever they can talk. One that lacks folders has one parent, which is sure to be
-    /// the other only if it can talk to no third peer.
+    /// Whether these two are in contact whenever they can talk. One that lacks folders has one parent, which is sure to be in
+    /// the other's tree only if they are on one side of a partition, or it can talk to no third peer.
     pub(super) fn are_sure_to_link(&mut self, one: usize, other: usize) -> bool {
         let (full, partial) = match [one, other].map(|peer| self.holds_all(peer)) {
             [true, true] => return true,
@@ -60,7 +60,31 @@ impl Fleet {
             [true, false] => (one, other),
             [false, true] => (other, one),
         };
-        self.peers().all(|third| third == full || third == partial || !self.can_talk(partial, third))
+        self.are_on_one_side(full, partial)
+            || self.peers().all(|third| third == full || third == partial || !self.can_talk(partial, third))
+    }
+
+    /// Whether both are in a group whose peers can all talk to each other, and to nobody else.
+    fn are_on_one_side(&self, one: usize, other: usize) -> bool {
+        let side_of = |peer| Vec::from_iter(self.peers().filter(|&it| it == peer || self.can_talk(peer, it)));
+        let side = side_of(one);
+        side.contains(&other) && side.iter().all(|&peer| side_of(peer) == side)
+    }
+
+    /// Whether both are on one side of a partition, and the `reader` lacks an edit that the other shows in a folder that both have chosen.
+    pub(super) fn lacks_within_its_side(
+        &mut self,
+        reader: usize,
+        has: &Version,
+        from: usize,
+        theirs: &Version,
+    ) -> bool {
+        let docs = self.changes.keys().filter(|doc| !self.may_lack(reader, doc) && !self.may_lack(from, doc));
+        let docs = Vec::from_iter(docs.filter(|_| self.are_on_one_side(reader, from)).cloned());
+        docs.iter().any(|doc| {
+            let edits = Version::from_iter(self.changes[doc].iter().copied());
+            self.holds(from, doc) && !has.includes(&edits.intersection(theirs))
+        })
     }
 
     /// One that is not awake may.

@@ -37,6 +37,10 @@ enum Undone {
     Delivery {
         from: usize,
     },
+    /// The same, where both are on one side of a partition and hold the edit's folder. No lack of contact excuses that.
+    DeliveryWithinSide {
+        from: usize,
+    },
     /// One that is refused and put again is another.
     Motion(RequestId),
     Other(Work),
@@ -128,9 +132,14 @@ impl Fleet {
             let others = Vec::from_iter(self.changes.keys().cloned()).into_iter().filter(|doc| !self.holds(*peer, doc));
             has.extend(Vec::from_iter(others).iter().flat_map(|doc| &self.changes[doc]).copied());
             let lacks = |theirs: &Version| is_member && !has.includes(theirs);
-            for (from, ..) in awake.iter().filter(|(_, theirs, held)| theirs.state == State::Member && lacks(held)) {
+            for (from, _, held) in awake.iter().filter(|(_, theirs, held)| theirs.state == State::Member && lacks(held))
+            {
                 if self.standing(*peer, *from) == Some(Standing::Member) {
                     undone.push((*peer, Undone::Delivery { from: *from }));
+                    let is_mutual = self.standing(*from, *peer) == Some(Standing::Member);
+                    if is_mutual && self.lacks_within_its_side(*peer, &has, *from, held) {
+                        undone.push((*peer, Undone::DeliveryWithinSide { from: *from }));
+                    }
                 }
             }
         }
@@ -217,7 +226,8 @@ fn explains(wait: &Stated, undone: Undone) -> bool {
         Undone::Motion(_) => wait.work == Work::Motion,
         Undone::Other(work) => wait.work == work,
         Undone::Delivery { from } if wait.cause == Cause::OutOfContact => wait.whom.contains(&from),
-        Undone::Delivery { .. } => wait.work == Work::Delivery,
+        Undone::DeliveryWithinSide { .. } if matches!(wait.cause, Cause::OutOfContact | Cause::NoQuorum) => false,
+        Undone::Delivery { .. } | Undone::DeliveryWithinSide { .. } => wait.work == Work::Delivery,
     }
 }
 

@@ -3,9 +3,10 @@
 use crate::folders::{BASE, CREW, ICE, append, fleet, fleet_of, text};
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::Folders;
 use driftline_protocol::api::{Collided, Filing, Rejection, State};
 use driftline_protocol::naming::pinned;
+use driftline_protocol::time::Time;
+use driftline_protocol::{Folders, Inspector};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
@@ -17,9 +18,13 @@ fn block(fleet: &mut Fleet, one: usize, other: usize) {
 }
 
 fn assert_passes(fleet: &mut Fleet, doc: &str, from: usize, to: usize) {
+    assert_passes_within(MINUTE / 4, fleet, doc, from, to);
+}
+
+fn assert_passes_within(time: Duration, fleet: &mut Fleet, doc: &str, from: usize, to: usize) {
     let words = format!(" {from} at {:?}", fleet.elapsed());
     append(fleet, from, doc, &words);
-    fleet.run_for(MINUTE / 4);
+    fleet.run_for(time);
     assert!(text(fleet, to, doc).unwrap().contains(&words), "{to} lacks the edit of {from} to {doc}");
 }
 
@@ -268,12 +273,67 @@ fn a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_a
 }
 
 #[test]
-#[should_panic(expected = "2 lacks the edit of 1")]
-fn known_issue_two_camps_exchange_their_folder_with_no_full_peer() {
+fn two_camps_exchange_their_folder_with_no_full_peer() {
+    for metered_sites in [vec![], vec![1, 2]] {
+        let mut fleet = fleet_of(Plan { metered_sites, ..Plan::new(&[0, 1, 1, 2, 2], "") }, &[1, 2, 3, 4]);
+        fleet.isolate(&[BASE]);
+        fleet.run_for(5 * MINUTE);
+        for (from, to) in [(1, 3), (3, 1), (2, 4), (4, 2)] {
+            assert_passes_within(MINUTE / 2, &mut fleet, ICE, from, to);
+        }
+        assert_eq!(fleet.inspect(1, |it| it.network().contact().len()), Some(2));
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(side_links(&mut fleet), 0);
+        fleet.assert_promises_kept();
+    }
+}
+
+fn side_links(fleet: &mut Fleet) -> usize {
+    let ends = |it: &mut Inspector| {
+        it.network().links(Time::default()).iter().filter(|link| it.network().is_side_link(link.link)).count()
+    };
+    fleet.peers().filter_map(|peer| fleet.inspect(peer, ends)).sum::<usize>() / 2
+}
+
+#[test]
+fn camps_with_unlike_folders_and_checkpoints_exchange_each_folder_over_few_links() {
+    let mut fleet = fleet(&[0, 1, 2, 3, 4, 5, 6], &[1, 2, 3]);
+    (4..=6).for_each(|camp| fleet.choose_folders(camp, Some(if camp == 6 { &["crew", "ice"] } else { &["crew"] })));
+    assert!(fleet.run_until(|fleet| (4..=6).all(|camp| !fleet.holds_all(camp)) && fleet.is_at_rest()));
+    for camp in [1, 5, 3, 6] {
+        fleet.stop(camp);
+        [ICE, CREW].into_iter().for_each(|doc| append(&mut fleet, BASE, doc, "."));
+        fleet.settle();
+    }
+    fleet.stop(BASE);
+    [1, 5, 3, 6].into_iter().for_each(|camp| fleet.start(camp));
+    fleet.run_for(10 * MINUTE);
+    for (doc, holders) in [(ICE, &[1, 2, 3, 6][..]), (CREW, &[4, 5, 6])] {
+        for (&from, &to) in holders.iter().zip(holders.iter().cycle().skip(1)) {
+            assert_passes(&mut fleet, doc, from, to);
+        }
+    }
+    assert_eq!(side_links(&mut fleet), 7, "all have one to camp 1, and the holders of crew to camp 4");
+    let read = Vec::from_iter((1..=6).map(|camp| fleet.inspect(camp, |it| it.ledger().unwrap().index())));
+    assert_eq!(read, [read[0]; 6], "or a camp that restored the council would fork from the others");
+    assert!(!fleet.holds(1, CREW) && !fleet.holds(4, ICE));
+    fleet.stop(1);
+    fleet.run_for(5 * MINUTE);
+    assert_passes(&mut fleet, ICE, 3, 6);
+    [1, BASE].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_camp_that_reaches_only_another_camp_exchanges_their_folder_with_the_base() {
     let mut fleet = fleet(&[0, 1, 2], &[1, 2]);
-    fleet.isolate(&[BASE]);
-    fleet.settle();
-    assert_passes(&mut fleet, ICE, 1, 2);
+    block(&mut fleet, BASE, 2);
+    fleet.run_for(5 * MINUTE);
+    assert_passes(&mut fleet, ICE, BASE, 2);
+    assert_passes(&mut fleet, ICE, 2, BASE);
+    fleet.heal();
+    fleet.assert_promises_kept();
 }
 
 #[test]

@@ -223,7 +223,7 @@ impl Offers {
         } else if lineage.path.is_empty() {
             let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
             (is_orphaned && is_alone).then_some(BEHIND_THE_TIMES)?
-        } else if heard.offer.partial_at.is_some_and(|site| site != place.topology.site_hash)
+        } else if heard.offer.partial.as_ref().is_some_and(|it| it.site != place.topology.site_hash)
             && !place.topology.member(&heard.key).is_some_and(|it| place.topology.is_mate(it))
         {
             return None;

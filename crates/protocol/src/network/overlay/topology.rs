@@ -8,7 +8,7 @@ use super::plan::{Plan, Site, is_far_faster};
 use crate::config::Config;
 use crate::identity::{Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing, TicketProof};
-use crate::network::offer::{Rank, SiteHash, site_hash};
+use crate::network::offer::{FolderHashes, Rank, SiteHash, site_hash};
 use crate::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
@@ -44,6 +44,8 @@ pub struct Topology {
     pub gives_way_until: Option<Time>,
     /// It lacks some folders, whatever the roster says so far.
     pub is_partial: bool,
+    /// Those that it holds, if so.
+    pub folders: FolderHashes,
     /// It keeps tickets of its own, so it takes their holders for children even while it is removed.
     pub has_guests: bool,
     /// Of the site that its settings name.
@@ -100,6 +102,7 @@ impl Topology {
             stands_aside: false,
             gives_way_until: None,
             is_partial: false,
+            folders: FolderHashes::default(),
             site_hash: site_hash(&config.profile.site),
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),

@@ -14,6 +14,3 @@ A change to the protocol gives each seed a new history. So these replay only on 
 Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.
 
 Of 20 soaks near 3e0c48a2, on a very busy machine, two hung with the peers that ran `mirror` spinning. The others broke no promise of history, but some broke S5, T2, T5, W3 or M7. None of these is traced.
-
-At 9792f4e6, `a_budget_warns_then_rations_and_then_silences_until_it_is_raised` waited in vain for a silence, beside other load. It had failed once before, near c8e8f892. 40 more runs passed.
-One guess is that a slow daily contact spends the last 49 kB, so that the site is out of budget and never near it.

@@ -8,7 +8,6 @@ use driftline::http::usage::Usage;
 use driftline_node::Settings;
 use driftline_node::bill::Silence;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use std::fmt::Debug;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +20,10 @@ struct Link(Arc<[AtomicU64; 2]>);
 impl Link {
     /// A front for the `hub`, for one laptop to dial.
     fn open(&self, hub: SocketAddr) -> SocketAddr {
+        self.open_slow(hub, Duration::ZERO)
+    }
+
+    fn open_slow(&self, hub: SocketAddr, per_packet: Duration) -> SocketAddr {
         let (socket, counts) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Arc::downgrade(&self.0));
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         let front = socket.local_addr().unwrap();
@@ -30,6 +33,7 @@ impl Link {
                 let Ok((len, from)) = received else { continue };
                 laptop = if from == hub { laptop } else { from };
                 counts[usize::from(from == hub)].fetch_add(len as u64 + 28, Ordering::Relaxed);
+                std::thread::sleep(per_packet);
                 let _ = socket.send_to(&buffer[..len], if from == hub { laptop } else { hub });
             }
         });
@@ -40,31 +44,39 @@ impl Link {
         [0, 1].map(|way| self.0[way].load(Ordering::Relaxed))
     }
 
+    /// Waits until no more than keepalives pass, and each laptop knows of the other's bytes. For a while after one has joined,
+    /// both may fetch the same text. Returns the last one's count.
+    async fn is_counted_by(&self, hut: [&Station; 2]) -> u64 {
+        until("it is counted", async || {
+            let counts = [usage(hut[0]).await.month, usage(hut[1]).await.month];
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let carried: u64 = self.bytes().iter().sum();
+            counts.iter().all(|count| count.abs_diff(carried) < carried * 3 / 100).then_some(counts[1])
+        })
+        .await
+    }
+
     /// Waits until each end says that it has let go of the other, and their last packets have passed. Then it watches three
     /// keepalives fail to come. A second is 20 s of the peers' time.
+    ///
+    /// A hub that has missed a goodbye probes for a while. The watch then begins again, and the hut must not have answered.
     async fn assert_falls_silent(&self, hub: &Station, hut: [&Station; 2]) {
         self.assert_stands_still(hub, hut, |both_ways| both_ways).await
     }
 
-    async fn assert_stands_still<T: PartialEq + Debug>(
-        &self,
-        hub: &Station,
-        hut: [&Station; 2],
-        count: fn([u64; 2]) -> T,
-    ) {
+    async fn assert_stands_still<T: PartialEq>(&self, hub: &Station, hut: [&Station; 2], count: fn([u64; 2]) -> T) {
         for laptop in hut {
             laptop.reaches("it is silent", |status| status.silence.is_some()).await;
         }
         hub.reaches("the hut has gone", |status| status.in_contact == 1).await;
-        let quiet = async || {
-            let before = count(self.bytes());
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            (count(self.bytes()) == before).then_some(before)
+        let is_quiet_for = async |seconds| {
+            let before = self.bytes();
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            (count(self.bytes()) == count(before)).then_some(before)
         };
-        let before = until("the link is quiet", quiet).await;
-        let [_, received] = self.bytes();
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        assert_eq!(count(self.bytes()), before);
+        let [sent, received] = until("the link is quiet", async || is_quiet_for(1).await).await;
+        until("it stays so", async || is_quiet_for(4).await).await;
+        assert_eq!(self.bytes()[0], sent);
         assert!(self.bytes()[1] < received + 2000, "more than a few calls have come");
     }
 }
@@ -95,6 +107,15 @@ async fn join_the_hut(laptop: &mut Station, ticket: &str, front: SocketAddr, mat
     laptop.folder.save_settings(&Settings { addresses, ..laptop.folder.settings().unwrap() }).unwrap();
     laptop.start().await;
     laptop.shows("Day 1.").await;
+}
+
+/// A ticket names only members that have an address.
+async fn advertise(laptop: &mut Station, hub: &Station) {
+    laptop.stop();
+    let advertise = laptop.settings.advertise.clone();
+    laptop.folder.save_settings(&Settings { advertise, ..laptop.folder.settings().unwrap() }).unwrap();
+    laptop.start().await;
+    until("the hub knows", async || hub.folder.contacts().ok()?.peers.into_iter().find_map(|it| it.address)).await;
 }
 
 fn address_of(laptop: &Station) -> (String, String) {
@@ -155,11 +176,8 @@ async fn a_budget_warns_then_rations_and_then_silences_until_it_is_raised() {
     hub.append("paste", &text[6..]).await.unwrap();
     bo.shows(&text).await;
     ada.shows(&text).await;
-    let counted = async || {
-        let (at_bo, at_ada) = (usage(&bo).await.month, usage(&ada).await.month);
-        (at_ada >= at_bo && at_ada > 400_000).then_some(at_ada)
-    };
-    let used = until("it is counted", counted).await;
+    let used = link.is_counted_by([&bo, &ada]).await;
+    assert!(used > 400_000);
 
     assert!(ada.says(&format!("budget {}B", used * 5 / 4)).contains("This site has used"));
     ada.says(&format!("budget {}B", usage(&ada).await.month * 100 / 91));
@@ -216,12 +234,7 @@ async fn a_rule_that_cannot_be_written_holds_with_a_warning_until_it_can() {
 #[tokio::test]
 async fn a_guest_reads_at_a_paused_site_and_costs_it_nothing() {
     let (hub, [mut ada, bo], link) = hub_and_hut("--metered").await;
-    // A ticket names only members that have an address.
-    ada.stop();
-    ada.folder
-        .save_settings(&Settings { advertise: ada.settings.advertise.clone(), ..ada.folder.settings().unwrap() })
-        .unwrap();
-    ada.start().await;
+    advertise(&mut ada, &hub).await;
     write(&hub, "manual", &noise(500_000)).await;
     until("it has come", async || ada.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
     ada.says("pause");
@@ -232,6 +245,13 @@ async fn a_guest_reads_at_a_paused_site_and_costs_it_nothing() {
     join_the_hut(&mut guest, &ada.says("invite"), dead_end.local_addr().unwrap(), &[&ada, &bo].map(address_of)).await;
     until("the guest reads", async || guest.read("manual").await.ok()).await;
     assert!(usage(&ada).await.month < before + 20_000);
+
+    guest.stop();
+    guest.start().await;
+    guest.says("resume");
+    for laptop in [&ada, &bo] {
+        is_silent(laptop, None).await;
+    }
 }
 
 #[tokio::test]
@@ -245,6 +265,21 @@ async fn a_newcomer_with_a_ticket_from_ashore_hears_of_its_sites_pause() {
     is_silent(&newcomer, Some(Silence::Paused)).await;
     bo.append("aboard", " Aboard.").await.unwrap();
     newcomer.shows("Day 1. Aboard.").await;
+}
+
+#[tokio::test]
+async fn a_newcomer_that_hears_of_the_pause_before_its_admission_has_come_still_syncs_aboard() {
+    let (hub, [mut ada, bo], link) = hub_and_hut("--metered").await;
+    advertise(&mut ada, &hub).await;
+    ada.says("pause");
+    link.assert_stands_still(&hub, [&ada, &bo], |[sent, _]| sent).await;
+    write(&hub, "manual", &noise(900_000)).await;
+    let (mut newcomer, front) = (Station::new("cy"), link.open_slow(hub.settings.listen, Duration::from_millis(20)));
+    join_the_hut(&mut newcomer, &hub.says("invite"), front, &[&ada, &bo].map(address_of)).await;
+    is_silent(&newcomer, Some(Silence::Paused)).await;
+    until("it can edit", async || newcomer.append("aboard", " Aboard.").await.ok()).await;
+    bo.shows("Day 1. Aboard.").await;
+    assert!(link.bytes()[1] < 400_000, "it has fetched the manual");
 }
 
 #[tokio::test]
@@ -275,8 +310,10 @@ async fn a_paused_site_stops_calling_a_laptop_that_has_gone_ashore() {
 async fn a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits() {
     let (hub, [ada, mut bo], link) = hub_and_hut("--metered").await;
     write(&hub, "manual", &noise(900_000)).await;
-    until("it has come", async || ada.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
-    until("it is counted", async || (usage(&ada).await.month > 700_000).then_some(())).await;
+    for laptop in [&ada, &bo] {
+        until("it has come", async || laptop.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
+    }
+    assert!(link.is_counted_by([&bo, &ada]).await > 700_000);
     ada.says("pause");
     link.assert_falls_silent(&hub, [&ada, &bo]).await;
     bo.stop();
@@ -305,5 +342,22 @@ async fn a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_i
     bo.append("lifted", " Lifted.").await.unwrap();
     hub.shows("Day 1. Lifted.").await;
     hub.reaches("all has been agreed", |status| status.held == status.checkpoint).await;
-    assert!(!usage(&bo).await.metered, "it has no rule");
+    until("the site is not metered", async || (!usage(&bo).await.metered).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_new_budget_makes_a_site_metered_though_a_laptop_that_is_shut_has_lifted_two_rules() {
+    let (_hub, [mut ada, mut bo], _link) = hub_and_hut("").await;
+    let is_metered = async |laptop: &Station, is_so| {
+        until("the roster says so", async || (usage(laptop).await.metered == is_so).then_some(())).await
+    };
+    bo.stop();
+    ["budget 200MB", "pause", "resume"].into_iter().for_each(|line| drop(ada.says(line)));
+    is_metered(&ada, true).await;
+    ada.says("budget none");
+    is_metered(&ada, false).await;
+    ada.stop();
+    bo.start().await;
+    bo.says("budget 50MB");
+    is_metered(&bo, true).await;
 }

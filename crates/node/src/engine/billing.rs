@@ -1,52 +1,57 @@
 //! Keeps the [`Bill`], and has the peer and the transport do as it says.
 
 use super::clock::Clock;
+use super::respite::{Errand, Respite};
 use super::supervisor::Supervisor;
 use crate::bill::{Bill, Contact, Files, Gossip, Order, Silence};
-use crate::folder::{Folder, Settings};
+use crate::folder::{Contacts, Folder, Settings};
 use crate::transport::Transport;
 use driftline_protocol::api::State;
 use driftline_protocol::identity::Key;
 use driftline_protocol::network::MAX_PACKET_BYTES;
-use driftline_protocol::time::Time;
 use driftline_protocol::{Folders, Inspector};
 use std::time::{Duration, Instant};
 
-/// How long a silence waits for the roster to say that the site is metered. Otherwise the fleet would go on calling it.
-const TIME_TO_DECLARE: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Billing {
     pub bill: Bill,
     /// Why the site is silent, once it is.
     pub silence: Option<Silence>,
+    key: Key,
     files: Files,
     gossip: Gossip,
     is_configured_metered: bool,
     /// The roster has the site as metered.
     is_listed_metered: bool,
-    /// The council is in reach.
-    can_declare: bool,
-    /// Since when the bill has asked for silence.
-    asked_since: Option<Time>,
+    /// The highest `rules_revision` that it has for the site.
+    listed_revision: u64,
+    errand: Option<Errand>,
+    /// Some while the bill asks for silence.
+    respite: Option<Respite>,
+    /// It has started with a ticket that only the council can take. A rule that is given at this very peer ends that excuse.
+    may_call_to_join: bool,
     /// Of the transport's count.
     counted_bytes: u64,
     looks_at: Instant,
 }
 
 impl Billing {
-    pub fn open(folder: &Folder, settings: &Settings, key: &Key, clock: &Clock) -> Billing {
+    pub fn open(folder: &Folder, settings: &Settings, contacts: &Contacts, key: &Key, clock: &Clock) -> Billing {
         let mut bill = Bill::new(key, clock.now());
         let files = Files::open(folder, &settings.site, &mut bill);
         Billing {
             silence: bill.silence(clock.now(), clock.wall()),
             bill,
+            key: *key,
             files,
             gossip: Gossip::new(Instant::now()),
             is_configured_metered: settings.metered,
             is_listed_metered: false,
-            can_declare: false,
-            asked_since: None,
+            listed_revision: 0,
+            errand: None,
+            respite: None,
+            may_call_to_join: contacts.invitation.is_some() && contacts.inviter.is_none(),
             counted_bytes: 0,
             looks_at: Instant::now(),
         }
@@ -54,7 +59,12 @@ impl Billing {
 
     /// What this peer's profile is to say: `metered` and `rules_revision`.
     pub fn declaration(&self) -> (bool, u64) {
-        if self.is_configured_metered { (true, 0) } else { self.bill.declaration() }
+        match self.bill.declaration() {
+            _ if self.is_configured_metered => (true, 0),
+            // A laptop that has lifted more rules may never have heard of this one's.
+            (true, revision) => (true, revision.max(self.listed_revision)),
+            unmetered => unmetered,
+        }
     }
 
     pub fn has_unsaved_rules(&self) -> bool {
@@ -62,13 +72,13 @@ impl Billing {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let is_declaring = self.asked_since.is_some() && self.silence.is_none();
-        self.gossip.deadline(&self.bill).into_iter().chain(is_declaring.then_some(self.looks_at)).min()
+        let is_put_off = self.respite.is_some() && self.silence.is_none();
+        self.gossip.deadline(&self.bill).into_iter().chain(is_put_off.then_some(self.looks_at)).min()
     }
 
     pub fn obey(&mut self, order: Order, clock: &Clock) {
         self.bill.obey(clock.now(), clock.wall(), order);
-        self.looks_at = Instant::now();
+        (self.looks_at, self.may_call_to_join) = (Instant::now(), false);
     }
 
     /// The others at this site, by the roster.
@@ -95,9 +105,10 @@ impl Billing {
             self.look(clock, &peer);
         }
         let asked = self.bill.silence(now, wall);
-        self.asked_since = asked.and(self.asked_since.or(Some(now)));
-        let is_declaring = self.can_declare && !self.is_listed_metered && self.silence.is_none();
-        let silence = asked.filter(|_| !is_declaring || self.asked_since.is_some_and(|at| now - at >= TIME_TO_DECLARE));
+        self.respite = asked.and(self.respite.or(Some(Respite { since: now, counted_bytes: self.counted_bytes })));
+        let errand = self.errand.filter(|_| self.silence.is_none());
+        let is_put_off = self.respite.zip(errand).is_some_and(|(it, errand)| it.lasts(errand, now, self.counted_bytes));
+        let silence = asked.filter(|_| !is_put_off);
         if std::mem::replace(&mut self.silence, silence) != silence {
             tracing::info!(?silence, "the site's link");
         }
@@ -137,9 +148,9 @@ impl Billing {
     fn look(&mut self, clock: &Clock, peer: &Inspector) {
         self.looks_at = Instant::now() + LOOK_EVERY;
         let (network, links) = (peer.network(), peer.network().links(clock.now()));
-        let (mates, others): (Vec<_>, Vec<_>) = links.iter().filter(|link| link.alive).partition(|link| link.local);
+        let (mates, mut others): (Vec<_>, Vec<_>) = links.iter().filter(|link| link.alive).partition(|link| link.local);
         self.gossip.set_neighbours(Instant::now(), mates.iter().map(|link| link.key).collect());
-        let others = Vec::from_iter(others.into_iter().filter(|link| link.peer.is_some()));
+        others.retain(|link| link.peer.is_some() && !network.is_side_link(link.link));
         let has_sent_all = || others.iter().all(|link| link.queued_bytes < MAX_PACKET_BYTES as u64);
         let contact = match others.is_empty() {
             true if network.has_way_out() => Contact::ThroughAMate,
@@ -151,7 +162,17 @@ impl Billing {
         };
         self.bill.follow(clock.now(), clock.wall(), contact);
         self.is_listed_metered = network.is_metered();
-        self.can_declare = contact != Contact::None && network.has_quorum();
+        let roster = peer.ledger().map(|ledger| ledger.roster());
+        let me = roster.and_then(|roster| roster.by_key(&self.key));
+        if let Some((roster, me)) = roster.zip(me) {
+            let here = roster.members().filter(|it| it.profile.site == me.profile.site);
+            self.listed_revision = here.map(|it| it.profile.rules_revision).max().unwrap_or(0);
+        }
+        self.errand = if me.is_none() && self.may_call_to_join {
+            Some(Errand::Joining)
+        } else {
+            (contact != Contact::None && network.has_quorum() && !self.is_listed_metered).then_some(Errand::Declaring)
+        };
     }
 }
 

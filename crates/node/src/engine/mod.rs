@@ -14,6 +14,7 @@ mod history;
 mod inviting;
 mod pacing;
 mod rationing;
+mod respite;
 mod saturation;
 mod subscribers;
 mod supervisor;
@@ -200,7 +201,7 @@ impl Engine {
         if guesses_address {
             (profile.address, profile.local_address) = settings.addresses_by_guess(None);
         }
-        let billing = Billing::open(folder, settings, &profile.key, &clock);
+        let billing = Billing::open(folder, settings, &directory.contacts, &profile.key, &clock);
         (profile.metered, profile.rules_revision) = billing.declaration();
         wire.transport.set_silent(Instant::now(), billing.silence.is_some());
         let config = Config {

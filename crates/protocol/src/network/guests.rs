@@ -71,7 +71,8 @@ impl Guests {
     }
 
     pub fn note_invitation(&mut self, topology: &Topology, key: Key, invitation: Option<TicketProof>) {
-        if invitation.is_some() && self.kind_of(topology, &key, invitation) == Kind::Invited {
+        // A guest that has been vouched for may have restarted, and be on a new connection.
+        if invitation.is_some() && matches!(self.kind_of(topology, &key, invitation), Kind::Invited | Kind::Trusted) {
             self.note_newcomer(key);
         }
     }

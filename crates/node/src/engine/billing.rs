@@ -8,7 +8,7 @@ use crate::folder::{Contacts, Folder, Settings};
 use crate::transport::Transport;
 use driftline_protocol::api::State;
 use driftline_protocol::identity::Key;
-use driftline_protocol::network::MAX_PACKET_BYTES;
+use driftline_protocol::network::{MAX_PACKET_BYTES, is_side_link};
 use driftline_protocol::{Folders, Inspector};
 use std::time::{Duration, Instant};
 
@@ -150,7 +150,7 @@ impl Billing {
         let (network, links) = (peer.network(), peer.network().links(clock.now()));
         let (mates, mut others): (Vec<_>, Vec<_>) = links.iter().filter(|link| link.alive).partition(|link| link.local);
         self.gossip.set_neighbours(Instant::now(), mates.iter().map(|link| link.key).collect());
-        others.retain(|link| link.peer.is_some() && !network.is_side_link(link.link));
+        others.retain(|link| link.peer.is_some() && !is_side_link(network, link.link));
         let has_sent_all = || others.iter().all(|link| link.queued_bytes < MAX_PACKET_BYTES as u64);
         let contact = match others.is_empty() {
             true if network.has_way_out() => Contact::ThroughAMate,

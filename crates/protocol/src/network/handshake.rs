@@ -8,10 +8,10 @@
 
 use super::event::LinkId;
 use super::guests::Guests;
+use super::links::SideLink;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Offer, site_hash};
 use super::session::Terms;
-use super::side_links::SideLink;
 use super::twins::Twins;
 use super::wire::{Control, EarlyJoin, End, Join, Purpose, SessionId, Welcome};
 use crate::identity::{Key, Profile};

@@ -2,10 +2,10 @@
 //! short array, and looks into a link only when that has come.
 
 use super::event::LinkId;
+use super::offer::FolderHashes;
 use super::overlay::{Advice, News, NewsHeard, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
-use super::side_links::SideLink;
 use super::traffic::Traffic;
 use super::wire::SessionId;
 use crate::identity::{Key, PeerId, PeerSet};
@@ -17,6 +17,15 @@ use std::time::Duration;
 const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 const COUNT_QUEUEING_EVERY: Duration = Duration::from_millis(250);
+
+/// What a link keeps if it is a side link.
+#[derive(Clone, PartialEq)]
+pub struct SideLink {
+    /// Those of the other end.
+    pub folders: FolderHashes,
+    /// This end has opened it, and so decides whether it is still needed.
+    pub is_ours: bool,
+}
 
 /// One neighbour, as the network sees it: a session, and its place in the tree.
 pub struct Link {

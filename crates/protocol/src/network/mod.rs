@@ -48,7 +48,6 @@ pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Bookmark, Credentials, Roster, Tickets, Trail};
-use crate::selection::Selection;
 use crate::time::Time;
 use aside::Aside;
 use lag::Lag;
@@ -56,6 +55,7 @@ use neighbours::Neighbours;
 use session::{Lane, ReadAccess, Reader, TurnLength};
 use shipmates::Shipmates;
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 use upkeep::Upkeep;
@@ -168,21 +168,13 @@ impl Network {
         self.neighbours.is_behind = catch_up != CatchUp::Done;
     }
 
-    /// Whether this peer lacks some folders. It then relays only for its own site.
-    pub fn set_partial(&mut self, is_partial: bool) {
+    /// The `folders` that this peer holds, if it lacks some. It is then a parent only within its site.
+    pub fn set_partial(&mut self, folders: Option<&BTreeSet<String>>) {
+        self.neighbours.topology.folders = offer::FolderHashes::of(folders.into_iter().flatten());
+        let is_partial = folders.is_some();
         if std::mem::replace(&mut self.neighbours.topology.is_partial, is_partial) != is_partial {
             self.neighbours.note_reshaped();
         }
-    }
-
-    /// The folders that this peer holds, by which it chooses its side links.
-    pub fn set_folders(&mut self, held: &Selection) {
-        self.neighbours.topology.folders = offer::FolderHashes::of(held.folders().into_iter().flatten());
-    }
-
-    /// Whether it joins two sites that hold only some folders, outside the tree.
-    pub fn is_side_link(&self, link: LinkId) -> bool {
-        self.neighbours.links.get(link).is_some_and(|link| link.side.is_some())
     }
 
     /// Stands aside for the shipmates at the end of these links, whose folders this peer cannot join. With none, it ceases to.
@@ -604,4 +596,9 @@ pub(crate) fn shun(network: &mut Network, now: Time, keys: Vec<Key>) {
 /// From now on, counts that part of each routed message that leaves the site.
 pub(crate) fn count_signatures(network: &mut Network, measure: fn(&[u8]) -> usize) {
     network.neighbours.signature_bytes = Some(measure);
+}
+
+/// Whether it joins two sites that hold only some folders, outside the tree.
+pub fn is_side_link(network: &Network, link: LinkId) -> bool {
+    network.neighbours.links.get(link).is_some_and(|link| link.side.is_some())
 }

@@ -4,11 +4,10 @@
 //! for it, and the [`Branch`] is worked out again before it is next used. Which links to have is decided above.
 
 use super::event::{Event, LinkId};
-use super::links::{Link, Links};
+use super::links::{Link, Links, SideLink};
 use super::overlay::{Advice, Branch, NewsHeard, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
-use super::side_links::SideLink;
 use super::traffic::Traffic;
 use super::unanswered::Unanswered;
 use super::wire::{Control, OVERHEAD_BYTES};

@@ -22,15 +22,6 @@ const ENDS_AFTER_SILENCE: Duration = Duration::from_secs(120);
 const MAX_CANDIDATES: usize = 8;
 const MAX_OPENED: usize = 16;
 
-/// What a link keeps if it is a side link.
-#[derive(Clone, PartialEq)]
-pub struct SideLink {
-    /// Those of the other end.
-    pub folders: FolderHashes,
-    /// This end has opened it, and so decides whether it is still needed.
-    pub is_ours: bool,
-}
-
 #[derive(Default)]
 pub struct SideLinks {
     candidates: Vec<Candidate>,

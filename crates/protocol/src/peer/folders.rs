@@ -46,7 +46,6 @@ pub(super) fn choose(peer: &mut Peer, folders: Selection) {
         set_own(&mut peer.folders, &mut peer.env.store, chosen.clone());
     }
     peer.config.folders = folders;
-    peer.network.set_folders(peer.replica.documents.holding.selection());
     review_relaying(peer);
     review_profile(peer);
 }
@@ -180,7 +179,8 @@ pub(super) fn hold_the_rest_empty(peer: &mut Peer) {
 /// admit a peer that has the rest.
 fn review_relaying(peer: &mut Peer) {
     let documents = &peer.replica.documents;
-    peer.network.set_partial(!documents.holding.selection().is_all() && !is_voter(peer, documents.me()));
+    let folders = documents.holding.selection().folders().filter(|_| !is_voter(peer, documents.me()));
+    peer.network.set_partial(folders);
 }
 
 fn review_profile(peer: &mut Peer) {
@@ -326,7 +326,6 @@ fn drop_all_but(peer: &mut Peer, kept: &Selection) {
 /// Whatever a neighbour has said or assumed was about other folders, so every link begins again.
 fn note_change(peer: &mut Peer) {
     folders::seek(&mut peer.replica.documents, &peer.folders.wanted);
-    peer.network.set_folders(peer.replica.documents.holding.selection());
     review_relaying(peer);
     for id in Vec::from_iter(peer.links.iter().map(Link::id).filter(|_| Rule::Resubscribe.holds())) {
         peer.network.leave_link(peer.env.now, id, Duration::ZERO);

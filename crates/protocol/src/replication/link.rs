@@ -22,7 +22,7 @@ use crate::change::{DocId, Index};
 use crate::documents::Sample;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Bookmark, TableCoder};
-use crate::network::{Channel, LinkId, Network};
+use crate::network::{Channel, LinkId, Network, is_side_link};
 use crate::time::Time;
 use crate::wait::Cause;
 use driftline_text::{Span, Version};
@@ -178,7 +178,7 @@ impl Link {
             && !self.has_not_read_of_us()
             && network.is_alive(self.id())
             // Side links can form a ring, round which a word would come back to its giver.
-            && !network.is_side_link(self.id());
+            && !is_side_link(network, self.id());
         is_heard.then_some(&self.intake.freshness)
     }
 

@@ -5,6 +5,7 @@ use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Collided, Filing, Rejection, State};
 use driftline_protocol::naming::pinned;
+use driftline_protocol::network::is_side_link;
 use driftline_protocol::time::Time;
 use driftline_protocol::{Folders, Inspector};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -291,7 +292,7 @@ fn two_camps_exchange_their_folder_with_no_full_peer() {
 
 fn side_links(fleet: &mut Fleet) -> usize {
     let ends = |it: &mut Inspector| {
-        it.network().links(Time::default()).iter().filter(|link| it.network().is_side_link(link.link)).count()
+        it.network().links(Time::default()).iter().filter(|link| is_side_link(it.network(), link.link)).count()
     };
     fleet.peers().filter_map(|peer| fleet.inspect(peer, ends)).sum::<usize>() / 2
 }

@@ -1,6 +1,6 @@
 # Changed checks since 286ce816
 
-By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 0194ee99.
+By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 45b821b1.
 
 ## Wrongly weaker
 
@@ -19,6 +19,9 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | `known_issue_a_voter_that_wrecks_every_election_is_not_revoked` has gone | No. Its input, a revocation alone, still fails. | Its successor also gives `restore-council`, and demands success only then. |
 | [A ship names no unproven newcomer](strangers-are-rationed.md) | No. It is the cost of a fix. | A ship's `status` that does not say why nothing passes. |
 | `a_box_can_be_unticked_after_a_colleagues_entry` | No. It was new, and that part of its fix was undone for undoing a correction. | A needless conflict. The text is exact, and the entry still may not double. |
+| [Two waits in the bill's tests](the-bills-tests-under-load.md) | Yes: both raced. | A few probes from the hub, and a late end of metering. |
+| `a_correction_in_text_that_was_put_back_is_no_conflict` | It was an expected failure, which looked once the fleet had settled. | It now waits, so a false conflict passes if it goes by itself later. |
+| `two_camps_exchange_their_folder_with_no_full_peer` | It was an expected failure, with 15 s for an edit. | 30 s, also on links that are not metered. The test of unlike folders still demands 15. |
 
 ## The two [that were wrongly weaker](since-df0ec23d.md)
 
@@ -40,8 +43,11 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | `a_stale_save_beside_a_copy_is_no_rotation` | The same text, after a second look. It now always meets the open file that it had met by chance. |
 | [Three reverts](reverts-refusals-and-successors.md) | As exact, with a line that used to be lost. |
 | Random write-offs | Each seed first plays its old story, draw for draw, and then one with readers. |
-| Expected failures that are now plain tests | They demand the right result on the same input. |
+| Other expected failures that are now plain tests | They demand the right result on the same input. |
 | The layers of the protocol | `retyped` has moved down a layer. There is still no circle. |
 | `it_takes_two_voters_clocks_to_end_a_ticket` | It went with its fix, which was undone. The bug has an expected failure. |
 | [Four tests of strangers](strangers-are-rationed.md), and set-ups that are now shared with new expected failures | Their inputs, limits and demands are the same. |
 | Undo beside a colleague's typing | Stricter: the text must also outlast four series of redos. |
+| The simulator's judge of waits | Stricter. No lack of contact excuses an edit that is missing within one side of a partition. |
+| `known_issue_a_few_invented_words_stay_unmarked` has another seed | The old seed is mended, and is kept in a plain test. |
+| The planted patches | Only their context has changed. |

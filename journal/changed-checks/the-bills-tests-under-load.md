@@ -12,3 +12,11 @@ The test now waits until both counts are within 3% of what the relay has carried
 `a_newcomer_with_a_ticket_from_ashore_hears_of_its_sites_pause` had failed once, and left no log. It passed 56 runs on one or two cores. It makes that same watch, which is our guess.
 
 `a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` failed in one run of 24. It asked the laptop as soon as the hub was at rest. It now waits for the laptop's word. With its bug, that never comes.
+
+## Second reader's verdict
+
+Read, and not run.
+
+- **The count: stricter.** The old least numbers stay, and both laptops must now agree with the relay.
+- **The watch: as strict for the hut, and weaker for the hub, with a reason.** The old one forbade probes that the manual allows. The hub may now send up to 2,000 bytes before its four silent seconds. One that keeps its link alive still fails, but nothing here holds its probes to their two minutes.
+- **The lifted rule: weaker, and right.** The hub's rest says nothing of what the laptop has read. A site that stays metered while its gateway is shut still fails. One that takes up to 40 minutes of the peers' time passes.

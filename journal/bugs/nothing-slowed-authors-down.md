@@ -14,4 +14,4 @@
 
 **Cost.** One overloaded member slows everyone's saves. A program that sends ahead on a socket can get `busy`. There is one more message on the wire.
 
-**Left.** That scenario now keeps its multiple under 2, but delays still reach two minutes, and its last run had not finished cleaning up at the end. Edits are counted and not weighed, so a few huge ones each second are not slowed. `headroom` on 600 peers has not been run again.
+**Left.** That scenario now keeps its multiple under 2, but delays still reach two minutes, and one run of two had not finished cleaning up at the end. Edits are counted and not weighed, so a few huge ones each second are not slowed. `headroom` on 600 peers has not been run again.

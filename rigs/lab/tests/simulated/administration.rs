@@ -417,3 +417,16 @@ fn a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there() {
     assert_eq!(fresh(&mut fleet), [true; 4]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+#[should_panic(expected = "markers are left")]
+fn known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run() {
+    let (mut fleet, [voter, ship]) = with_voters([0, 1], &[0]);
+    let copy = fleet.backup(ship);
+    fleet.start_twin(ship, &copy);
+    fleet.run_for(LONG_WAIT);
+    fleet.append(voter, " floe");
+    fleet.delete(voter, " floe");
+    fleet.run_for(6 * LONG_WAIT);
+    assert_eq!(fleet.markers(voter), 0, "markers are left");
+}

@@ -75,6 +75,19 @@ fn opening_or_reading_a_document_brings_what_was_held_back_before_it_is_called_f
 }
 
 #[test]
+#[should_panic(expected = "the second read is old")]
+fn known_issue_a_read_just_after_a_packet_fetches_what_is_held_back() {
+    let mut fleet = fleet();
+    fleet.run_to_the_moment(|fleet| !is_fresh(fleet, LAPTOP));
+    fleet.run_to_the_moment(|fleet| is_fresh(fleet, LAPTOP));
+    fleet.append(SHORE, " Wind 40 kn.");
+    fleet.run_for(Duration::from_secs(1));
+    fleet.text(LAPTOP);
+    fleet.run_for(Duration::from_secs(2));
+    assert!(has_all_that_the_shore_has(&mut fleet, LAPTOP), "the second read is old");
+}
+
+#[test]
 fn it_neither_votes_nor_relays_though_its_link_is_the_fastest() {
     let plan = Plan { metered_sites: vec![0], ..Plan::new(&[0, 0, 3, 4, 5], "Day 1.") };
     let mut fleet = Fleet::new(plan);

@@ -1,0 +1,9 @@
+# While two copies of one folder run, cleanup waits
+
+- Class: promise
+- State: open
+- Found by: the fix of [a copy that acknowledged for its original](copy-acknowledged-for-its-original.md), as its cost
+- Cases: none
+- Test: `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` in `rigs/lab/tests/simulated/administration.rs`, which is expected to fail
+
+**Cause.** A member has one row, and neither copy can promise that the other has seen a checkpoint. Nothing has been tried.

@@ -275,12 +275,12 @@ fn a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_a
 
 #[test]
 fn two_camps_exchange_their_folder_with_no_full_peer() {
-    for metered_sites in [vec![], vec![1, 2]] {
+    for (metered_sites, limit) in [(vec![], MINUTE / 4), (vec![1, 2], MINUTE / 2)] {
         let mut fleet = fleet_of(Plan { metered_sites, ..Plan::new(&[0, 1, 1, 2, 2], "") }, &[1, 2, 3, 4]);
         fleet.isolate(&[BASE]);
         fleet.run_for(5 * MINUTE);
         for (from, to) in [(1, 3), (3, 1), (2, 4), (4, 2)] {
-            assert_passes_within(MINUTE / 2, &mut fleet, ICE, from, to);
+            assert_passes_within(limit, &mut fleet, ICE, from, to);
         }
         assert_eq!(fleet.inspect(1, |it| it.network().contact().len()), Some(2));
         fleet.heal();

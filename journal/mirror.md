@@ -29,7 +29,9 @@ These saves did not go in as they were:
 | The old guess, which only told its standard error | 0 of 360 | 7 of 360 |
 | Versions, where any line typed in the folder may be deleted | 9 of 1,200 | not counted |
 | Versions, where such a line needs evidence too | 25 of 1,200 | 58 of 1,200 |
-| **And a colleague's line needs a trace, and a rewording must be nearer** | 30 of 1,200 | 93 of 1,200 |
+| And a colleague's line needs a trace, and a rewording must be nearer | 30 of 1,200 | 93 of 1,200 |
+| And an old line outweighs one new one, and comes back only marked | 30 of 1,200 | 96 of 1,200 |
+| **And a line that an editor has moved stays the same line** | 28 of 1,200 | 93 of 1,200 |
 
 The second row let one local editor delete another's new line, so it was given up. A lone writer now gets a conflict on deleting the only new line of the last save while changing something else: a second editor leaves the very same bytes.
 To demand full proof there would make one of every reworded line and every undo. So those count as evidence, though they are none, and [the random days](../docs/files-internals.md#random-days) excuse them.

@@ -13,5 +13,5 @@
 **Fix.** On Linux, `files/writes.rs` learns from inotify whether a file was closed and written to again. If it was, or no mirror was running, or it is still open or has a hard link, its new lines prove nothing.
 Those at its end do not count as typed either, so no undo takes them.
 
-**Cost.** One watch for each folder. To delete such a line is a conflict, until a later save has added one. A base can have a new kind of line, for which an older build refuses it.
+**Cost.** One watch for each folder. To delete such a line is a conflict, until a later save has added one, and for a lone line at the end for good. A base can have a new kind of line, for which an older build refuses it.
 Other systems are as before. A new folder is not watched for its first quarter of a second. To distrust all that it has then would make conflicts after each `cp -r`, so there a line is proof of those above it.

@@ -17,16 +17,17 @@
 | A save that only added, at the moment of an update, went to a kept file and was doubled by the next. | It is swapped back. |
 | A kill or a full disk left half a base, a base with no file, a mark of an export with no base, or a second file. | Each step is whole, or is noticed by the next look. |
 | A path that was vacated after a stopped import forgot that save. | It keeps the proposed versions. |
+| [Several writes passed for one save](append-passed-for-part-of-a-save.md). So did the lines of a save that was taken back or removed before its import. | They prove nothing. |
+| [A file with the start of its document had no base](file-with-no-base-was-left-to-the-export.md). | It gets one. |
+| A save that still had a line which a later one had deleted passed for that one's successor. | Only an exact undo does. Nor is a single new line proof against such an old one. |
+| A save replaced "the whole file" though that had others' lines by then. | It must be the last version. |
+| A change that was repeated on an older text brought a line back unmarked. | Only a line that recurs comes back unmarked. |
+| A colleague's blank line was taken for one beside it that had been typed here. | Neither goes without proof. |
 
-**Left.** About one fresh seed in 1,500 still fails. These were read, and not mended:
+**Left.** If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: seed 7000399, and `known_issue_a_line_that_two_editors_type_is_no_proof`.
+One person who types two lines, saves, and deletes one, saves the very same bytes. The random days no longer excuse that.
 
-| Seeds | What happens |
-|---|---|
-| 5001680, 5014776 | A line is appended between a save and its import, and the editor's next save deletes it: `known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next`. |
-| 5010271, 5010355, 5011197 | One editor's save, or a checkout, takes a line that another save here had typed. |
-| 5008036, 5011648, 5011952 | A change that is repeated on an older text brings an old line in, with no conflict. |
-| 5001524 | After a full disk a file is no longer updated, and is named. Not traced. |
-| 5008570 | A saved line reaches no document. Not traced. |
+Seed 7014799 fails by a fault of the check. An editor saves a line just before its file follows a rename, and again afterwards, so two documents rightly get it.
 
-If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: `known_issue_a_line_that_two_editors_type_is_no_proof`.
-One person who types two lines, saves, and deletes one, saves the very same bytes. The random days excuse that.
+**Why some excuses stay.** Each is a pair of stories with the same writes. In one, a lone writer rewrites a line twice, undoes a save or replaces a file. In the other, a second editor does the last step.
+To keep the line in the second story is to make a conflict of the first, which is daily use. Counting reads by inotify was considered and not built: after one `grep` it would take every lone writer for two.

@@ -12,9 +12,9 @@ Three are wider, each after a failure. All concern only lines that were typed in
 
 | Now excused | Why |
 |---|---|
-| A change that is repeated on a commit may take what the checkout of that commit may. | It is a checkout and a save. The excuse that is gone had covered most of this. |
-| A rewording that no document has had may replace another rewording of that line (seed 6000623). | Its editor had loaded a save that was overwritten before its import. It reads as a second correction. |
-| A typed blank line may go though the save has another blank line (seeds 5011197, 5016868). | That one belonged to another document's text, which was not let in. |
+| A change that is repeated on a commit may take what a checkout of the resulting text may. | It is a checkout and a save. The excuse that is gone had covered most of this. |
+| A rewording that its editor had loaded, and that no document has had, may replace another rewording of that line (seed 6000623). | Its editor had loaded a save that was overwritten before its import. It reads as a second correction. |
+| A typed blank line may go though the save has another blank line, if it has a line of another document too (seeds 5011197, 5016868). | That one belonged to another document's text, which was not let in. |
 
 `known_issue_a_line_that_is_appended_just_after_a_save_outlasts_the_next` is mended, and its seed is among `days_that_once_went_wrong_go_well`.
 `a_stale_save_beside_a_copy_is_no_rotation` now runs with the logger's file open, too.

@@ -187,7 +187,7 @@ impl Watch {
                     was_found,
                     was_gone,
                     unfinished_since,
-                    has_missed_a_save: file.has_missed_a_save,
+                    has_missed_a_save: file.has_missed_a_save || stamp.is_none() && !file.is_imported,
                     ..File::default()
                 };
             }
@@ -240,8 +240,9 @@ impl Watch {
             if let Some(outcome) = import.await.with_context(|| format!("cannot import {}", path.display())).transpose()
                 && file.tell(outcome)
             {
+                // A file that is begun anew is not from that editor.
+                file.has_missed_a_save &= file.was_gone;
                 (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire, false);
-                file.has_missed_a_save = false;
                 file.unfinished_since.take_if(|_| is_whole || file.restless > 0);
             }
         };

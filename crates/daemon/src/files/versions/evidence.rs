@@ -80,6 +80,11 @@ impl Versions {
         let is_the_end_of_a_log =
             saved.len() > 1 && loaded.pairs.len() == file.count() && loaded.pairs.iter().all(is_a_row);
         let only_moved = self.only_moved_since(surely_had);
+        let has_a_colleagues_twin = |line: usize| {
+            let near = loaded.lines[line.saturating_sub(1)..].iter().take(3).map(|&at| self.entries[at]);
+            near.filter(Entry::is_a_colleagues)
+                .any(|it| it.born > surely_had && it.hash == self.entries[loaded.lines[line]].hash)
+        };
         let stand_ins = self.stand_ins(&saved, surely_had);
         let (has_a_companion, corrected) =
             (self.with_a_companion(loaded, file), self.corrected(loaded, &present, file));
@@ -104,7 +109,8 @@ impl Versions {
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
                     Source::Typed | Source::TypedFirst => {
-                        let is_taken_back = loaded.is_undo || is_replaced_whole || text.is_blank();
+                        let is_taken_back =
+                            loaded.is_undo || is_replaced_whole || text.is_blank() && !has_a_colleagues_twin(line);
                         let has_another_value =
                             || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
                         let is_replaced =
@@ -121,7 +127,7 @@ impl Versions {
                             || has_a_rival
                             || is_reworded()
                     }
-                    Source::TypedOrAppended => all[line] || is_reworded(),
+                    Source::TypedOrAppended => all[line] && has_a_companion[line] || is_reworded(),
                     Source::Moved => {
                         all[line] && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line)
                     }

@@ -189,8 +189,10 @@ impl Versions {
     pub fn line_by_line(mut self) -> Versions {
         let save = self.last;
         let start = self.entries.iter().rposition(|it| it.born != save).map_or(0, |at| at + 1);
-        for (entry, born) in self.entries[start..].iter_mut().zip(save..) {
+        let mut born = save;
+        for entry in &mut self.entries[start..] {
             (entry.born, self.last) = (born, born);
+            born += u32::from(entry.source == Source::TypedFirst);
         }
         self
     }
@@ -211,7 +213,8 @@ impl Versions {
         };
         let others = HashSet::<_>::from_iter(self.entries.iter().enumerate().filter(is_another_s).map(|it| it.1.hash));
         // A script that replaces the whole file again and again appends nothing.
-        let own_end = loaded.pairs.last().map_or(loaded.lines.len().max(1), |&(_, line)| line + 1);
+        let replaced = loaded.lines.iter().filter(|&&at| self.entries[at].is_deleted).count();
+        let own_end = loaded.pairs.last().map_or(replaced.max(1), |&(_, line)| line + 1);
         let source = |line| match is_first(line) {
             true if !may_be_several => Source::TypedFirst,
             true if line >= own_end => Source::TypedOrAppended,

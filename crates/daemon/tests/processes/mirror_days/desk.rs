@@ -123,7 +123,10 @@ impl Desk {
             self.judge.revived.insert(line.into());
         }
         self.story.push(format!("editor {editor} repeats the last change on the commit"));
-        self.judge.checked_out(&name, &old, &self.read(&name).unwrap_or_default());
+        let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
+        if text != old && !text.trim().is_empty() {
+            self.judge.checked_out(&name, &text, &self.read(&name).unwrap_or_default());
+        }
         self.save_lines(editor, Buffer { name, text: old.clone() }, &lines, true);
     }
 

@@ -115,8 +115,12 @@ impl Judge {
         }
     }
 
-    fn close_gaps(&mut self, present: &[String]) {
-        present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), ""));
+    fn close_gaps(&mut self, present: &[String; 2], new: &str) {
+        // The blank lines of another document's text stand for none of this one's.
+        let own = self.documents.iter().find(|it| it.1.text == present[1]).map(|it| it.0);
+        let mut homes = new.lines().filter(|line| !COMMON.contains(line)).filter_map(|line| self.homes.get(line));
+        let new = if homes.any(|homes| own.is_none_or(|it| !homes.contains(it))) { "" } else { new };
+        present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), new));
     }
 
     /// What a file and its document have at present. If it has none, one may yet come back from the trash.
@@ -132,7 +136,7 @@ impl Judge {
         self.revive(new);
         let present = self.present(name, on_disk);
         present.iter().for_each(|text| self.excuse(text, new));
-        self.close_gaps(&present);
+        self.close_gaps(&present, new);
         for line in new.lines().filter(|line| present.iter().any(|text| count(text, line) < count(new, line))) {
             self.typed(line);
         }
@@ -158,14 +162,16 @@ impl Judge {
         }
         // A stale save's blank line comes back as if it were typed.
         (count(on_disk, "")..count(old, "").min(count(new, ""))).for_each(|_| self.typed(""));
-        self.close_gaps(&present);
+        self.close_gaps(&present, new);
         for (gone, typed) in present.iter().flat_map(|text| stretches(text, new)).filter(|it| !it.1.is_empty()) {
             // They stand where a line stood that this editor has deleted, perhaps in an earlier save.
             let replaced = self
                 .heirs
                 .iter()
                 .filter(|it| !is.contains(&**it.0) && (COMMON.contains(&&**it.0) || self.deleted.get(it.0) > Some(&0)));
-            let rewords = |old: &String, new: &String| !self.homes.contains_key(new) && old.get(..13) == new.get(..13);
+            let rewords = |old: &String, new: &String| {
+                was.contains(&**new) && !self.homes.contains_key(new) && old.get(..13) == new.get(..13)
+            };
             let reworded = gone.iter().filter(|old| old.len() > 13 && typed.iter().any(|new| rewords(old, new)));
             let heirs = replaced.flat_map(|it| it.1).filter(|&line| gone.contains(line)).chain(reworded);
             self.excuse(&String::from_iter(BTreeSet::from_iter(heirs).iter().flat_map(|it| [it, "\n"])), new);

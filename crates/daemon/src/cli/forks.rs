@@ -59,6 +59,9 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
         say(harmless(&fault))?;
     }
     say(format!("Brought home {}.", count(edits, "edit")))?;
+    if no_deletes {
+        say(format!("Keep {shown}: text that was both written and deleted on that side is only in its history."))?;
+    }
     ensure!(faults == 0, "keep that folder, for {}; {advice}", count(faults, "document"));
     Ok(())
 }

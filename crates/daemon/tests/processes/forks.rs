@@ -54,6 +54,18 @@ async fn known_issue_a_rename_on_the_abandoned_side_is_only_named() {
 }
 
 #[tokio::test]
+async fn without_deletes_it_says_where_text_is_that_a_thief_has_wiped() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    replace(&bo, "End.", "End. Depot at 45 km.").await;
+    replace(&bo, " End. Depot at 45 km.", "").await;
+    [&mut bo, &mut cy].into_iter().for_each(Station::stop);
+    ada.start().await;
+    let said = ada.says(&format!("{} --no-deletes", bring_home(&bo)));
+    assert!(said.contains("only in its history"), "{said}");
+    assert_eq!(ada.read("log").await.unwrap().text, "Wind 40. Fuel low. End.");
+}
+
+#[tokio::test]
 async fn an_older_folder_after_a_newer_one_brings_no_deleted_text_back() {
     let [mut ada, mut bo, mut cy] = forked().await;
     replace(&bo, "End.", "End. Open the bypass.").await;

@@ -9,4 +9,6 @@
 **How it showed.** The cases of [a return that took gigabytes](return-takes-gigabytes.md) and of [a quadratic catch-up](delta-over-holes-is-quadratic.md) timed out. At df0ec23d both were stopped after 15 minutes again.
 That machine had a load of 130 to 260 on 32 cores, so it proves no fault.
 
-**Cause.** Neither gets past its set-up, in which a ship with no link saves 300,000 or 400,000 appends. [Each takes longer than the last.](appends-at-sea-grow-slower.md) Until that is mended, only unit tests show that those two bugs are still mended.
+**Cause.** Neither gets past its set-up, in which a ship with no link saves 300,000 or 400,000 appends. Half have no line end, and [each of those takes longer than the last](appends-at-sea-grow-slower.md).
+
+**Tried.** A copy of both cases that ends each of those with a line end holds, in four minutes together. So the two bugs have not come back. The cases keep their workload.

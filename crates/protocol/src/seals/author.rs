@@ -184,7 +184,10 @@ impl Author {
             pending.catch_up(documents, doc);
             look_at(env, documents, doc, |text| pending.follow(text, now, false))?;
         }
-        let read = self.published.entry(doc).or_default();
+        let read = self.published.entry(doc).or_insert_with(|| {
+            env.counts.bump("seals read anew");
+            Published::default()
+        });
         read.refresh(env, documents, doc);
         let changed = Changed::by(&patches.splices);
         let sketch = match read.seals.len() > FEW_PUBLISHED {
@@ -382,7 +385,8 @@ impl Author {
             self.pass.next_due = self.pass.rests_until;
         } else {
             self.pending.retain(|&doc, pending| advance(doc, pending, editor));
-            self.published.retain(|doc, _| self.pending.contains_key(doc));
+            // The edits of one turn share a reading, though a late seal is pending only until the next edit.
+            self.published.retain(|doc, _| is_before_an_edit || self.pending.contains_key(doc));
             let rests_until = now + REST_FOR_EACH_DOCUMENT * self.pending.len() as u32;
             let next_due = if situation.is_some() { self.first_due().max(rests_until) } else { now };
             self.pass = Pass { situation, at: now, rests_until, next_due };

@@ -174,3 +174,19 @@ fn probes_for_lost_neighbours_leave_a_thin_uplink_room_for_the_one_that_is_left(
     fleet.run_for(Duration::from_secs(120));
     assert!(fleet.text(SHIP).contains(" Alone."));
 }
+
+#[test]
+fn a_burst_of_appends_at_sea_reads_the_documents_seals_once() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "Day 1.\n");
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship]);
+    fleet.run_for(Duration::from_secs(3600));
+    fleet.append(ship, "35 kn\n");
+    let before = fleet.counts()["seals read anew"];
+    for _ in 0..100 {
+        fleet.send_append(ship, "40 kn\n");
+    }
+    fleet.run_for(Duration::from_secs(10));
+    assert_eq!(fleet.text(ship).lines().count(), 102);
+    assert!(fleet.counts()["seals read anew"] <= before + 1);
+}

@@ -38,6 +38,8 @@ struct Plan {
     retyped: Retyped,
     /// The ids that only the other side has had.
     theirs: Version,
+    /// Those of them that it no longer shows may have gone by an emptying, or with a passage that is held back.
+    are_deletes_in_doubt: bool,
 }
 
 /// `ids` in order, each part with whether it is among the `known`.
@@ -161,9 +163,12 @@ fn plan(
     steps.sort_by_key(|step| step.position);
     let reached = Version::from_iter(last_ids(ours).map(|last| Span::new(last.stream, 0..last.counter + 1)));
     hold_back(&mut steps, ours, &runs, copy, is_changed_here, &doubtful.intersection(&reached));
+    // With no text here, an emptying there makes no step.
+    let are_deletes_in_doubt =
+        steps.iter().any(|step| step.what.is_held_back) || copy.was_filed && (ours.is_empty() || copy.text.is_empty());
     // This side's trash stands, and the answer says so.
     steps.retain(|step| !(step.what.is_held_back && copy.is_trashed && copy.text.is_empty()));
-    Ok(Plan { steps, retyped, theirs })
+    Ok(Plan { steps, retyped, theirs, are_deletes_in_doubt })
 }
 
 /// Whether [`bring_home`] would change anything.
@@ -186,7 +191,7 @@ pub fn bring_home(
     copy: &AbandonedCopy,
     ledger: &Ledger,
 ) -> Result<Vec<Brought>, Rejection> {
-    let Plan { steps, mut retyped, theirs } = plan(env, documents, [doc, notes], copy, ledger)?;
+    let Plan { steps, mut retyped, theirs, are_deletes_in_doubt } = plan(env, documents, [doc, notes], copy, ledger)?;
     let mut void = Version::default();
     // From the right, so that no change shifts the next.
     let result =
@@ -202,7 +207,9 @@ pub fn bring_home(
             steps.iter().filter(|step| step.what.is_held_back).flat_map(|step| step.old_ids.iter().copied());
         let done = theirs.without(&Vec::from_iter(held_back).into());
         retyped.note_done(&done);
-        void.merge(&done);
+        if !are_deletes_in_doubt {
+            void.merge(&done);
+        }
     }
     // A member that is away may carry the same text under its old ids, and that which the other side has deleted since.
     let void = void.without(&documents.shown_ids(doc));

@@ -2,7 +2,7 @@
 
 use crate::dropping::{CAMP, NEWCOMER, restore, restored_by_a_camp};
 use crate::folders::{self, ICE, text};
-use crate::names::write;
+use crate::names::{trash, write};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_text::Splice;
@@ -93,4 +93,30 @@ fn text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home() {
     fleet.start(folders::BASE);
     fleet.bring_home(folders::BASE, NEWCOMER);
     assert_eq!([ICE, "stores/fuel"].map(|doc| text(&mut fleet, NEWCOMER, doc).unwrap()), ["3 m, blue", "9 drums"]);
+}
+
+#[test]
+fn an_absent_members_text_outlasts_an_emptying_or_a_retyping_that_is_held_back() {
+    for anew in ["", "Check the pump daily. Ice."] {
+        let (mut fleet, _) = Fleet::with_text([0, 1, 1, 2], "Check the pump daily.");
+        fleet.seat(BASE, &[BASE]);
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.append(MATE, " Ice.");
+        fleet.settle();
+        fleet.stop(MATE);
+        fleet.delete(SHIP, "Check the pump daily. Ice.");
+        if anew.is_empty() {
+            trash(&mut fleet, SHIP, Fleet::LOG)
+        } else {
+            fleet.append(SHIP, anew)
+        }
+        fleet.insert_after(BASE, "the ", "bilge ");
+        fleet.agree(BASE, Order::Retire(vec![SHIP]));
+        fleet.settle();
+        fleet.bring_home(SHIP, BASE);
+        fleet.start(MATE);
+        fleet.heal();
+        fleet.run_for(HOUR);
+        assert_eq!([BASE, MATE].map(|peer| fleet.text(peer)), ["Check the bilge pump daily. Ice."; 2], "{anew}");
+    }
 }

@@ -35,6 +35,9 @@ When every key that took over an unconfirmed seal was late, `small-and-busy` pub
 It also draws undo, removals, metered links, and several changes by each author with restarts between them. Of 20,000 seeds from 849747411, 12 fail, and each has more than one change by some author:
 six sides that nobody had, one that lacks a word, four deleted words that are back unmarked, and one unmarked line. 2,502 of its 7,948 good merges show a conflict.
 
+After [those](bugs/settling-deletes-shared-text.md) [causes](bugs/a-restore-undid-a-delete-made-at-sea.md) were mended, 7 of 20,000 fresh seeds from 634000000 fail. So the aim of none is missed.
+In 2,000 seeds from 523000000, 687 of 2,284 good merges show a conflict, which is the same share as before.
+
 ## Real merges
 
 `rigs/merges.py` on real peers, all in contact. `rigs/release_merges.py` made the merges from source releases: a maintenance release and the next major one, or the releases before and after a base.
@@ -54,7 +57,23 @@ six sides that nobody had, one that lacks a word, four deleted words that are ba
 | | Two imports apart | 5 of 8 | 0 of 41 |
 | | An import after an edit | 4 of 6 | 0 of 41 |
 
-**That misses the aim of 99%**, and keeps within 6%. Ten misses of the second set had a conflict of no width at the end of a line. It now takes in the space before it, which makes 219 of 221.
+That missed the aim of 99%, and kept within 6%. Ten misses of the second set had a conflict of no width at the end of a line. It now takes in the space before it, which makes 219 of 221.
 
 Four misses of the first set were read, and are sound merges (model-labelled): each side added a common line such as `else:` in another place, which the rig counts as a repeat where it has no merge to compare with.
 The rig is unchanged. The other misses were not traced, and some have a section twice.
+
+[A rule for repeated sections](bugs/real-merges-can-go-unmarked.md) came next. The first set below is what it was made on. The second was run once, afterwards, and has few good merges.
+
+| Merges | Edits | Garbled, found: before | After | Good, flagged: before | After |
+|---|---|--:|--:|--:|--:|
+| 385: Django 4.2, pytest, Werkzeug, urllib3, this project | Words | 251 of 258 | 258 of 258 | 3 of 89 | 3 of 89 |
+| | Characters | 240 of 247 | 247 of 247 | 4 of 94 | 4 of 94 |
+| | Two imports apart | 229 of 232 | 232 of 232 | 7 of 82 | 8 of 82 |
+| | An import after an edit | 139 of 148 | 150 of 151 | 9 of 138 | 5 of 138 |
+| 67 held out: Sphinx 5, Celery 5.2, Flask 2.2, Django 3.2 | Words | | 65 of 65 | | 0 of 2 |
+| | Characters | | 65 of 65 | | 0 of 2 |
+| | Two imports apart | | 58 of 58 | | 0 of 1 |
+| | An import after an edit | | 31 of 32 | | 0 of 20 |
+
+So 219 of 220 held-out garbled merges are found, and 20 of 428 good ones in both sets are flagged. Two imports apart are over 6% by themselves. In most of those git has a conflict too, or both sides added the same lines.
+While the shore's author is still away, 870 of 888 and 217 of 220 are found.

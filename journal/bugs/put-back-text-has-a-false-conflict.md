@@ -12,4 +12,4 @@
 
 **Fix.** Each author moves its seals over to the new ids, by the notes of `retyped.rs` (`seals/put_back.rs`).
 
-**Cost.** Once a fleet has such notes, an author reads them at each review of its seals. The false conflict shows until that author has had the notes.
+**Cost.** Once a fleet has such notes, an author reads them at each review of its seals. The false conflict shows until that author has had the notes. The test allows ten seconds from then.

@@ -27,4 +27,4 @@ To type anew only the words that stand twice would still leave nothing of "A B" 
 | A rival wrote down an author's side before all of that author's edits had come. | Such a side is partial once its passage has changed. |
 | Lines that an author put among its own added lines, or appended earlier, were in no seal. | A side has all of its author's characters within its reach. |
 
-**What is left.** A merge can scatter one author's line over two conflicts, with the rival's new copy in the first. That author's side of the first is true as far as it goes, but the rest of the line is then only in a side of the second.
+**What is left.** `known_issue_a_side_can_lack_words_after_several_changes_by_both` has the one such seed that we have read among the failures of 20,000 fresh ones. A merge can also scatter one author's line over two conflicts, with the rival's new copy in the first. That author's side of the first is true as far as it goes, but the rest of the line is then only in a side of the second.

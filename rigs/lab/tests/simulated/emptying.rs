@@ -293,7 +293,9 @@ fn a_correction_in_text_that_was_put_back_is_no_conflict() {
     file(&mut fleet, BASE, Filing::Restore { doc: "log".into() });
     fleet.settle();
     assert_eq!(fleet.text(BASE), "Set to 55 psi.\nOpen the bypass.\n");
-    assert!(fleet.run_until(|fleet| fleet.conflicts(BASE).unwrap().is_empty()));
+    // The author's review follows the notes by a second, and its seal must then cross the link.
+    fleet.run_for(std::time::Duration::from_secs(10));
+    assert_eq!(fleet.conflicts(BASE).unwrap().len(), 0);
 }
 
 /// Each is shut until then, and has an hour.

@@ -109,6 +109,14 @@ fn a_section_that_both_add_is_a_conflict_in_another_place_or_with_more() {
 }
 
 #[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_one_line_that_both_add_in_different_places_is_unmarked() {
+    const STEP: &str = "Bleed the air from the suction hose.\n";
+    let findings = edited(&format!("a\nb\nc\n{{|{STEP}}}d\n")).import(&format!("a\n{STEP}b\nc\nd\n")).findings;
+    assert!(findings.iter().any(|it| it.0 == Conflict), "it is unmarked");
+}
+
+#[test]
 fn a_conflict_takes_in_only_the_row_that_both_changed() {
     check("a {1|2}\nb {1|2}\nc {1|2}\n", "a 1\nb 3\nc 1\n", "a 2\nb 2\nb 3\nc 2\n", &[(Conflict, 2)]);
 }

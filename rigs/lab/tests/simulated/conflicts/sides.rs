@@ -167,3 +167,17 @@ fn a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_for
         assert_eq!(shown(&mut fleet, READER).len(), conflicts);
     }
 }
+
+#[test]
+#[should_panic(expected = "a whole side lacks a word")]
+fn known_issue_a_side_can_lack_words_after_several_changes_by_both() {
+    let tally = fuzz::run_crossings(634002497, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+#[should_panic(expected = "a word is back")]
+fn known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes() {
+    let tally = fuzz::run_crossings(634012193, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -35,7 +35,7 @@ When every key that took over an unconfirmed seal was late, `small-and-busy` pub
 It also draws undo, removals, metered links, and several changes by each author with restarts between them. Of 20,000 seeds from 849747411, 12 fail, and each has more than one change by some author:
 six sides that nobody had, one that lacks a word, four deleted words that are back unmarked, and one unmarked line. 2,502 of its 7,948 good merges show a conflict.
 
-After [those](bugs/settling-deletes-shared-text.md) [causes](bugs/a-restore-undid-a-delete-made-at-sea.md) were mended, 7 of 20,000 fresh seeds from 634000000 fail. So the aim of none is missed.
+After [those](bugs/settling-deletes-shared-text.md) [causes](bugs/a-restore-undid-a-delete-made-at-sea.md) were mended, 7 of 20,000 fresh seeds from 634000000 failed, and two later fixes mend two of those. So the aim of none is missed.
 In 2,000 seeds from 523000000, 687 of 2,284 good merges show a conflict, which is the same share as before.
 
 ## Real merges

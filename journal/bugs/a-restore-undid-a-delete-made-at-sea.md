@@ -27,6 +27,7 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 | A seal was mended over a neighbouring line, though its mender had deleted the sealed lines before. | It is not mended. |
 | The deleted line was the last of a section that was pasted anew. | Its deleter objects. |
 | Cleanup had taken the markers, and the paste had been edited since. | Any of its author's notes of replaced lines gives the place. |
+| In a short outage, a key took over the published seal of a paste, and published nothing. | That key is late too. |
 | A returning ship dropped the seal of its delete before the rival had seen it. | It stays once a newer checkpoint has come. |
 
 **What is left.** A delete by keys, right after lines that its author had just added, can still be undone unmarked: `known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes`. It is not traced.

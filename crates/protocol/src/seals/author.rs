@@ -2,7 +2,9 @@
 
 use super::afterwards;
 use super::changed::Changed;
+use super::crossing::A_WORD;
 use super::kept::{OwnWordings, UNCUT};
+use super::passage::Origin;
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::seal::{Demand, Seal};
@@ -240,8 +242,8 @@ impl Author {
             new.extend(checked.into_iter().filter_map(Result::err));
             woken.retain(|old| dormant::wake(text, old, ids).map(|dispute| new.push(dispute)).is_some());
             let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
-            // Amid typing, each late key would make the next one late, and fill a thin link.
-            let is_late = due == now && removed.iter().any(|&at| uncut[at]);
+            // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
+            let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let disputed = add_pending(pending, new, &continued, intent, is_late, [now, due]);
             pending.follow_own(text);
             (removed, disputed, dormant)
@@ -402,6 +404,11 @@ impl Author {
             texts.into_iter().for_each(|text| pending.check_invariants(text));
         }
     }
+}
+
+/// Whether it has put more than a word in the place of other text.
+fn has_pasted_anew(seal: &Seal) -> bool {
+    !seal.demand.only_adds() && seal.passage.runs.iter().any(|run| run.origin == Origin::Pasted && run.ids.len > A_WORD)
 }
 
 fn is_in_a_cut(documents: &Documents, ids: Span) -> bool {

@@ -172,7 +172,9 @@ impl Clash {
         let deleters = near.iter().filter(|seal| !own.contains(seal) && !seal.demand.only_adds());
         let changed = deleters.clone().map(|seal| may_have_deleted(text, seal)).collect();
         let intact = near.iter().filter(|seal| seal.author() != author && !seals.contains(seal));
-        let unseen = Unseen { added, changed, disputed: intact.flat_map(|seal| seal.passage.added()).collect() };
+        let cut_off = own.iter().filter(|seal| seal.passage.right.is_some() && seal.passage.end(text).is_none());
+        let cuts = cut_off.filter_map(|seal| Some(seal.passage.remains(text)?.end)).collect();
+        let unseen = Unseen { added, changed, cuts, disputed: intact.flat_map(|seal| seal.passage.added()).collect() };
         let sequels = Sequels::of(text, author, self.extent.clone(), near);
         let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &sequels));
         let wording = wording::join(text, wordings.collect(), self.extent.clone(), &unseen);

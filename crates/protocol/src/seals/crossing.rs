@@ -5,6 +5,9 @@
 use crate::change::Change;
 use driftline_text::{Edit, Version};
 
+/// In characters.
+pub const A_WORD: u64 = 10;
+
 /// How another's change has met an edit. The later is the worse.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Crossing {
@@ -42,7 +45,6 @@ impl Trace {
 
     /// Whether one of them has deleted more than a word, as no typing does.
     pub fn is_large(&self) -> bool {
-        const A_WORD: u64 = 10;
         self.most_at_once > A_WORD
     }
 

@@ -166,6 +166,8 @@ pub struct Unseen {
     pub added: Version,
     /// Where they may have deleted text.
     pub changed: Vec<Range<usize>>,
+    /// Where they have, right after one of the author's passages. What follows may have been typed next, but further on.
+    pub cuts: BTreeSet<usize>,
     /// What they may have added.
     pub disputed: Version,
 }
@@ -181,8 +183,8 @@ impl Unseen {
         let is_changed = |joint: Range<usize>| self.changed.iter().any(|it| touch(it, &joint));
         let (mut next, mut next_id) = (gap.start, None);
         for &((at, id), _) in &seen {
-            if at >= gap.start && (next, next_id) != (at, Some(id)) && is_changed(next..at)
-                || gap.contains(&at) && self.disputed.contains(id)
+            let is_joined = (next, next_id) == (at, Some(id)) && (at == gap.start || !self.cuts.contains(&at));
+            if at >= gap.start && !is_joined && is_changed(next..at) || gap.contains(&at) && self.disputed.contains(id)
             {
                 return None;
             }

@@ -65,8 +65,8 @@ fn an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line(
 #[test]
 fn several_changes_by_both_leave_true_sides_and_no_undone_delete() {
     let seeds = [
-        594498436, 849747587, 849748455, 849749386, 849750399, 849751550, 849757050, 849760295, 849762155, 849762880,
-        849763467, 849765605, 849766320,
+        311001594, 311002899, 311003878, 594498436, 849747587, 849748455, 849749386, 849750399, 849751550, 849757050,
+        849760295, 849762155, 849762880, 849763467, 849765605, 849766320,
     ];
     for seed in seeds {
         let tally = fuzz::run_crossings(seed, false);

@@ -31,3 +31,7 @@ Both judges were run on seeds 0 to 79 against the `mirror` of b400a554. The old 
 | A rewording | It holds for any new rewording, whatever its editor had loaded. | Only if that editor had a wording that no document has had. |
 
 The repeated change also stands for the same fix in a stale editor, so the days no longer fail one that undoes another editor's saved line. A colleague's line is still never excused.
+
+**The mend, 923d4233: all three now have their strict forms,** and the table of excuses above describes those. It was read.
+The same fix in a stale editor has a directed test, `to_tick_the_box_that_a_colleague_has_ticked_undoes_no_other_editors_correction`.
+A recurring line of a repeated change can count as typed twice, for the checkout and for the save, so one copy too many would pass there.

@@ -1,12 +1,14 @@
 # Changed checks since 286ce816
 
-By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 45b821b1.
+By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 672254e7.
 
-## Wrongly weaker
+## Weaker at first, then mended and read again
 
-| Check | What now passes |
-|---|---|
-| [Three excuses of the random days](random-days-excuse-only-a-second-writer.md) | A typed line that goes though the save has it. The days are stricter in other ways. |
+| Check | What had passed | Now |
+|---|---|---|
+| [Three excuses of the random days](random-days-excuse-only-a-second-writer.md) | A typed line that goes though the save has it | Each is as narrow as its reason. |
+| `two_camps_exchange_their_folder_with_no_full_peer` | 30 s for an edit, where the expected failure had 15 | 15 s, and 30 only in its new metered case. |
+| [A correction in text that was put back](known-issues-of-conflicts.md) | A false conflict that goes at some time | It must be gone ten seconds after rest. |
 
 ## Weaker, with a reason
 
@@ -20,8 +22,7 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | [A ship names no unproven newcomer](strangers-are-rationed.md) | No. It is the cost of a fix. | A ship's `status` that does not say why nothing passes. |
 | `a_box_can_be_unticked_after_a_colleagues_entry` | No. It was new, and that part of its fix was undone for undoing a correction. | A needless conflict. The text is exact, and the entry still may not double. |
 | [Two waits in the bill's tests](the-bills-tests-under-load.md) | Yes: both raced. | A few probes from the hub, and a late end of metering. |
-| `a_correction_in_text_that_was_put_back_is_no_conflict` | It was an expected failure, which looked once the fleet had settled. | It now waits, so a false conflict passes if it goes by itself later. |
-| `two_camps_exchange_their_folder_with_no_full_peer` | It was an expected failure, with 15 s for an edit. | 30 s, also on links that are not metered. The test of unlike folders still demands 15. |
+| [The random days](random-days-excuse-only-a-second-writer.md) | They lose a wide excuse, and gain three narrow ones. Run against an old `mirror`, they caught all that they had caught, and more. | A repeated change that takes another editor's line in the same folder. |
 
 ## The two [that were wrongly weaker](since-df0ec23d.md)
 

@@ -146,7 +146,8 @@ async fn status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_clean
     spare.stop();
     ada.append("2", " two").await.unwrap();
     ada.reaches("it holds up cleanup", |status| status.blockers == ["met"]).await;
-    assert!(ada.says("status").contains("Removing met would free"));
+    // On a busy machine, another member may be late too for a moment.
+    until("it is named", async || ada.says("status").contains("Removing met would free").then_some(())).await;
 }
 
 #[tokio::test]

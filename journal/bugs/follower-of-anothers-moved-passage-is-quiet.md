@@ -13,7 +13,7 @@
 **Fix.** Quiet now needs grounds. When such an edit is made, the peer notes the nearest settled character on each side. At each look the report stays quiet only if, between those two,
 all text is its own or waited with it, and no passage has lost its anchor. After a restart between two looks it no longer knows what waited, and tells.
 
-Both tests are needed. A stranger's text may reach the author only after its last look, while a passage can pass such text and keep its anchor. An edit with no text left stays quiet.
+Both tests are needed. A stranger's text may reach the author only after its last look, while a passage can pass such text and keep its anchor. An edit with no text left stayed quiet, [wrongly](deleted-follower-is-quiet.md).
 
 **Not chosen.** To report every edit that is issued again would remove the mechanism, but gives each bystander a report for each key. To let the judge read the quiet reports would loosen it.
 

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the audits of 0d7b917
 - Cases: `member_forges_acknowledgements`, `member_seizes_the_council`
-- Test: `one_member_can_change_no_part_of_a_signed_ledger`, `nobody_acknowledges_for_another`, `a_relay_can_change_neither_a_message_nor_its_sender_nor_its_receiver`, `a_leader_can_neither_make_markers_go_early_nor_unseat_all_the_others`, `a_thief_that_stalls_the_council_is_revoked_once_the_operator_insists`, `known_issue_a_leader_can_cut_edits_that_no_voter_holds`, `known_issue_two_members_can_forge_the_ledger_though_neither_has_a_seat`
+- Test: `known_issue_a_revocation_alone_does_not_end_a_voter_that_wrecks_every_election`, `one_member_can_change_no_part_of_a_signed_ledger`, `nobody_acknowledges_for_another`, `a_relay_can_change_neither_a_message_nor_its_sender_nor_its_receiver`, `a_leader_can_neither_make_markers_go_early_nor_unseat_all_the_others`, `a_thief_that_stalls_the_council_is_revoked_once_the_operator_insists`, `known_issue_a_leader_can_cut_edits_that_no_voter_holds`, `known_issue_two_members_can_forge_the_ledger_though_neither_has_a_seat`
 
 **How it showed.** A member acknowledged for an absent ship, so that markers went early. In a test, a forged ledger removes the founder as the policy would, and makes its maker the only voter.
 

@@ -171,8 +171,8 @@ impl Reports {
         let evidence = Evidence::gather(store, documents, &self.receipts, doc, &copy, &ids);
 
         let (mut news, mut open, mut settled, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let inserts =
-            cases.iter().filter(|case| !copy.stretches_of(case.change.span()).is_empty()).map(|case| case.ids.0);
+        // One that is deleted again counts too, since others showed it until the delete came.
+        let inserts = cases.iter().filter(|case| case.change.inserts()).map(|case| case.ids.0);
         let (mut astray, mut missing) = (First(self.quiet_without_proof(store, documents, doc, &copy, inserts)), 0);
         for mut case in cases {
             let (span, told) = (case.change.span(), told.get(&case.ids.0.start).copied());

@@ -579,6 +579,16 @@ fn so_is_it_if_text_that_it_had_not_seen_has_come_beside_the_passage() {
 
 #[test]
 fn so_is_it_if_it_typed_inside_anothers_passage_that_has_moved() {
+    follows_anothers_passage(|_, _| {});
+}
+
+/// The fleet shows it at the new place until the delete comes.
+#[test]
+fn so_is_it_though_it_has_deleted_that_again() {
+    follows_anothers_passage(|fleet, camp| fleet.delete(camp, "y glaz"));
+}
+
+fn follows_anothers_passage(then: impl FnOnce(&mut Fleet, usize)) {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
@@ -589,6 +599,7 @@ fn so_is_it_if_it_typed_inside_anothers_passage_that_has_moved() {
     fleet.isolate(&[ship, mate, camp]);
     fleet.settle();
     fleet.insert_after(camp, " Ic", "y glaz");
+    then(&mut fleet, camp);
     fleet.heal();
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Moved)]);
@@ -1105,7 +1116,7 @@ fn an_edit_that_is_deleted_before_its_passage_changes_sides_has_not_moved() {
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Day 1. Sun. Ie. Calm.");
-    assert_eq!(outcomes(&mut fleet, camp), []);
+    assert_eq!(outcomes(&mut fleet, camp), [("y".into(), Outcome::Exact)]);
     assert_eq!(fleet.swaps(camp), [[" Sun.", " Ie."]]);
     fleet.assert_promises_kept();
 }

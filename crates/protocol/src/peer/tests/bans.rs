@@ -34,6 +34,12 @@ fn a_thief_that_stalls_the_council_is_revoked_once_the_operator_insists() {
 }
 
 #[test]
+#[should_panic(expected = "the thief is still a member")]
+fn known_issue_a_revocation_alone_does_not_end_a_voter_that_wrecks_every_election() {
+    assert!(is_revoked_despite(new_fence, &[revoke(ROGUE as u16)]), "the thief is still a member");
+}
+
+#[test]
 fn only_an_operators_own_ban_shuts_a_peer_out_and_only_for_a_while() {
     for signer in [0, 1] {
         let mut site = Site::new(2);

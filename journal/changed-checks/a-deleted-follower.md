@@ -1,0 +1,5 @@
+# Changed check: a deleted edit in a passage that has moved
+
+`an_edit_that_is_deleted_before_its_passage_changes_sides_has_not_moved` demanded that the edit have no report. It now demands one report, `exact`. Either way it is not `moved`.
+
+The old demand was [the bug](../bugs/deleted-follower-is-quiet.md): the check from outside, which is unchanged, fails that silence as `T3/no-one-order`.

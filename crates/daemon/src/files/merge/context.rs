@@ -81,7 +81,10 @@ impl Texts<'_> {
             let own = if *is_ours { &self.file.all[file.clone()] } else { &self.document.all[document.clone()] };
             let is_in_a_section = own.iter().find(|it| !it.is_blank()).is_some_and(|it| level_of(it, None).is_none());
             let is_named_already = regions[..at].last().is_some_and(|above| above.touches(region));
+            // A logger would be told with each line.
+            let is_an_entry = base.start == self.base.count() && !own.first().is_some_and(is_a_field);
             is_theirs != is_ours
+                && !is_an_entry
                 && is_in_a_section
                 && !is_named_already
                 && (differs(|it| &it.headings) || own.first().is_some_and(is_a_field) && differs(|it| &it.titles))

@@ -193,6 +193,7 @@ fn a_change_under_a_heading_that_the_other_side_has_reworded_is_named() {
         check(&filled("{Boat|Crane}", "ok"), &filled("Boat", "LEAK"), &both, &[(Heading, 3)]);
         check(&filled("Boat", "{ok|LEAK}"), &filled("Crane", "ok"), &both, &[(Heading, 3)]);
     }
+    check("# {Log|Rows}\n1\n", "# Log\n1\n2\n", "# Rows\n1\n2\n", &[]);
     check("# {Boat|Crane}\n# Hut\n\nCold\n", "# Boat\n# Hut\n\nWarm\n", "# Crane\n# Hut\n\nWarm\n", &[]);
 }
 

@@ -69,6 +69,16 @@ async fn days_that_once_went_wrong_go_well() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "these days went wrong")]
+async fn known_issue_a_save_that_was_never_imported_misleads_no_later_one() {
+    let ([ada], mut faults) = (fleet(["ada"], "-").await, Vec::new());
+    for seed in [8007267, 8008921, 8013692] {
+        faults.extend(Day::begin(&ada, seed).await.live().await.err());
+    }
+    assert!(faults.is_empty(), "these days went wrong: {faults:?}");
+}
+
 /// Nobody's buffer is ever stale here, so every conflict is needless.
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {

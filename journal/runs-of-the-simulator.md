@@ -276,3 +276,15 @@ These are not traced:
 - On drafts that no commit has: `--folders` 2 did not come to rest, 899387328 gave no true reason for a wait, and `--corrections` 698603730 left a word unmarked. `--folders` 170784226 wrote off what a peer held; two shrunk histories of that kind pass now.
 
 **Run a scenario on one thread if the machine is busy.** The whole of `quiet` then took two minutes, and `mean` seven. We had thought both too long to run.
+
+## Fresh seeds after the signed ledger
+
+The machine had up to eight times more work than cores, so these fall far short of the 20,000 plain seeds, 5,000 with folders and 10,000 with deletions that were meant.
+
+| Commit | Plain | `--folders` | `--deletions` | Other kinds |
+|---|---|---|---|---|
+| 93a375ff | 1,500, of which 3 failed by [the checker's fault](changed-checks/reverts-refusals-and-successors.md) | 500, of which [1 failed](bugs/write-off-waited-for-a-document-that-nobody-had.md) | 1,000 | 500 of each |
+| Between that and d84844c2 | 1,000 | 450 | 2,150 | 150 with readers, 150 with bad disks |
+| 10387992 | 300, of which [2 failed](untraced-seeds.md) | 150, of which 1 failed | 300 | |
+
+Another 1,000 plain seeds gave no verdict, since two of them did not end.

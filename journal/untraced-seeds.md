@@ -18,3 +18,6 @@ A change to the protocol gives each seed a new history. So these replay only on 
 Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.
 
 Of 20 soaks near 3e0c48a2, on a very busy machine, two hung with the peers that ran `mirror` spinning. The others broke no promise of history, but some broke S5, T2, T5, W3 or M7. None of these is traced.
+
+The story `camps_and_a_write_off` breaks T4 in 6 runs of 17 at 93a375ff, and in 5 of 7 near 159505ca; seed 239528466 did so every time. Camps with sound disks get reports, `exact` in those that we read, for edits beside written-off text.
+One run in between also had a false `unchecked`.

@@ -75,5 +75,5 @@ The rig is unchanged. The other misses were not traced, and some have a section 
 | | Two imports apart | | 58 of 58 | | 0 of 1 |
 | | An import after an edit | | 31 of 32 | | 0 of 20 |
 
-So 219 of 220 held-out garbled merges are found, and 20 of 428 good ones in both sets are flagged. Two imports apart are over 6% by themselves. In most of those git has a conflict too, or both sides added the same lines.
+So 219 of 220 held-out garbled merges are found, and 20 of 426 good ones in both sets are flagged. Two imports apart are over 6% by themselves. In most of those git has a conflict too, or both sides added the same lines.
 While the shore's author is still away, 870 of 888 and 217 of 220 are found.

@@ -1,6 +1,6 @@
 # Changed checks since 286ce816
 
-By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 672254e7.
+By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 431e80b7.
 
 ## Weaker at first, then mended and read again
 
@@ -9,6 +9,7 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | [Three excuses of the random days](random-days-excuse-only-a-second-writer.md) | A typed line that goes though the save has it | Each is as narrow as its reason. |
 | `two_camps_exchange_their_folder_with_no_full_peer` | 30 s for an edit, where the expected failure had 15 | 15 s, and 30 only in its new metered case. |
 | [A correction in text that was put back](known-issues-of-conflicts.md) | A false conflict that goes at some time | It must be gone ten seconds after rest. |
+| A voter that wrecks every election | Its expected failure had gone, though a revocation alone still fails. | It is back, beside the test that also gives `restore-council`. |
 
 ## Weaker, with a reason
 
@@ -18,7 +19,6 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` has moved to the simulator | No reason is recorded. | It demands the same text, and one more. But its carrier no longer restarts, and the real command is not used. |
 | `a_step_that_both_add_in_different_places…` | No. It is the cost of offering no side that relies on a twin. | That side is shown in part, and cannot be chosen. The demand is as exact. |
 | [A verdict behind a refusal, and an erasure in a successor](reverts-refusals-and-successors.md) | Yes: both blamed a sound peer. | Just those cases. |
-| `known_issue_a_voter_that_wrecks_every_election_is_not_revoked` has gone | No. Its input, a revocation alone, still fails. | Its successor also gives `restore-council`, and demands success only then. |
 | [A ship names no unproven newcomer](strangers-are-rationed.md) | No. It is the cost of a fix. | A ship's `status` that does not say why nothing passes. |
 | `a_box_can_be_unticked_after_a_colleagues_entry` | No. It was new, and that part of its fix was undone for undoing a correction. | A needless conflict. The text is exact, and the entry still may not double. |
 | [Two waits in the bill's tests](the-bills-tests-under-load.md) | Yes: both raced. | A few probes from the hub, and a late end of metering. |

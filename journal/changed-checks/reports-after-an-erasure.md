@@ -4,3 +4,6 @@ The simulator demanded that a report has all the text of its edit. An erasure no
 
 So if an operator has asked to erase that document's history, its report may end in "…". It must still have every character that nobody has deleted, and none of another edit.
 The stories' judge is unchanged, and so is promise R3 in its frozen list. It would count such a report as a breach.
+
+Two more cases pass, since [reports now forget that text too](../bugs/reports-quoted-what-had-gone.md). An emptying counts as an erasure, with the same demand for all that was not deleted.
+And a peer that has lacked folders may have "…" alone, for an erased or emptied document only.

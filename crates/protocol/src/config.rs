@@ -1,6 +1,6 @@
 //! What a peer is told at each start. Unlike its disk, this is assumed to survive.
 
-use crate::change::Index;
+use crate::change::{Index, TARGET_BYTES};
 use crate::identity::{Invitation, Key, PeerId, Profile, Secret};
 use crate::selection::Selection;
 use driftline_text::Version;
@@ -135,6 +135,11 @@ impl Limits {
         unpacked_delta_bytes: 2000,
         small_change_bytes: 375,
     };
+
+    /// How many characters one change can delete.
+    pub(crate) fn most_deleted(&self) -> usize {
+        (self.unpacked_batch_bytes / TARGET_BYTES) as usize
+    }
 }
 
 impl Thresholds {

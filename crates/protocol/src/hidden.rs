@@ -42,6 +42,29 @@ pub fn rewrite(
     recovery.issue(env, documents, doc, splices.into(), None).map(|(_, ids)| Some(ids))
 }
 
+/// For a line that is too long for one change to delete, which costs more than to insert it. It is shortened from its end, so a
+/// reader who has only some of the changes sees its beginning.
+pub fn remove_in_parts(
+    env: &mut Env,
+    documents: &mut Documents,
+    recovery: &mut Recovery,
+    doc: DocId,
+    line: Id,
+) -> Result<(), Rejection> {
+    let Some(Splice { position, deleted: mut left, .. }) =
+        splices_for(env, documents, doc, |it| it.id == line, &[])?.pop()
+    else {
+        return Ok(());
+    };
+    let most = env.thresholds.limits.most_deleted();
+    while left > 0 {
+        let (position, deleted) = (position + left.saturating_sub(most + 1), most.min(left));
+        recovery.issue(env, documents, doc, vec![Splice { position, deleted, inserted: "".into() }].into(), None)?;
+        left -= deleted;
+    }
+    Ok(())
+}
+
 /// What [`rewrite`] would do to the visible text.
 pub fn splices_for(
     env: &mut Env,

@@ -2,7 +2,7 @@
 
 use super::rebase::rebase;
 use crate::api::{Rejection, Revision};
-use crate::change::{DocId, TARGET_BYTES};
+use crate::change::DocId;
 use crate::documents::{Documents, MAX_TEXT_BYTES, Shift};
 use crate::env::Env;
 use driftline_text::Splice;
@@ -21,7 +21,7 @@ pub fn edits(
     base: Revision,
     patches: Vec<Splice>,
 ) -> Result<(Revision, Vec<Vec<Splice>>), Rejection> {
-    let most_deleted = (env.thresholds.limits.unpacked_batch_bytes / TARGET_BYTES) as usize;
+    let most_deleted = env.thresholds.limits.most_deleted();
     let (current, view) = (documents.catalog[doc].revision, documents.view(env, doc)?);
     let unseen = if base == current { Some(Vec::new()) } else { view.history.shifts_since(base, current) };
     let unseen = unseen.ok_or(Rejection::BaseTooOld)?;

@@ -25,7 +25,7 @@ use driftline_text::{Id, StreamId};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use traces::Traces;
+use traces::{Ordered, Traces};
 
 /// One line: the document's identity, the `tips` and the `bound`, with tabs between.
 #[derive(Clone, PartialEq)]
@@ -74,7 +74,7 @@ pub fn order(
     line.extend(tips.map(|tip| format!("\t{:x}:{}", tip.stream.0, tip.counter)));
     line += &format!("\t@{:x}:{}", env.rng.random::<u64>(), level_seen(documents, doc).0);
     // Its seals are cleaned first, so that their authors find nothing left to do when the order comes.
-    let _damaged = seals::forget_deleted_text(&mut Editor { env, documents, recovery }, doc, |_, _| true);
+    let _damaged = seals::forget_deleted_text(&mut Editor { env, documents, recovery }, doc, |_, _, _, _| true);
     let orders = documents.intern(env, &Identity::recorded(names.closings().current(ERASURES)));
     // An order whose edits have not come here may be about another secret.
     let mut earlier = hidden::lines(env, documents, orders)?;
@@ -191,6 +191,9 @@ impl Eraser {
                     env.chronicler.tell(Note::OrderedElsewhere(identity.clone(), names.collect()));
                 }
             }
+            let elsewhere = self.absent.keys().filter(|it| !documents.holding.selection().covers(it)).cloned();
+            let emptied = trash::emptied(documents, names).into_iter().map(|(identity, ..)| identity);
+            self.traces.note_textless(elsewhere.chain(emptied).collect());
             orders
         };
         if !self.absent.is_empty() {
@@ -214,10 +217,13 @@ impl Eraser {
                     env.chronicler.tell(Note::Shown(Shown { is_for_an_erasure: true, ..shown }.into()));
                 }
             }
-            if erasure.waiting.is_empty() {
-                let ordered = orders.iter().filter(|order| order.bound.is_some());
-                self.traces.note(&mut env.store, doc, ordered.map(|order| order.line).collect());
-            }
+            let ordered = Ordered {
+                lines: orders.iter().filter(|order| order.bound.is_some()).map(|order| order.line).collect(),
+                level: orders.iter().filter_map(|order| Some(order.bound?.0)).max().unwrap_or_default(),
+                held_before: last.unwrap_or(inputs).0,
+                is_due: erasure.waiting.is_empty(),
+            };
+            self.traces.note(&mut env.store, documents, doc, ordered);
             let is_member = documents.me().and_then(|me| ledger.roster().get(me)).is_some_and(|me| me.is_member());
             let is_cut = orders.iter().all(|order| documents.level(doc).cut.contains(order.line));
             let may_compact = is_member && is_cut && erasure.waiting.is_empty() && self.uncompacted.remove(&doc);

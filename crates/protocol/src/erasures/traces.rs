@@ -5,33 +5,54 @@
 
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, Visible};
+use crate::ledger::Checkpoint;
 use crate::reports::Reports;
 use crate::seals::{self, Editor, Seals};
 use crate::store::{Kind, Room, Slot, Store};
 use driftline_text::Id;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-/// To lose it only has the work done again.
+/// To lose it only has the work done again, on the seals from before the orders.
 const SLOT: Slot = Kind::Erased.slot(0);
 
 /// What has been done about a document's orders.
 #[derive(Clone, Serialize, Deserialize)]
 struct Done {
     lines: Vec<Id>,
-    /// A checkpoint that has them. Whoever had seen it cannot have quoted the secret.
+    /// See [`Work::cut`].
     cut: Index,
     is_final: bool,
+}
+
+/// What is left to do about a document's orders.
+struct Work {
+    lines: Vec<Id>,
+    /// The first checkpoint that may have them. Whoever had seen it is taken not to have quoted the secret.
+    cut: Index,
+    is_due: bool,
+}
+
+/// A document's orders, as the eraser finds them.
+pub struct Ordered {
+    pub lines: Vec<Id>,
+    /// The newest checkpoint that their authors had.
+    pub level: Index,
+    /// The one that this disk held before it looked.
+    pub held_before: Index,
+    pub is_due: bool,
 }
 
 #[derive(Default)]
 pub struct Traces {
     /// Read when it is first needed.
     done: Option<BTreeMap<DocId, Done>>,
-    /// The lines of the orders whose work is not final.
-    owed: BTreeMap<DocId, Vec<Id>>,
-    /// Those of them whose seals have been rewritten for the last time. Each rewriting takes one more compaction.
-    resealed: BTreeSet<DocId>,
+    owed: BTreeMap<DocId, Work>,
+    /// The documents with orders of which no text is here: they are emptied, or their folders are not held.
+    textless: BTreeSet<Arc<str>>,
+    /// Those of them that reports may still quote.
+    quoted: BTreeSet<Arc<str>>,
     awaits_a_flush: bool,
 }
 
@@ -44,11 +65,23 @@ impl Traces {
         self.done(store).get(&doc).filter(|done| lines.iter().all(|line| done.lines.contains(line)))
     }
 
-    /// These orders are due.
-    pub fn note(&mut self, store: &mut Store, doc: DocId, lines: Vec<Id>) {
-        if !lines.is_empty() && self.done_about(store, doc, &lines).is_none_or(|done| !done.is_final) {
-            self.owed.insert(doc, lines);
+    /// Must come as soon as the orders are here, though they may not be due.
+    pub fn note(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ordered: Ordered) {
+        let Ordered { lines, level, held_before, is_due } = ordered;
+        if let Some(work) = self.owed.get_mut(&doc).filter(|work| work.lines == lines) {
+            work.is_due = is_due;
+        } else if !lines.is_empty() && self.done_about(store, doc, &lines).is_none_or(|done| !done.is_final) {
+            // Every member has acknowledged a stable order. So this peer was none then, or its disk has forgotten.
+            let is_stable = has_all(documents.purge_level(doc), &lines);
+            let unaware = if is_stable { documents.progress.admitted() } else { held_before };
+            self.owed.insert(doc, Work { lines, cut: Index(level.max(unaware).0.saturating_add(1)), is_due });
         }
+    }
+
+    pub fn note_textless(&mut self, identities: BTreeSet<Arc<str>>) {
+        self.quoted.retain(|it| identities.contains(it));
+        self.quoted.extend(identities.difference(&self.textless).cloned());
+        self.textless = identities;
     }
 
     /// In each poll of a member.
@@ -63,8 +96,15 @@ impl Traces {
             return;
         }
         let mut owed = std::mem::take(&mut self.owed);
-        owed.retain(|&doc, lines| !self.work_on(editor, seals, reports, doc, lines));
+        owed.retain(|&doc, work| !self.work_on(editor, seals, reports, doc, work));
         self.owed = owed;
+        let Editor { env, documents, .. } = editor;
+        let is_judged = |it: &Arc<str>| documents.catalog.find(it).is_none_or(|doc| !reports.awaits_a_look(doc));
+        let judged = BTreeSet::from_iter(self.quoted.extract_if(.., is_judged));
+        if !judged.is_empty() && reports.forget_all_text(env, documents, &judged) {
+            env.store.want_thorough_flush();
+            self.awaits_a_flush = true;
+        }
     }
 
     /// Returns whether that was the last time.
@@ -74,30 +114,31 @@ impl Traces {
         seals: &mut Seals,
         reports: &mut Reports,
         doc: DocId,
-        lines: &[Id],
+        work: &mut Work,
     ) -> bool {
-        let documents = &*editor.documents;
+        let (documents, lines) = (&*editor.documents, &work.lines[..]);
         let cut = self.done_about(&mut editor.env.store, doc, lines).map(|done| done.cut);
-        let [is_cut, is_stable] = [documents.level(doc), documents.purge_level(doc)]
-            .map(|it| lines.iter().all(|&line| it.cut.contains(line)));
+        let [is_cut, is_stable] = [documents.level(doc), documents.purge_level(doc)].map(|it| has_all(it, lines));
         let may_be_final = is_stable
             && !seals.author.has_pending(doc)
             && !reports.awaits_a_look(doc)
             && has_settled_seals(documents, doc);
         let is_ready = is_cut && documents.catalog.is_listed(doc) && matches!(documents.visible(doc), Visible::Base);
-        if !is_ready || cut.is_some() && !may_be_final {
+        for unaware in [documents.level(doc), documents.shown(doc)].into_iter().filter(|it| !has_all(it, lines)) {
+            work.cut = work.cut.max(Index(unaware.index.0 + 1));
+        }
+        if !is_ready || !work.is_due || cut.is_some() && !may_be_final {
             return false;
         }
-        if cut.is_none() {
-            self.resealed.remove(&doc);
-        }
-        let (cut, me) = (cut.unwrap_or(documents.level(doc).index), documents.me());
+        let (is_first, cut) = (cut.is_none(), cut.unwrap_or(work.cut));
         let (Editor { env, documents, .. }, predates) = (&mut *editor, |seen| seen < cut);
         reports.forget_deleted_text(env, documents, doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
-        if !may_be_final || self.resealed.insert(doc) {
-            let _damaged = seals::forget_deleted_text(editor, doc, |author, seen| Some(author) == me && predates(seen));
-        }
+        // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.
+        let _damaged = seals::forget_deleted_text(editor, doc, |documents, line, author, seen| match seen {
+            Some(seen) => predates(seen) && (Some(author) == documents.me() || documents.is_ours(line.into())),
+            None => is_first && documents.streams.is_open(line.stream),
+        });
         let Editor { env, documents, .. } = editor;
         for doc in [doc].into_iter().chain(seals::companion(documents, doc)) {
             if documents.catalog.is_listed(doc) && documents.is_whole(doc) {
@@ -110,6 +151,10 @@ impl Traces {
         self.done(&mut env.store).insert(doc, Done { lines: lines.into(), cut, is_final });
         is_final
     }
+}
+
+fn has_all(checkpoint: &Checkpoint, lines: &[Id]) -> bool {
+    lines.iter().all(|&line| checkpoint.cut.contains(line))
 }
 
 /// Whether a compaction would leave no trace of the seals that have been removed.

@@ -8,7 +8,7 @@
 use super::entry::{Entry, Seen, State};
 use super::state::Names;
 use crate::api::{Known, Rejection, Trashed};
-use crate::change::{DocId, Index, TARGET_BYTES};
+use crate::change::{DocId, Index};
 use crate::documents::{Documents, look_at};
 use crate::env::Env;
 use crate::hidden::{self, Line};
@@ -164,7 +164,7 @@ impl Sweeper {
 
 /// In changes that any peer will take.
 fn delete_text(env: &mut Env, documents: &mut Documents, recovery: &mut Recovery, doc: DocId) -> Result<(), Rejection> {
-    let most = (env.thresholds.limits.unpacked_batch_bytes / TARGET_BYTES) as usize;
+    let most = env.thresholds.limits.most_deleted();
     let len = look_at(env, documents, doc, Document::len)?;
     (0..len).step_by(most).try_for_each(|done| {
         let splice = Splice { position: 0, deleted: most.min(len - done), inserted: "".into() };

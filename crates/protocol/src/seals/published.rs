@@ -133,6 +133,9 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
                 second,
             ))
         }
+        Err(Rejection::TooLarge) if add.is_empty() => {
+            remove.iter().try_for_each(|&line| hidden::remove_in_parts(env, documents, recovery, companion, line))
+        }
         result => result.map(drop),
     }
 }

@@ -157,6 +157,7 @@ impl FleetRecord {
     /// An operator has asked to empty a trash that had this document.
     pub fn empty(&self, doc: &str) {
         self.agreed().emptied.insert(doc.into());
+        self.note_erasure(doc);
     }
 
     pub fn is_emptied(&self, doc: &str) -> bool {

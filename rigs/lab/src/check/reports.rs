@@ -163,13 +163,18 @@ impl Case<'_> {
         };
         report.text == text
             || self.left_by_a_write_off(original, peer).is_some_and(has_all_of)
-            || self.is_left_by_an_erasure(report, &text)
+            || self.is_left_by_an_erasure(report, &text, peer)
     }
 
-    /// After an erasure a report has "…" for the part of its `text` that was deleted, and all the rest.
-    fn is_left_by_an_erasure(&self, report: &Report, text: &str) -> bool {
+    /// After an erasure or an emptying a report has "…" for the part of its `text` that was deleted, and all the rest. A peer without
+    /// the folder cannot tell those apart.
+    fn is_left_by_an_erasure(&self, report: &Report, text: &str, peer: usize) -> bool {
         let agreed = self.evidence.fleet_record.agreed();
-        report.text.ends_with('…') && agreed.erased.contains(parts_of(&report.doc).0) && {
+        let is_erased = agreed.erased.contains(parts_of(&report.doc).0);
+        if is_erased && report.text == "…" && self.evidence.records[peer].has_lacked_folders {
+            return true;
+        }
+        report.text.ends_with('…') && is_erased && {
             let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
             let is_gone = |it| deleted.contains(&it) || agreed.give_ups.contains_key(&*report.doc);
             report.text.chars().all(|it| it == '…' || text.contains(it))

@@ -1,6 +1,7 @@
 //! Passages that people changed while they were apart are shown to every reader, until one settles them.
 
 mod crossings;
+mod erasures;
 mod sides;
 
 use driftline_lab::fleet::{Crash, Fleet};

@@ -137,3 +137,21 @@ fn a_base_that_returns_to_such_a_council_on_an_empty_disk_gets_the_camps_folders
     restore(&mut fleet);
     assert_eq!(texts(&mut fleet, BASE), ["12 m, blue", "Bo", ""]);
 }
+
+#[test]
+fn an_erasure_reaches_the_reports_of_a_camp_that_has_dropped_the_folder() {
+    let (mut fleet, _) = camp_with_a_rota(&[0, 1]);
+    fleet.isolate(&[CAMP]);
+    fleet.agree(BASE, Order::Remove(vec![CAMP]));
+    append(&mut fleet, CAMP, CREW, " hunter2");
+    append(&mut fleet, CAMP, ICE, ", 13 m");
+    crate::names::meet(&mut fleet);
+    fleet.choose_folders(CAMP, Some(&["ice"]));
+    assert!(fleet.run_until(|fleet| !fleet.holds(CAMP, CREW)));
+    assert!(fleet.erase_history(BASE, CREW));
+    fleet.settle();
+    let mut quotes = Vec::from_iter(fleet.reports(CAMP).into_iter().map(|it| it.text));
+    quotes.sort();
+    assert_eq!(quotes, [", 13 m", "…"]);
+    fleet.assert_promises_kept();
+}

@@ -40,6 +40,19 @@ fn an_old_emptying_spares_a_new_document_with_the_same_name_and_text() {
 }
 
 #[test]
+fn no_report_quotes_an_emptied_document() {
+    let mut fleet = at_sea("Day 1. Fog.");
+    fleet.keep_history();
+    leave_the_ship_behind(&mut fleet);
+    fleet.append(SHIP, " hunter2");
+    meet(&mut fleet);
+    assert_eq!(fleet.reports(SHIP)[0].text, " hunter2");
+    empty(&mut fleet, BASE, "log");
+    assert!(fleet.run_until(|fleet| fleet.reports(SHIP)[0].text == "…"));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn emptying_by_name_is_refused_for_an_edit_that_came_after_the_list() {
     the_story_needs(Rule::EmptyOnlyWhatWasSeen, || {
         let mut fleet = at_sea("Day 1.");

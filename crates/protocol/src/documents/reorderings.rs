@@ -54,6 +54,24 @@ impl Reorderings {
         }
     }
 
+    /// Puts "…" for the text of each passage that is `chosen` by its document and its first ids. Returns whether any has changed.
+    pub fn forget_excerpts(store: &mut Store, chosen: impl Fn(&str, &[Span]) -> bool) -> bool {
+        let (mut notices, mut has_changed) = (readable(store), false);
+        for Reordering { doc, passages, .. } in &mut notices {
+            for passage in
+                passages.iter_mut().flatten().filter(|it| doc.as_ref().is_some_and(|doc| chosen(doc, &it.ids)))
+            {
+                has_changed |= std::mem::replace(&mut passage.excerpt, "…".into()) != "…";
+            }
+        }
+        if has_changed {
+            let mut entries = Entries::default();
+            notices.iter().for_each(|notice| entries.push(&store::encode(notice)));
+            store.put_entries(NOTICES, entries);
+        }
+        has_changed
+    }
+
     /// Damage has left nothing to compare the order of this document with, or of any.
     pub(super) fn note_guess(&mut self, env: &mut Env, doc: Option<&str>) {
         self.note(env, doc, None);

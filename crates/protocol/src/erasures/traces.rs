@@ -1,15 +1,17 @@
-//! Ridding the store of erased text: of the seals and reports that quote it, of the journals, and of the disk's free space.
+//! Ridding the store of erased text: of the seals, reports and notices that quote it, of the journals, and of the disk's free space.
 //!
 //! That is done once a checkpoint has the order, since only then can a journal go. It is done again once the order is stable,
 //! for what the ships have brought home meanwhile.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, Visible};
+use crate::documents::{Documents, Reorderings, Visible, with_visible};
+use crate::env::Env;
 use crate::ledger::Checkpoint;
+use crate::names::rescue::Rescuer;
 use crate::reports::Reports;
 use crate::seals::{self, Editor, Seals};
 use crate::store::{Kind, Room, Slot, Store};
-use driftline_text::Id;
+use driftline_text::{Id, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -85,10 +87,11 @@ impl Traces {
     }
 
     /// In each poll of a member.
-    pub fn advance(&mut self, editor: &mut Editor, seals: &mut Seals, reports: &mut Reports) {
+    pub fn advance(&mut self, editor: &mut Editor, seals: &mut Seals, reports: &mut Reports, rescuer: &Rescuer) {
         let store = &mut editor.env.store;
         if self.awaits_a_flush && !store.owes_a_flush() {
             self.awaits_a_flush = false;
+            editor.env.counts.bump("free space cleared");
             store.clear_free_space();
             self.done.iter().for_each(|done| store.save(SLOT, done));
         }
@@ -96,12 +99,15 @@ impl Traces {
             return;
         }
         let mut owed = std::mem::take(&mut self.owed);
-        owed.retain(|&doc, work| !self.work_on(editor, seals, reports, doc, work));
+        owed.retain(|&doc, work| !self.work_on(editor, seals, reports, rescuer, doc, work));
         self.owed = owed;
         let Editor { env, documents, .. } = editor;
         let is_judged = |it: &Arc<str>| documents.catalog.find(it).is_none_or(|doc| !reports.awaits_a_look(doc));
         let judged = BTreeSet::from_iter(self.quoted.extract_if(.., is_judged));
-        if !judged.is_empty() && reports.forget_all_text(env, documents, &judged) {
+        if !judged.is_empty()
+            && (reports.forget_all_text(env, documents, &judged)
+                | Reorderings::forget_excerpts(&mut env.store, |of, _| judged.contains(of)))
+        {
             env.store.want_thorough_flush();
             self.awaits_a_flush = true;
         }
@@ -113,6 +119,7 @@ impl Traces {
         editor: &mut Editor,
         seals: &mut Seals,
         reports: &mut Reports,
+        rescuer: &Rescuer,
         doc: DocId,
         work: &mut Work,
     ) -> bool {
@@ -122,6 +129,7 @@ impl Traces {
         let may_be_final = is_stable
             && !seals.author.has_pending(doc)
             && !reports.awaits_a_look(doc)
+            && !rescuer.has_text_of(doc)
             && has_settled_seals(documents, doc);
         let is_ready = is_cut && documents.catalog.is_listed(doc) && matches!(documents.visible(doc), Visible::Base);
         for unaware in [documents.level(doc), documents.shown(doc)].into_iter().filter(|it| !has_all(it, lines)) {
@@ -133,6 +141,7 @@ impl Traces {
         let (is_first, cut) = (cut.is_none(), cut.unwrap_or(work.cut));
         let (Editor { env, documents, .. }, predates) = (&mut *editor, |seen| seen < cut);
         reports.forget_deleted_text(env, documents, doc);
+        forget_deleted_excerpts(env, documents, doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
         // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.
         let _damaged = seals::forget_deleted_text(editor, doc, |documents, line, author, seen| match seen {
@@ -151,6 +160,16 @@ impl Traces {
         self.done(&mut env.store).insert(doc, Done { lines: lines.into(), cut, is_final });
         is_final
     }
+}
+
+fn forget_deleted_excerpts(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    let live = with_visible(env, documents, doc, |documents, copy| {
+        documents.renumberings.first_runs(copy.runs(0..copy.len()))
+    });
+    let Some(live) = live.map(Version::from) else { return };
+    let is_deleted =
+        |of: &str, ids: &[Span]| *of == **documents.identity(doc) && !ids.iter().all(|&it| live.covers(it));
+    Reorderings::forget_excerpts(&mut env.store, is_deleted);
 }
 
 fn has_all(checkpoint: &Checkpoint, lines: &[Id]) -> bool {

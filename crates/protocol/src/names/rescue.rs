@@ -75,6 +75,11 @@ impl Rescuer {
         Rescuer { aside, kept: Default::default() }
     }
 
+    /// Whether the store has a text of this document put aside.
+    pub fn has_text_of(&self, doc: DocId) -> bool {
+        self.aside.get(&doc).is_some_and(|it| !it.shared.is_empty())
+    }
+
     /// Must follow every withdrawal, and come before an old copy is let go. It costs nothing unless changes are stranded.
     pub fn put_aside(&mut self, env: &mut Env, documents: &mut Documents, names: &mut Names) {
         if documents.stranded.is_empty() || !Rule::HandBackEmptied.holds() {

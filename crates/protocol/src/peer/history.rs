@@ -107,12 +107,12 @@ pub(super) fn erase(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
 /// In each poll.
 pub(super) fn advance(peer: &mut Peer) {
     let may_write = !super::may_only_read(peer);
-    let (env, Replica { documents, names, recovery, reports, seals, eraser, trash_as_told, .. }) =
+    let (env, Replica { documents, names, recovery, reports, rescuer, seals, eraser, trash_as_told, .. }) =
         (&mut peer.env, &mut peer.replica);
     if let Some(ledger) = peer.council.ledger() {
         eraser.advance(env, documents, names, seals, ledger);
         if documents.me().is_some_and(|me| ledger.roster().is_member(me)) && may_write {
-            eraser.traces.advance(&mut Editor { env, documents, recovery }, seals, reports);
+            eraser.traces.advance(&mut Editor { env, documents, recovery }, seals, reports, rescuer);
         }
     }
     if env.chronicler.is_attached() {

@@ -5,6 +5,7 @@ use crate::names::{collisions, file, leave_the_ship_behind, list, meet, rename, 
 use crate::rules::the_story_needs;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_protocol::api::{Collided, Filing, Lost, Rejection};
+use driftline_protocol::store::Kind;
 use driftline_rules::Rule;
 use std::time::Duration;
 
@@ -50,6 +51,28 @@ fn no_report_quotes_an_emptied_document() {
     empty(&mut fleet, BASE, "log");
     assert!(fleet.run_until(|fleet| fleet.reports(SHIP)[0].text == "…"));
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_erasure_clears_the_free_space_after_the_text_that_a_ship_has_put_aside_is_gone() {
+    let mut fleet = at_sea("hunter2 Day 1. Fog.");
+    fleet.stop(MATE);
+    leave_the_ship_behind(&mut fleet);
+    fleet.append(SHIP, " Ice.");
+    fleet.delete(BASE, "hunter2 ");
+    assert!(fleet.erase_history(BASE, Fleet::LOG));
+    trash(&mut fleet, BASE, "log");
+    fleet.run_for(Duration::from_secs(3600));
+    fleet.heal();
+    let is_aside = |fleet: &mut Fleet| fleet.slots_on_disk(SHIP, &[Kind::Losses]).contains(&Kind::Losses.slot(9));
+    assert!(fleet.run_until(is_aside));
+    let mut cleared = 0;
+    assert!(fleet.run_until(|fleet| {
+        cleared = if is_aside(fleet) { fleet.counts()["free space cleared"] } else { cleared };
+        !is_aside(fleet)
+    }));
+    fleet.run_for(Duration::from_secs(3600));
+    assert!(fleet.counts()["free space cleared"] > cleared);
 }
 
 #[test]

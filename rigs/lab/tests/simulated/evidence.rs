@@ -421,6 +421,11 @@ fn a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one()
     restart(&mut fleet, mate);
     assert_eq!(fleet.swaps(mate), [[" Ice.", " Sun."]]);
     assert!(fleet.swaps(base).is_empty() && fleet.swaps(ship).is_empty());
+
+    fleet.delete(base, " Sun.");
+    assert!(fleet.erase_history(base, Fleet::LOG));
+    fleet.settle();
+    assert_eq!(fleet.swaps(mate), [[" Ice.", "…"]]);
     fleet.assert_promises_kept();
 }
 

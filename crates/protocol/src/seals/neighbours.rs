@@ -8,12 +8,13 @@
 use super::conflicts::Clash;
 use super::entries::{self, is_among};
 use super::kept::UNCUT;
-use super::passage::{Origins, Run};
+use super::passage::{Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict, share_a_line};
 use super::text::{Text, covers, hull, touch};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A longer seal, or one beside a longer change, stays broken.
 const LONGEST_MENDED: u64 = 100_000;
@@ -34,7 +35,8 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
     let (mut mending, mut gone, mut left) = (Mending::default(), Vec::new(), Vec::new());
     for clash in clashes.iter().filter(|_| !swaps.is_empty()) {
         let broken = clash.seals.iter().filter(|&&at| !seals[at].is_answer);
-        let mended = Vec::from_iter(broken.map(|&at| Some((at, moved_over(text, seals[at], &swaps)?))));
+        let mend = |seal| moved_over(text, seal, &swaps).filter(|_| !have_changed_one_line(text, seal, seals, kept));
+        let mended = Vec::from_iter(broken.map(|&at| Some((at, mend(seals[at])?))));
         if mended.iter().all(Option::is_some) { &mut gone } else { &mut left }.push(&clash.extent);
         mending.seals.extend(mended.into_iter().flatten());
     }
@@ -52,6 +54,49 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
         }
     }
     mending
+}
+
+/// Whether either author has also deleted from a line that the other has typed anew, in an edit that was no swap. The new line
+/// undoes that, and to mend the seal of `theirs` would hide it.
+fn have_changed_one_line(text: Text, theirs: &Seal, seals: &[&Seal], kept: &[(Index, Seal)]) -> bool {
+    let named = Version::from_iter(theirs.passage.all_runs().map(|run| run.ids));
+    let by_them =
+        seals.iter().filter(|it| it.author() == theirs.author() && !it.is_answer && it.demand == Demand::Words);
+    let their_lines = hull(theirs.passage.added().flat_map(|ids| text.stretches(ids)))
+        .filter(|it| theirs.demand == Demand::Words && text.is_whole_lines(it.clone()));
+    kept.iter().filter(|(cut, _)| theirs.seen < *cut).any(|(_, ours)| match ours.demand {
+        Demand::Swap => {
+            ours.passage.all_runs().any(|run| named.touches(run.ids))
+                && by_them.clone().any(|it| has_altered(&it.passage, &ours.passage))
+        }
+        Demand::Words => their_lines.as_ref().is_some_and(|lines| has_deleted_at(text, ours, lines)),
+        _ => false,
+    })
+}
+
+/// Whether the author of a `passage` had the inside of the old lines of a `swap` otherwise.
+fn has_altered(passage: &Passage, swap: &Passage) -> bool {
+    let (Some(had), Some(old)) = (ids_of(passage.all_runs()), ids_of(swap.runs.iter().filter(|it| !it.is_added())))
+    else {
+        return false;
+    };
+    let before = BTreeMap::from_iter(old.windows(2).map(|pair| (pair[1], pair[0])));
+    let after = BTreeMap::from_iter(old.windows(2).map(|pair| (pair[0], pair[1])));
+    let differs = |pair: &[Id]| {
+        before.get(&pair[1]).is_some_and(|&it| it != pair[0]) || after.get(&pair[0]).is_some_and(|&it| it != pair[1])
+    };
+    had.windows(2).any(differs) || passage.left.is_none() && had.first().is_some_and(|it| before.contains_key(it))
+}
+
+/// Whether the author of a wording has deleted all that another's `lines` have replaced, or part of their first.
+fn has_deleted_at(text: Text, Seal { passage, bounds, .. }: &Seal, lines: &Range<usize>) -> bool {
+    let live = Vec::from_iter(passage.all_runs().flat_map(|run| text.stretches(run.ids)));
+    let is_before = live.iter().any(|it| it.end == lines.start) || passage.left.is_none() && lines.start == 0;
+    let is_after = live.iter().any(|it| it.start == lines.end) || passage.right.is_none() && lines.end == text.len();
+    let has_lost_nothing = passage.all_runs().all(|run| text.has_all(run.ids));
+    is_before
+        && live.iter().all(|it| it.end <= lines.start || lines.end <= it.start)
+        && if has_lost_nothing { is_after } else { bounds.has_cut_its_last_line && passage.end(text).is_none() }
 }
 
 /// `seal` as its author would have made it after seeing the `swaps`, if the text is just what that would give.

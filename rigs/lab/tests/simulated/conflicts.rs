@@ -2,6 +2,7 @@
 
 mod crossings;
 mod erasures;
+mod neighbours;
 mod sides;
 
 use driftline_lab::fleet::{Crash, Fleet};

@@ -43,3 +43,10 @@ Each is something of which no file has a trace.
 - The versions of a chapter that damage or the cap has taken, and of those around it from which no full text can be reached. The oracle reads the files to know which those are.
   It also demands that the cap takes only the oldest, only above three quarters of it, and no more than down to two thirds.
 - Likewise those on a shelf whose rewriting fails midway on a full disk. An erasure must then move frames in place.
+
+## "I cannot tell" is a failure
+
+Three cases of an audit expect `restore --all --yes` to exit with 0 where it leaves a document alone: `newcomer_backdates_a_wipe`, `lost_data_backdates_a_wipe` and `restore_all_after_a_backup`. It exits with 1.
+
+In each, the peer that is asked got the wipe in one catch-up, after it had joined, lost its data or been put back. Changes carry no times, so nothing on its disk says what the text was at the moment named.
+In all three a wiped document stays wiped. A script that saw 0 would take the wipe for undone, so the status stays. The cases' own demand, that the document is left alone, is met.

@@ -8,3 +8,5 @@ The stories' judge is unchanged, and so is promise R3 in its frozen list. It wou
 Two more cases pass, since [reports now forget that text too](../bugs/reports-quoted-what-had-gone.md). An emptying counts as an erasure, with the same demand for all that was not deleted.
 And a peer that has lacked folders may have "…" alone, for an erased or emptied document only.
 The erasure of a document that was given up counts for successors too. Seed 3751000145 erased one by its forebear's identity, and the checker missed that.
+
+The check of orders knew a notice by all of its fields, so one whose excerpt an erasure had taken passed for a new one. It now leaves the excerpts out, which it never judged.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 impl Fleet {
     /// Whether the peer has read that this document is given up.
-    pub(super) fn has_given_up(&self, peer: usize, doc: &str) -> bool {
+    pub fn has_given_up(&self, peer: usize, doc: &str) -> bool {
         self.setup.fleet_record.closed_at(doc).is_some_and(|at| at <= self.machines[peer].host.record.read())
     }
 

@@ -112,6 +112,8 @@ impl Fleet {
         let Some(Some((order, newest, mut notices))) = seen else { return };
         let (earlier, heeded) = machine.orders.0.remove(doc).unzip();
         let mut heeded = Heeded { newest, ..heeded.unwrap_or_default() };
+        // An erasure changes a notice's excerpts, which does not make it a new one.
+        notices.iter_mut().flat_map(|it| it.passages.iter_mut().flatten()).for_each(|it| it.excerpt.clear());
         notices.retain(|it| !heeded.notices.contains(it) && it.doc.as_deref().is_none_or(|name| name == &**doc));
         if let Some(earlier) = &earlier {
             let fault = match notices.iter().map(|it| it.passages.as_deref()).collect::<Option<Vec<_>>>() {

@@ -23,7 +23,8 @@ impl Storm {
         // Damage to a running peer's log takes all later commits at its next start, which the checker judges.
         (!self.fleet.was_damaged(victim)).then_some(())?;
         let after = self.fleet.inspect(victim, |it| it.peek(&now.doc))?.ok()?;
-        if !after.contains(&text) {
+        // A give-up can take the edit in the very poll that saves it. The checker judges that too.
+        if !after.contains(&text) && !self.fleet.has_given_up(victim, &now.doc) {
             self.fleet.fail(victim, format!("told its client of {text:?}, and lacks that after a power cut"));
         }
         Some(())

@@ -21,3 +21,18 @@ Of 20 soaks near 3e0c48a2, on a very busy machine, two hung with the peers that 
 
 The story `camps_and_a_write_off` breaks T4 in 6 runs of 17 at 93a375ff, and in 5 of 7 near 159505ca; seed 239528466 did so every time. Camps with sound disks get reports, `exact` in those that we read, for edits beside written-off text.
 One run in between also had a false `unchecked`.
+
+Twenty more soaks near 577d7293, seeds 753100 to 753119, ran on a machine with four to eight times more work than cores. None hung, and none broke a promise of history. These are the other breaches:
+
+| Promise | Seeds | What is known |
+|---|---|---|
+| T2 | 753102 | A save in a mirror replaced one line, and typed the next one again, which another peer's import had just typed anew. |
+| S5 | 753108 | An import replaced a line, and the old line stayed beside the new. |
+| T2, A1 | 753111 | A retry after a lost disk was saved again, with the warning that it may have been saved before. |
+| A1, A12, I4 | 753106, 753114 | A partial peer answered a retry, or an `append`, with "does not hold that folder". |
+| K1, R3 | 753110 | A conflict among appended lines, which is untraced, and a report from which an erasure had rightly taken deleted text. |
+| T4, R10 | 753108, 753117 | Reports with the causes `waited` and `old-copy` that the judge does not expect. |
+| I6 | 753103 | A mirror was out of step after a revocation. |
+| D3 | Several | A partial peer listed a collision of names that a full one did not. |
+| F8 | Several | Each that we looked at is an emptied document's text that was handed back, which this judge counts as a loss. |
+| W3 | Several | In the one that we looked at, a peer was fresh for five to seven seconds after a cut, where the judge allows 4.5. |

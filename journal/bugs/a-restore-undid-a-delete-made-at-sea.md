@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent test of conflicts
 - Cases: `restore_undoes_a_ships_deletion`, `k29_invented_word_has_no_conflict`
-- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`
+- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`, and all of `neighbours.rs` beside that
 
 **How it showed.** The step was back on every peer, with no conflict. So was a last line that one person deleted and another pasted anew.
 
@@ -31,3 +31,5 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 | A returning ship dropped the seal of its delete before the rival had seen it. | It stays once a newer checkpoint has come. |
 
 **What is left.** A delete by keys, right after lines that its author had just added, can still be undone unmarked: `known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes`. It is not traced.
+
+| A seal was mended over a neighbouring line, though one author had also deleted by keys in the line that the other had typed anew. 38 of 96 such crossings were unmarked. | It stays broken if a seal or a wording shows such a delete (`have_changed_one_line` in `seals/neighbours.rs`). Wordings that have been published as answers count too. |

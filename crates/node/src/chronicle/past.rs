@@ -248,7 +248,9 @@ impl Past {
                 }
             }
         }
-        let start = later.filter(|&(_, since)| since < time).map(|(serial, _)| serial);
+        // The clock may have shown this time in a lost era too, before the text was there.
+        let may_be_later = |since| self.timeline.lacks_the_era_of(since) && on_the_clock(time) <= on_the_clock(since);
+        let start = later.filter(|&(_, since)| since < time && !may_be_later(since)).map(|(serial, _)| serial);
         in_order(start.is_none_or(|serial| !is_out_of_order && serial < least_serial), start)
     }
 

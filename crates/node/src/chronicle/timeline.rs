@@ -116,6 +116,11 @@ impl Timeline {
         self.0.iter_mut().take(1).for_each(|first| first.from = era_of(first.from));
     }
 
+    /// Whether it has lost all of this time's era. Zero is no time.
+    pub fn lacks_the_era_of(&self, time: u64) -> bool {
+        time > 0 && self.0.first().is_some_and(|first| era_of(time) < era_of(first.from))
+    }
+
     /// The times that a person may mean by this one of the clock. There is at least one.
     pub fn meanings(&self, wall_ms: u64) -> Vec<u64> {
         let (wall_ms, now) = (wall_ms.min(ERA_MS - 1), self.latest());

@@ -68,6 +68,7 @@ fn lives_that_once_failed_hold() {
         610_018_081,
         730_001_818,
         730_007_880,
+        875_003_081,
     ] {
         live(seed, false);
     }

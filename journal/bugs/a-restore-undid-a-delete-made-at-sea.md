@@ -29,7 +29,6 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 | Cleanup had taken the markers, and the paste had been edited since. | Any of its author's notes of replaced lines gives the place. |
 | In a short outage, a key took over the published seal of a paste, and published nothing. | That key is late too. |
 | A returning ship dropped the seal of its delete before the rival had seen it. | It stays once a newer checkpoint has come. |
+| A seal was mended over a neighbouring line, though one author had also deleted by keys in the line that the other had typed anew. 38 of 96 such crossings were unmarked. | It stays broken if a seal or a wording shows such a delete (`have_changed_one_line` in `seals/neighbours.rs`). Wordings that have been published as answers count too. |
 
 **What is left.** A delete by keys, right after lines that its author had just added, can still be undone unmarked: `known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes`. It is not traced.
-
-| A seal was mended over a neighbouring line, though one author had also deleted by keys in the line that the other had typed anew. 38 of 96 such crossings were unmarked. | It stays broken if a seal or a wording shows such a delete (`have_changed_one_line` in `seals/neighbours.rs`). Wordings that have been published as answers count too. |

@@ -49,6 +49,12 @@ fn history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_mu
     assert_eq!((first..first + seeds).filter(fails).count(), 0);
 }
 
+#[test]
+#[should_panic(expected = "no answer for")]
+fn known_issue_a_time_can_go_unanswered_though_an_answer_is_owed() {
+    live(876_009_047, false);
+}
+
 /// Each needs several faults at once, which the first thousand seeds do not draw.
 #[test]
 fn lives_that_once_failed_hold() {

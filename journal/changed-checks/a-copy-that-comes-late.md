@@ -1,0 +1,8 @@
+# A copy that reaches the council only after its original is paused
+
+The storm starts a copy of a folder, waits ten minutes, pauses the original, and demands that nothing becomes stable. That rests on the original having read of the copy.
+In seed 578 the roster did not change until after the pause. The copy then took its original's place by an epoch, [as a restored backup must](../bugs/copy-acknowledged-for-its-original.md).
+
+In just that case, what the copy acknowledges after the pause now counts for the member. The steps are the same, and the demand is the same wherever the roster has changed before the pause.
+
+This is weaker in one way: by accident, the old check also failed a copy that took over ten minutes to reach the council. [Why this one did](../untraced-seeds.md) is not traced.

@@ -145,8 +145,8 @@ impl Traces {
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
         // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.
         let _damaged = seals::forget_deleted_text(editor, doc, |documents, line, author, seen| match seen {
-            Some(seen) => predates(seen) && (Some(author) == documents.me() || documents.is_ours(line.into())),
-            None => is_first && documents.streams.is_open(line.stream),
+            seals::UNCUT => is_first && documents.streams.is_open(line.stream),
+            _ => predates(seen) && (Some(author) == documents.me() || documents.is_ours(line.into())),
         });
         let Editor { env, documents, .. } = editor;
         for doc in [doc].into_iter().chain(seals::companion(documents, doc)) {

@@ -49,6 +49,7 @@ mod twins;
 mod wording;
 
 pub use author::{Intent, Issuer};
+pub use kept::UNCUT;
 pub use pending::Contact;
 pub use published::{Editor, companion, rewrite};
 pub use quotes::forget_deleted_text;

@@ -1,6 +1,5 @@
 //! Taking erased text out of seals. A conflict stays, and its sides have "…" for what the document no longer has.
 
-use super::kept::UNCUT;
 use super::published::{self, Editor, Published, look_at};
 use super::seal::{Demand, Seal};
 use super::text::Text;
@@ -15,12 +14,10 @@ use driftline_text::Id;
 pub fn forget_deleted_text(
     editor: &mut Editor,
     doc: DocId,
-    chosen: impl Fn(&Documents, Id, PeerId, Option<Index>) -> bool,
+    chosen: impl Fn(&Documents, Id, PeerId, Index) -> bool,
 ) -> Result<(), Rejection> {
     let mut all = Published::read(editor.env, editor.documents, doc).seals;
-    all.retain(|(line, seal)| {
-        chosen(editor.documents, *line, seal.author(), Some(seal.seen).filter(|&it| it != UNCUT))
-    });
+    all.retain(|(line, seal)| chosen(editor.documents, *line, seal.author(), seal.seen));
     look_at(editor.env, editor.documents, doc, |text| all.retain_mut(|(_, seal)| unquote(seal, text)))?;
     let (lines, seals): (_, Vec<_>) = all.into_iter().unzip();
     published::rewrite(editor, doc, lines, &seals)

@@ -6,3 +6,9 @@ In seed 578 the roster did not change until after the pause. The copy then took 
 In just that case, what the copy acknowledges after the pause now counts for the member. The steps are the same, and the demand is the same wherever the roster has changed before the pause.
 
 This is weaker in one way: by accident, the old check also failed a copy that took over ten minutes to reach the council. [Why this one did](../untraced-seeds.md) is not traced.
+
+## Second reader's verdict
+
+Of ef737ff9: **wrongly weaker.** Read, and not run. The old check did name the wrong fault, since a copy may answer once an epoch has put it in place.
+But that seed also shows a council with no new leader for ten minutes, for no known reason, and now nothing fails for it. Any change to the roster after the pause opens the excuse, and not only the copy's.
+The strict form fails a copy that has not reached the roster by the pause, and keeps seed 578 as an expected failure.

@@ -10,3 +10,11 @@ And a peer that has lacked folders may have "…" alone, for an erased or emptie
 The erasure of a document that was given up counts for successors too. Seed 3751000145 erased one by its forebear's identity, and the checker missed that.
 
 The check of orders knew a notice by all of its fields, so one whose excerpt an erasure had taken passed for a new one. It now leaves the excerpts out, which it never judged.
+
+## Second reader's verdict
+
+Of the changes up to 34551cfd. Read, and not run.
+
+- **An emptying, and a peer that has lacked folders: weaker, as the cost of the fix.** Such a peer's report may lose even its live text, and it is enough that it once lacked any folder.
+- **Successors: wrongly weaker.** The checker takes every document that was given up for a forebear of every successor, so an erasure of an unrelated one excuses it. The strict form follows the closings, as [`erase_history` already does](reverts-refusals-and-successors.md).
+- **The excerpts: as strict.** An old notice can no longer pass for a new one.

@@ -1,6 +1,13 @@
 # Changed checks since 286ce816
 
-By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 431e80b7.
+By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 34551cfd.
+
+## Wrongly weaker
+
+| Check | What now passes |
+|---|---|
+| [A copy that comes late](a-copy-that-comes-late.md) | Seed 578, whose stall of ten minutes is not traced. |
+| [A successor's reports after an erasure](reports-after-an-erasure.md) | A shortened report, if any document that was given up has been erased or emptied. |
 
 ## Weaker at first, then mended and read again
 
@@ -23,6 +30,8 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | `a_box_can_be_unticked_after_a_colleagues_entry` | No. It was new, and that part of its fix was undone for undoing a correction. | A needless conflict. The text is exact, and the entry still may not double. |
 | [Two waits in the bill's tests](the-bills-tests-under-load.md) | Yes: both raced. | A few probes from the hub, and a late end of metering. |
 | [The random days](random-days-excuse-only-a-second-writer.md) | They lose a wide excuse, and gain three narrow ones. Run against an old `mirror`, they caught all that they had caught, and more. | A repeated change that takes another editor's line in the same folder. |
+| [A power cut at a give-up](a-power-cut-at-a-give-up.md) | Yes: it blamed a sound peer. | Just that case. |
+| [Reports after an emptying, or on a peer that has lacked folders](reports-after-an-erasure.md) | It demanded the secret. | A report with less text, or on such a peer none. |
 
 ## The two [that were wrongly weaker](since-df0ec23d.md)
 

@@ -4,13 +4,24 @@
 - State: partly mended
 - Found by: an independent test of the page
 - Cases: a colleague corrects a number by typing alone
-- Test: `undo and redo put nothing beside %s`
+- Test: `undo and redo put nothing beside %s`, and in a browser `undo and redo leave a number alone that a colleague has made longer`
 
 **Cause.** Only a colleague's delete counted as a change to the word.
 
 **Fix.** So does typing inside the word. So do a sign, decimals or a few digits at either end of a number.
 
-**Left.** As many digits at one end as the user had replaced: "5500" becomes "4500", and "480" becomes "450" if the user had changed only the 5. Nor is it seen if the user had deleted nothing, or for a point that is typed by itself. Counting that too failed three browser tests, since two people who had replaced one number while apart could then not undo. The editor cannot tell the two by their patches. It would have to be told what the colleague had seen. See `known issue: undo leaves a number alone after a colleague has doubled its length`.
+**The kind.** That fix went by shapes, and missed others: "5500" became "4500", "480" became "450", and "55" typed into a blank and made "550" became "0".
+Now each step of the history remembers the words that it left (`words.ts`). Undo and redo leave a place alone, and say so, if they would add to or take from a word that is not one of those.
+
+Two people who have replaced "120" while apart see "135140", and the patches are those of a lengthened "135". They must still be able to undo. The conflict's mark tells the two cases apart:
+undo gets past what a colleague's text read while it was marked, and past their undo of it.
+
+**Cost.** An undo in the moment between the merged text and its conflict is left out, and the conflict is then settled in its panel. Three browser tests [now wait for the mark](../changed-checks/undo-waits-for-the-conflict.md).
+A step that cannot go without cutting a changed word leaves the rest of that run of typing too. Each key keeps the words beside it in the history.
+
+**Left.** Undo still takes the user's part out of a word that a colleague has lengthened, if the word has over 40 characters, or is in a script without spaces. So it does under the mark of a conflict about something else,
+though in a number only if they added as many digits as the user had replaced: see `known issue: undo leaves a lengthened number alone under the mark of another conflict`.
+Letters that come in one change with a line break pass for a logger's line.
 
 **Redo.** An undo that was left out stayed in the history, so its redo made "558" of a colleague's "58". That redo is now left out too.
 

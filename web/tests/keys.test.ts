@@ -68,6 +68,7 @@ async function bothTypeOver(keys: string[]) {
   await Promise.all([station.comesToShow(DOC, "135 Nm"), ship.comesToShow(DOC, "140 Nm")]);
   link.isCut = false;
   await expect.poll(() => station.text(DOC)).toHaveLength(9);
+  for (const page of pages) await page.locator(".cm-content [data-conflict]").first().waitFor();
   return { station, ship, link, pages };
 }
 
@@ -123,6 +124,21 @@ test("undo leaves a colleague's correction of one's own as it is, and says so", 
   await press(page, "End", "!");
   await peer.comesToShow(DOC, "60 psi!");
   expect(await page.getByText("A colleague has changed").count()).toBe(0);
+});
+
+test("undo and redo leave a number alone that a colleague has made longer", async () => {
+  const peer = await peerWith("45 psi");
+  const page = await openDoc(peer, DOC);
+  await press(page, "Home", "Shift+ArrowRight", "Shift+ArrowRight", ..."55");
+  await peer.comesToShow(DOC, "55 psi");
+  await peer.edit(DOC, [2, 0, "00"]);
+  await comesToShow(page, "5500 psi");
+  for (const key of ["z", "z", "Shift+Z", "Shift+Z"]) {
+    await press(page, `ControlOrMeta+${key}`);
+    expect(await shown(page)).toBe("5500 psi");
+  }
+  await press(page, "End", "!");
+  await peer.comesToShow(DOC, "5500 psi!");
 });
 
 test("Find's “Select all” selects every match", async () => {

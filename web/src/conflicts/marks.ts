@@ -30,7 +30,7 @@ class Gap extends WidgetType {
   }
 }
 
-const setMarks = StateEffect.define<Mark[]>();
+export const setMarks = StateEffect.define<Mark[]>();
 
 export const conflictMarks = StateField.define<Mark[]>({
   create: () => [],

@@ -2,11 +2,12 @@
 // can see what others have done there since.
 
 import { invertedEffects } from "@codemirror/commands";
-import { type ChangeSet, StateEffect, StateField, Transaction } from "@codemirror/state";
+import { type ChangeSet, StateEffect, StateField, type Text, Transaction } from "@codemirror/state";
+import { conflictMarks } from "../conflicts/marks";
 import type { Range } from "../sync/runs";
 
 export const DEPTH = 1000;
-const WORD_LENGTH = 40;
+export const WORD_LENGTH = 40;
 
 /** It takes in whatever anyone types there. */
 export interface Gap extends Range {
@@ -20,6 +21,8 @@ export interface Gap extends Range {
   isRewritten: boolean;
   /** The user's last change to it was an undo. */
   isUndone: boolean;
+  /** What `byOthers` last read under a conflict's mark: their own replacement of the same text, made unseen. */
+  rival?: string;
 }
 
 export interface Part extends Range {
@@ -37,6 +40,11 @@ export const touch = (a: Range, b: Range) => a.from <= b.to && b.from <= a.to;
 export const isFromHistory = (transaction: Transaction) =>
   transaction.isUserEvent("undo") || transaction.isUserEvent("redo");
 
+export const isStep = (transaction: Transaction) => transaction.annotation(Transaction.addToHistory) !== false;
+
+export const textsOf = (ranges: Range[], doc: Text): string[] =>
+  ranges.toSorted((a, b) => a.from - b.from).map(({ from, to }) => doc.sliceString(from, to));
+
 const names = new WeakMap<Transaction, symbol>();
 
 function nameOf(transaction: Transaction): symbol {
@@ -47,21 +55,24 @@ function nameOf(transaction: Transaction): symbol {
 export const gaps = StateField.define<Gap[]>({
   create: () => [],
   update(old, transaction) {
-    if (!transaction.docChanged) return old;
+    const marks = transaction.state.field(conflictMarks);
+    if (!transaction.docChanged && marks === transaction.startState.field(conflictMarks)) return old;
     const { changes, newDoc } = transaction;
     const [parts, isRemote] = [partsOf(changes), transaction.annotation(Transaction.remote)];
-    const isStep = transaction.annotation(Transaction.addToHistory) !== false;
+    const isOwn = isStep(transaction);
     const kept = ({ from, to }: Range) => ({ from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) });
-    return (isStep ? withDeleted(old, parts, transaction) : old).map((gap) => {
+    return (isOwn ? withDeleted(old, parts, transaction) : old).map((gap) => {
       const arrived = isRemote ? parts.filter((part) => touch(part, gap)).map(({ after }) => after) : [];
       const byOthers = [...gap.byOthers.map(kept), ...arrived].filter(({ from, to }) => from < to);
       const [from, to] = [changes.mapPos(gap.from, -1), changes.mapPos(gap.to, 1)];
-      const hasGrown = isStep && !gap.isRewritten && to - from > gap.to - gap.from;
+      const hasGrown = isOwn && !gap.isRewritten && to - from > gap.to - gap.from;
       const typesWord = hasGrown && to - from <= WORD_LENGTH && !/\s/.test(newDoc.sliceString(from, to));
       // An undo that was left out is in the history all the same, and its redo must be left out too.
       const putsItBack = (part: Part) =>
         touch(part, gap) && newDoc.sliceString(part.after.from, part.after.to) === gap.deleted;
-      const isCancelled = !isStep && !isRemote && parts.some(putsItBack);
+      // So must the earlier steps at that place, though a conflict is marked there meanwhile.
+      const keepsOwnText = (part: Part) => touch(part, gap) && part.after.from < part.after.to && byOthers.length > 0;
+      const isCancelled = !isOwn && !isRemote && parts.some((part) => putsItBack(part) || keepsOwnText(part));
       return {
         from,
         to,
@@ -69,7 +80,8 @@ export const gaps = StateField.define<Gap[]>({
         // Putting the text back takes no more changes than it has characters.
         byOthers: byOthers.slice(-Math.max(WORD_LENGTH, gap.deleted.length)),
         edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
-        isUndone: isStep && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
+        isUndone: isOwn && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
+        rival: marks.some((mark) => touch(mark, { from, to })) ? textsOf(byOthers, newDoc).join("") : gap.rival,
         isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
         isRewritten:
           gap.isRewritten || isCancelled || (!!isRemote && parts.some((part) => rewrites(part, gap, transaction))),

@@ -1,10 +1,14 @@
 import { isolateHistory, redo, undo } from "@codemirror/commands";
-import { EditorState } from "@codemirror/state";
+import { EditorState, Transaction } from "@codemirror/state";
 import { expect, test } from "vitest";
 import { Chance } from "../../tests/support/chance";
+import { setMarks } from "../conflicts/marks";
 import { correctionOf, crossedDoubles, fromPeer, ownHistory } from "./undo";
 
-/** A step is "undo", "redo", or "WHO|from|to|insert". Returns the text, which must also be what the peer was told. */
+/**
+ * A step is "undo", "redo", "conflict|from|to", "settled" or "WHO|from|to|insert", where "key" is the user typing on without
+ * a pause. Returns the text, which must also be what the peer was told.
+ */
 function after(doc: string, steps: string[]): string {
   let state = EditorState.create({ doc, extensions: ownHistory });
   for (const step of steps) {
@@ -21,8 +25,13 @@ function after(doc: string, steps: string[]): string {
       continue;
     }
     const [start, end] = [from, to].map((it) => Math.min(Number(it), state.doc.length));
+    if (who === "conflict" || who === "settled") {
+      state = state.update({ effects: setMarks.of(from ? [{ from: start, to: end, number: 1 }] : []) }).state;
+      continue;
+    }
     const changes = state.changes({ from: start, to: end, insert });
-    state = state.update(who === "me" ? { changes, annotations: isolateHistory.of("full") } : fromPeer(changes)).state;
+    const annotations = [Transaction.time.of(1000), ...(who === "me" ? [isolateHistory.of("before")] : [])];
+    state = state.update(who === "bo" ? fromPeer(changes) : { changes, annotations }).state;
   }
   return state.doc.toString();
 }
@@ -42,6 +51,26 @@ test.each([
   ["a digit that they put before what I left", "me|1|2|,bo|0|0|1,undo", "14 psi"],
   ["their correction of my last digit", "me|0|2|55,bo|1|2|8,undo", "58 psi"],
   ["a sign before a digit that I kept", "me|1|2|8,bo|0|0|-,undo", "-48 psi"],
+  ["as many digits as I had replaced", "me|0|2|55,bo|2|2|00,undo", "5500 psi"],
+  ["those digits and a line break", "me|0|2|55,bo|2|2|00\n,undo", "5500\n psi"],
+  ["digits behind my two keys", "me|0|2|5,key|1|1|5,bo|2|2|1,bo|3|3|2,undo", "5512 psi"],
+  ["digits behind two steps of mine", "me|0|2|5,me|1|1|5,bo|2|2|00,undo,undo", "5500 psi"],
+  ["a digit behind the one that I changed", "me|1|2|8,bo|2|2|0,undo", "480 psi"],
+  ["the very digit that I had replaced", "me|1|2|8,bo|2|2|5,undo", "485 psi"],
+  ["decimals behind a digit that I kept", "me|0|1|5,bo|2|2|.,bo|3|3|5,undo", "55.5 psi"],
+  ["a point before my number", "me|0|2|55,bo|0|0|.,undo", ".55 psi"],
+  ["a digit behind a number that replaced nothing", "me|6|6| ,me|7|7|55,bo|9|9|0,undo", "45 psi 550"],
+  ["their correction of such a number", "me|6|6| 55,bo|8|9|8,undo", "45 psi 58"],
+  ["their correction of a number that I lengthened", "me|2|2|0,bo|0|1|6,undo", "650 psi"],
+  ["their number behind my space", "me|2|2| ,bo|3|3|60,undo", "45 60 psi"],
+  ["the minutes that they gave my hour", "me|0|2|12,bo|2|2|:30,undo", "12:30 psi"],
+  ["an ending that they gave my word", "me|3|6|bar,bo|6|6|rel,undo", "45 barrel"],
+  ["a start that they gave my word", "me|3|6|бар,bo|3|3|милли,undo", "45 миллибар"],
+  ["their negation of my word", "me|6|6| can,bo|10|10|'t,undo", "45 psi can't"],
+  ["digits behind what I undid", "me|0|2|55,undo,bo|2|2|00,redo", "4500 psi"],
+  ["their number where I undid mine", "me|3|6|,me|3|3|55,undo,bo|3|3|60,redo", "45 60"],
+  ["digits after a settlement", "me|0|2|55,bo|2|2|60,conflict|0|4,bo|2|4|,settled,bo|2|2|00,undo", "5500 psi"],
+  ["a rival that is marked late", "me|0|1|,me|0|1|,me|0|0|55,bo|2|2|60,undo,conflict|0|4,undo,undo", "5560 psi"],
   ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
   ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
 ])("undo and redo put nothing beside %s", (_, steps, text) => {
@@ -57,6 +86,9 @@ test.each([
   ["typing that they have taken back", "me|0|2|,bo|0|0|6,bo|0|1|,undo", "45 psi"],
   ["a line that is appended to a stray key", "me|0|6|c,bo|1|1|Calm\n,undo", "45 psiCalm\n"],
   ["words that they type behind mine", "me|3|6|bar,bo|6|6| ,bo|7|7|n,bo|8|8|o,undo", "45 psi no"],
+  ["a full stop behind my word", "me|3|6|bar,bo|6|6|.,undo", "45 psi."],
+  ["digits that they have taken back", "me|0|2|55,bo|2|2|00,bo|2|4|,undo", "45 psi"],
+  ["their rival number and its undo", "me|0|2|55,bo|2|2|60,conflict|0|4,settled,bo|2|4|45,undo", "45 psi"],
   ["a line that is appended to a wiped text", "me|0|6|,bo|0|0|Calm\n,undo", "Calm\n45 psi"],
 ])("undo still works after %s", (_, steps, text) => {
   expect(after("45 psi", steps.split(","))).toBe(text);
@@ -105,6 +137,21 @@ test("whatever undo leaves out, the peer is told what the editor shows", () => {
   }
 });
 
-test.fails("known issue: undo leaves a number alone after a colleague has doubled its length", () => {
-  expect(after("45 psi", "me|0|2|55,bo|2|2|00,undo".split(","))).toBe("5500 psi");
+test("undo and redo leave out nothing of what a lone writer did", () => {
+  const doc = "45.5 psi\nice";
+  for (let seed = 0; seed < 3000; seed++) {
+    const chance = new Chance(seed);
+    const steps = Array.from({ length: 10 }, () => {
+      const from = chance.below(6);
+      const insert = chance.pick(["", "", ..."45.-,':a 氷\n", "𝒜", "x".repeat(20)]);
+      return [chance.pick(["me", "key", "key", "key", "undo"]), from, from + chance.below(2), insert].join("|");
+    }).concat("me|0|0|!");
+    const undone = [...steps, ...Array(11).fill("undo")];
+    expect(after(doc, undone), `seed ${seed}`).toBe(doc);
+    expect(after(doc, [...undone, ...Array(11).fill("redo")]), `seed ${seed}`).toBe(after(doc, steps));
+  }
+});
+
+test.fails("known issue: undo leaves a lengthened number alone under the mark of another conflict", () => {
+  expect(after("45 psi", "conflict|0|6,me|0|2|55,bo|2|2|00,undo".split(","))).toBe("5500 psi");
 });

@@ -3,6 +3,7 @@
 //
 // Deleted text must not come back beside what has replaced it, or "45" and a colleague's "60" would read "4560". And text
 // that two people deleted is in both their histories, and must come back only once. `gaps` has what is needed for both.
+// Nor may a step type or delete part of a word that a colleague has changed since, which `words` tells.
 
 import { history } from "@codemirror/commands";
 import {
@@ -14,10 +15,12 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { signal } from "@preact/signals";
+import { conflictMarks } from "../conflicts/marks";
 import type { Range } from "../sync/runs";
-import { DEPTH, type Gap, gaps, gapsOf, isFromHistory, partsOf, touch } from "./gaps";
+import { DEPTH, type Gap, gaps, gapsOf, isFromHistory, partsOf, textsOf, touch } from "./gaps";
+import { changedWords, wordsAlteredBy, wordsLeft } from "./words";
 
-export const ownHistory = [history({ minDepth: DEPTH }), gaps];
+export const ownHistory = [history({ minDepth: DEPTH }), conflictMarks, gaps, wordsLeft];
 
 /** The user's last edit was an undo or a redo that has left some text as a colleague had made it. */
 export const isUndoOvertaken = signal(false);
@@ -35,33 +38,45 @@ export function correctionOf(step: Transaction): Correction | undefined {
   if (!isFromHistory(step)) return undefined;
   const { startState, state } = step;
   const met = gapsOf(step).filter((gap) => gap.isRewritten || gap.byOthers.length > 0);
-  const piecesOf = ({ byOthers }: Gap) =>
-    byOthers.toSorted((a, b) => a.from - b.from).map(({ from, to }) => startState.sliceDoc(from, to));
+  const piecesOf = ({ byOthers }: Gap) => textsOf(byOthers, startState.doc);
+  const isPutBack = (gap: Gap) => [...piecesOf(gap), piecesOf(gap).join("")].includes(gap.deleted);
+  const changed = changedWords(step);
+  // Two wordings of a conflict stand side by side as one word, and each author may take their own out of it.
+  const hasRival = (gap: Gap) => !!gap.rival && (gap.rival === piecesOf(gap).join("") || isPutBack(gap));
+  // A logger's line is no part of a stray key that has wiped the text.
+  const endsInLine = (gap: Gap, word: string) =>
+    piecesOf(gap)[0]?.includes("\n") && (gap.deleted.includes("\n") || /^\p{L}/u.test(word));
   const parts = partsOf(step.changes).map((part) => {
     const insert = state.sliceDoc(part.after.from, part.after.to);
     const here = met.filter((gap) => touch(gap, part));
     // Lines may stand beside others' lines, as when a logger appends to a text that was deleted by mistake.
     const filled = here.find((gap) => insert && gap.isFilled && ![gap.deleted, ...piecesOf(gap)].join().includes("\n"));
     const isFollowed = filled && /^\s/.test(piecesOf(filled)[0]) && !/^\s/.test(filled.deleted);
+    // The history would join it to the end of the words that were written to follow it.
+    const ownPlace = filled?.deleted === insert && filled.from < part.from ? filled.from : undefined;
+    const garbles = wordsAlteredBy(
+      { from: ownPlace ?? part.from, to: ownPlace ?? part.to, insert },
+      startState.doc,
+    ).some((word) => changed.has(word) && !here.some((gap) => hasRival(gap) || endsInLine(gap, word)));
     const isOvertaken =
-      here.some((gap) => gap.isRewritten || hasGainedDigits(gap, startState.doc)) || (!!filled && !isFollowed);
-    return { ...part, insert, here, filled, isOvertaken };
+      garbles ||
+      here.some((gap) => gap.isRewritten || hasGainedDigits(gap, startState.doc)) ||
+      (!!filled && !isFollowed);
+    return { ...part, insert, here, ownPlace, isOvertaken };
   });
   // Moved text that cannot go back must stay where it is.
   const strandsText = parts.some(({ isOvertaken, from, to }) => isOvertaken && from === to);
   const [made, mending]: ChangeSpec[][] = [[], []];
-  for (const { from, to, after, insert, here, filled, isOvertaken } of parts) {
-    const isBack = (gap: Gap) =>
-      gap.deleted.includes(insert) && [...piecesOf(gap), piecesOf(gap).join("")].includes(gap.deleted);
+  for (const { from, to, after, insert, here, ownPlace, isOvertaken } of parts) {
+    const isBack = (gap: Gap) => gap.deleted.includes(insert) && isPutBack(gap);
     if (isOvertaken || (strandsText && !insert)) {
       mending.push({ ...after, insert: startState.doc.slice(from, to) });
     } else if (insert && here.some(isBack)) {
       made.push({ from, to });
       mending.push(after);
-    } else if (filled?.deleted === insert && filled.from < from) {
-      // The history would join it to the end of the words that were written to follow it.
-      made.push({ from: filled.from, insert }, { from, to });
-      mending.push({ from: step.changes.mapPos(filled.from), insert }, after);
+    } else if (ownPlace !== undefined) {
+      made.push({ from: ownPlace, insert }, { from, to });
+      mending.push({ from: step.changes.mapPos(ownPlace), insert }, after);
     } else made.push({ from, to, insert });
   }
   if (mending.length === 0) return undefined;
@@ -73,8 +88,8 @@ export function correctionOf(step: Transaction): Correction | undefined {
 }
 
 /**
- * Whether a colleague has made another number of the one that the user typed, as "550" or "55.5" of "55". A whole number
- * that is as long as the deleted one may instead be their own replacement of that, made unseen, which undo must get past.
+ * Whether a colleague has made another number of the one that the user typed, as "550" or "55.5" of "55". It holds under a
+ * conflict's mark too, where only a whole number that is as long as the deleted one passes for their rival wording.
  */
 function hasGainedDigits({ from, to, deleted, byOthers, isFilled }: Gap, doc: Text): boolean {
   if (isFilled || deleted.includes("\n")) return false;

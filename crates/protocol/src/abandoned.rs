@@ -7,6 +7,9 @@
 //! The fleet [notes](crate::retyped) which new ids stand for which old ones. So an edit comes home once, however many
 //! laptops of that side had it, and does not come back after someone has deleted it, on either side.
 
+mod restored;
+mod step;
+
 use crate::api::{AbandonedCopy, Brought, OneAuthor, Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -17,20 +20,11 @@ use crate::naming::hash_of;
 use crate::recovery::Recovery;
 use crate::retyped::Retyped;
 use driftline_text::{Document, Span, Splice, Version, last_ids};
-use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
+use step::{Step, gaps, is_retyped};
 
 /// Longer text is made in several changes, each of which any peer takes.
 const MOST_CHARS: u64 = 1 << 16;
-const FEWEST_RETYPED_WORDS: usize = 2;
-
-/// One change that is to be made.
-struct Step {
-    position: usize,
-    /// Those that the inserted text had on the other side.
-    old_ids: Vec<Span>,
-    what: Brought,
-}
 
 struct Plan {
     /// From left to right.
@@ -90,13 +84,6 @@ fn deletes(ours: &Document, had: &Version, runs: &[Span]) -> Vec<Step> {
     stretches.into_iter().map(step).collect()
 }
 
-/// Whether the `inserted` text has most of the `deleted` words, and several.
-fn is_retyped(deleted: &str, inserted: &str) -> bool {
-    let words = FxHashSet::from_iter(inserted.split_whitespace());
-    let (kept, gone): (Vec<_>, Vec<_>) = deleted.split_whitespace().partition(|word| words.contains(word));
-    kept.len() >= FEWEST_RETYPED_WORDS.max(gone.len())
-}
-
 /// Ids cannot tell a person's delete from an emptying, nor new text from what a restore has typed again. So this holds back the
 /// `steps` that may be either, and would undo work on this side. `runs` are the other side's. It also holds back text that is
 /// `maybe_deleted` here, after a write-off that kept it.
@@ -108,15 +95,13 @@ fn hold_back(
     is_changed_here: bool,
     maybe_deleted: &Version,
 ) {
-    let mut shared = Vec::from_iter(runs.iter().flat_map(|&ids| ours.stretches_of(ids)).map(|it| it.start));
-    shared.sort_unstable();
-    let gap_of = |step: &Step| shared.partition_point(|&start| start < step.position);
+    let (gap_of, shares_nothing) = (gaps(ours, runs), runs.iter().all(|&ids| ours.stretches_of(ids).is_empty()));
     for gap in steps.chunk_by_mut(|one, next| gap_of(one) == gap_of(next)) {
         let deleted = Vec::from_iter(gap.iter().map(|it| &*it.what.deleted)).join(" ");
         let is_retyped = is_retyped(&deleted, &String::from_iter(gap.iter().map(|it| &*it.what.inserted)));
         let is_in_doubt = gap.iter().flat_map(|it| &it.old_ids).any(|&ids| maybe_deleted.touches(ids));
         for Step { what, .. } in gap {
-            let may_be_an_emptying = shared.is_empty() && copy.was_filed && what.inserted.is_empty();
+            let may_be_an_emptying = shares_nothing && copy.was_filed && what.inserted.is_empty();
             what.is_held_back = is_in_doubt || if is_retyped { is_changed_here } else { may_be_an_emptying };
         }
     }
@@ -130,14 +115,21 @@ fn plan(
     copy: &AbandonedCopy,
     ledger: &Ledger,
 ) -> Result<Plan, Rejection> {
-    let retyped = Retyped::read(env, documents, notes, &documents.identity(doc).clone())?;
+    let mut retyped = Retyped::read(env, documents, notes, &documents.identity(doc).clone())?;
     let runs = retyped.translate(copy.runs.iter().copied());
     // A write-off that both sides have been through has taken the same from both.
     let write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index);
     let is_same = |ours: &WriteOff, (index, ids): &(Index, Version)| ours.index == *index && ours.ids == *ids;
     let only_there = copy.write_offs.iter().filter(|theirs| !write_offs.iter().any(|ours| is_same(ours, theirs)));
-    let shown_there = only_there.fold(copy.had.clone(), |had, (_, ids)| had.without(ids));
-    let had = Version::from(retyped.translate(shown_there.spans()));
+    let written_off = Version::from(Vec::from_iter(only_there.flat_map(|(_, ids)| ids.spans())));
+    let shown_there = copy.had.without(&written_off);
+    let mut spared = copy.had.intersection(&written_off);
+    spared.merge(&copy.spared);
+    // No shipmate will bring a delete of these.
+    let mut staying = spared.intersection(&written_off);
+    staying.merge(&copy.wiped);
+    let [had, spared, staying] =
+        [&shown_there, &spared, &staying].map(|ids| Version::from(retyped.translate(ids.spans())));
     // Ids that were written off stay in the cut, though nobody has deleted their text.
     let only_here = write_offs.iter().filter(|ours| !copy.write_offs.iter().any(|theirs| is_same(ours, theirs)));
     let mut known = only_here.clone().fold(documents.shown_ids(doc), |known, it| known.without(&it.ids));
@@ -150,6 +142,9 @@ fn plan(
         !ledger.trail().shares(meta.base.changed, &copy.term_ends) || meta.journal.goes_beyond(|id| had.contains(id));
     let ours = &documents.view(env, doc)?.document;
     known.merge(&ours.runs(0..ours.len()).into());
+    let typed = inserts(ours, &known, &runs, &copy.text);
+    restored::recognize(&mut retyped, ours, &runs, &typed, &deletes(ours, &staying, &runs));
+    let runs = retyped.translate(runs);
     if let Some(OneAuthor { author, waits }) = copy.only {
         let others = Vec::from_iter(runs.iter().copied().filter(|ids| PeerId::author_of(ids.start.stream) != author));
         let others = Version::from(others).without(&known);
@@ -158,11 +153,12 @@ fn plan(
         }
         known.merge(&others);
     }
-    let (mut steps, deletes) = (inserts(ours, &known, &runs, &copy.text), deletes(ours, &had, &runs));
-    steps.extend(deletes);
+    let mut steps = inserts(ours, &known, &runs, &copy.text);
+    steps.extend(deletes(ours, &had, &runs));
     steps.sort_by_key(|step| step.position);
     let reached = Version::from_iter(last_ids(ours).map(|last| Span::new(last.stream, 0..last.counter + 1)));
     hold_back(&mut steps, ours, &runs, copy, is_changed_here, &doubtful.intersection(&reached));
+    restored::hold_back(&mut steps, ours, &runs, &deletes(ours, &spared, &runs));
     // With no text here, an emptying there makes no step.
     let are_deletes_in_doubt =
         steps.iter().any(|step| step.what.is_held_back) || copy.was_filed && (ours.is_empty() || copy.text.is_empty());

@@ -111,6 +111,14 @@ impl Retyped {
         }
     }
 
+    /// Translates as if [`Retyped::note_arrival`] had been called, but tells the fleet nothing.
+    pub fn assume(&mut self, old: &[Span], mut next: Id) {
+        for &Span { start, len } in old {
+            self.arrivals.insert(start, Span { start: next, len });
+            next = next.plus(len);
+        }
+    }
+
     /// Whichever of the document's characters among these has not arrived was deleted.
     pub fn note_done(&mut self, ids: &Version) {
         if self.settled().includes(ids) {

@@ -53,12 +53,18 @@ pub fn sentence(folder: &Folder) -> Option<String> {
     let place = places(folder).max_by_key(|place| [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()))?;
     let edits = match [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()) {
         [true, _] => "it is fetching the fleet's text, and will then make its own edits again",
-        [_, true] => "some of its own edits could not be made again, which `driftline bring-home --no-deletes` lists",
-        _ => "it is back in the fleet with what it wrote, but not its renames, and text that it deleted may be back",
+        [_, true] => {
+            "some of its own edits could not be made again, so run `driftline bring-home --no-deletes` on its old data, \
+             and on a shipmate's for any folder that it had dropped"
+        }
+        _ => {
+            "it is back in the fleet with its own text as it last showed it, so without what the thief had deleted from that; \
+             it has not brought its renames or its shipmates' text, and text that it deleted may be back"
+        }
     };
     let place = place.display();
     Some(format!(
-        "this peer had followed a revoked operator; {edits}; its old data is in {place}, to delete once you have checked the text"
+        "this peer had followed a revoked operator; {edits}; its old data is in {place}, to delete once all aboard have checked their text"
     ))
 }
 
@@ -90,7 +96,7 @@ impl Homecoming {
         let (mut examination, mut is_complete) = (Examination::of(Box::new(disk))?, true);
         is_complete &= examination.has_a_ledger();
         let waits_until = Instant::now() + PATIENCE.div_f64(self.clock_scale);
-        for copy in examination.own_copies(self.key) {
+        for copy in examination.own_copies(self.key, &self.thieves) {
             is_complete &= copy.map_or(Ok(false), |copy| self.send(copy, waits_until))?;
         }
         tracing::info!(is_complete, "this peer has made its edits again");

@@ -32,6 +32,12 @@ pub struct AbandonedCopy {
     /// Any character among these that the text lacks was deleted, or written off.
     #[serde(with = "crate::ledger::packed")]
     pub(crate) had: Version,
+    /// Like `had`, but these deletes are not to be made.
+    #[serde(with = "crate::ledger::packed")]
+    pub(crate) spared: Version,
+    /// Those of them that a thief has deleted.
+    #[serde(with = "crate::ledger::packed")]
+    pub(crate) wiped: Version,
     /// The write-offs that the text has been through, each with the ids that it may have taken.
     pub(crate) write_offs: Vec<(Index, Version)>,
     pub(crate) only: Option<OneAuthor>,
@@ -53,7 +59,7 @@ impl AbandonedCopy {
 
     /// Only its inserts are to come home.
     pub fn forget_deletes(&mut self) {
-        self.had = Version::default();
+        self.spared.merge(&std::mem::take(&mut self.had));
     }
 
     /// Why a peer with this ledger must not take it, if so.

@@ -14,7 +14,7 @@ use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
 use crate::time::{Time, Wall};
 use crate::upgrade;
-use driftline_text::{Document, Id, Span, deleters};
+use driftline_text::{Document, Id, Span, Version, deleters};
 use std::collections::BTreeMap;
 
 /// What was found on a disk.
@@ -140,28 +140,36 @@ impl Examination {
     }
 
     /// The same with only that key's edits, and only the documents that have any. A delete whose marker is gone has no author.
-    pub fn own_copies(&mut self, key: Key) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
-        let author = self.ledger.as_ref().and_then(|ledger| Some(ledger.roster().by_key(&key)?.id));
+    pub fn own_copies(&mut self, key: Key, thieves: &[Key]) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        let number = |key: &Key| Some(self.ledger.as_ref()?.roster().by_key(key)?.id);
+        let (author, thieves) = (number(&key), Vec::from_iter(thieves.iter().filter_map(number)));
         self.live_docs().into_iter().filter_map(move |doc| match self.abandoned_copy(doc)? {
-            Ok(copy) => self.narrow(doc, copy, author?).map(Ok),
+            Ok(copy) => self.narrow(doc, copy, author?, &thieves).map(Ok),
             damaged => Some(damaged),
         })
     }
 
-    fn narrow(&mut self, doc: DocId, copy: AbandonedCopy, author: PeerId) -> Option<AbandonedCopy> {
+    fn narrow(&mut self, doc: DocId, copy: AbandonedCopy, author: PeerId, thieves: &[PeerId]) -> Option<AbandonedCopy> {
         let is_own = |id: Id| PeerId::author_of(id.stream) == author;
-        let mut deleted = Vec::new();
+        let [mut deleted, mut wiped, mut by_shipmates] = [const { Vec::new() }; 3];
         for document in self.replica.documents.all_copies(&mut self.env, doc).iter().take(1) {
             for ids in copy.had.spans() {
                 let mut start = ids.start;
                 for (len, delete) in deleters(document, ids) {
-                    deleted.extend(delete.is_some_and(is_own).then_some(Span { start, len }));
+                    match delete.map(|id| PeerId::author_of(id.stream)) {
+                        Some(peer) if peer == author => deleted.push(Span { start, len }),
+                        Some(peer) if thieves.contains(&peer) => wiped.push(Span { start, len }),
+                        Some(_) => by_shipmates.push(Span { start, len }),
+                        None => {}
+                    }
                     start = start.plus(len);
                 }
             }
         }
         let has_any = !deleted.is_empty() || copy.runs.iter().any(|ids| is_own(ids.start));
-        has_any.then(|| AbandonedCopy { had: deleted.into(), only: Some(OneAuthor { author, waits: true }), ..copy })
+        let (had, wiped) = (Version::from(deleted), Version::from(wiped));
+        let spared = copy.had.without(&had).without(&by_shipmates.into());
+        has_any.then_some(AbandonedCopy { had, spared, wiped, only: Some(OneAuthor { author, waits: true }), ..copy })
     }
 
     fn live_docs(&self) -> Vec<DocId> {
@@ -216,6 +224,8 @@ impl Examination {
             text,
             runs,
             had: shown,
+            spared: Version::default(),
+            wiped: Version::default(),
             write_offs,
             only: None,
         }))

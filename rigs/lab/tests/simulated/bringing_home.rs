@@ -3,8 +3,9 @@
 use crate::dropping::{CAMP, NEWCOMER, restore, restored_by_a_camp};
 use crate::folders::{self, ICE, text};
 use crate::names::{trash, write};
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::api::{Reply, Request};
 use driftline_text::Splice;
 use std::time::Duration;
 
@@ -26,6 +27,85 @@ fn with_a_stale_mate() -> Fleet {
     fleet.agree(BASE, Order::Retire(vec![SHIP]));
     fleet.settle();
     fleet
+}
+
+const ORDERS: &str = "Shut the valve.\nCheck the pump.";
+
+/// The ship and the mate are at sea with the hut's laptop, which plays the thief.
+fn at_sea_with_a_thief() -> Fleet {
+    let (mut fleet, _) = Fleet::with_text([0, 1, 1, 1], ORDERS);
+    fleet.seat(BASE, &[BASE]);
+    fleet.isolate(&[SHIP, MATE, HUT]);
+    fleet.run_for(Duration::from_secs(300));
+    fleet
+}
+
+fn wiped_by(peer: usize, retyped: &str) -> Fleet {
+    let mut fleet = at_sea_with_a_thief();
+    fleet.delete(peer, ORDERS);
+    fleet.settle();
+    fleet.append(SHIP, retyped);
+    fleet.settle();
+    assert_eq!(fleet.text(MATE), retyped);
+    fleet
+}
+
+/// The base takes each laptop's own edits, as after a capture. Says whether any was held back.
+fn come_back(fleet: &mut Fleet, with_deletes: bool) -> bool {
+    let [ship, mate, thief] = [SHIP, MATE, HUT].map(|peer| {
+        fleet.inspect(peer, |it| Some(it.ledger()?.roster().get(it.me()?)?.profile.key)).flatten().unwrap()
+    });
+    fleet.agree(BASE, Order::Retire(vec![SHIP, MATE, HUT]));
+    fleet.settle();
+    let mut is_any_held_back = false;
+    for (peer, key) in [(SHIP, ship), (MATE, mate)] {
+        fleet.stop(peer);
+        let copies = match with_deletes {
+            true => Vec::from_iter(fleet.examine(peer).own_copies(key, &[thief])),
+            false => Vec::from_iter(fleet.examine(peer).abandoned_copies()),
+        };
+        for mut copy in copies.into_iter().map(Result::unwrap) {
+            copy.owner = Some(key);
+            if !with_deletes {
+                copy.forget_deletes();
+            }
+            let reply = fleet.ask(BASE, &Request::BringHome(copy.into()));
+            let Some(Ok(Reply::BroughtHome(_, edits))) = reply else { panic!("{reply:?}") };
+            is_any_held_back |= edits.iter().any(|it| it.is_held_back);
+        }
+    }
+    is_any_held_back
+}
+
+#[test]
+fn a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing() {
+    for wiper in [HUT, MATE] {
+        let mut fleet = wiped_by(wiper, &format!("Día 2. {ORDERS} Done."));
+        fleet.append(MATE, " Seen.");
+        assert!(!come_back(&mut fleet, true));
+        assert_eq!(fleet.text(BASE), format!("Día 2. {ORDERS} Done. Seen."));
+    }
+}
+
+#[test]
+fn restored_text_that_was_changed_since_is_held_back() {
+    for with_deletes in [true, false] {
+        let mut fleet = wiped_by(HUT, &ORDERS.replace("Check", "Oil"));
+        assert!(come_back(&mut fleet, with_deletes));
+        assert_eq!(fleet.text(BASE), ORDERS);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the thief's delete came home")]
+fn known_issue_a_thiefs_delete_in_a_ships_new_text_comes_home() {
+    let mut fleet = at_sea_with_a_thief();
+    fleet.append(SHIP, " Do not open.");
+    fleet.settle();
+    fleet.delete(HUT, "not ");
+    fleet.settle();
+    come_back(&mut fleet, true);
+    assert!(fleet.text(BASE).ends_with("Do not open."), "the thief's delete came home");
 }
 
 const CORRECTED: &str = "Check the pump daily.\nLog. Depot at 60 km.";
@@ -119,4 +199,24 @@ fn an_absent_members_text_outlasts_an_emptying_or_a_retyping_that_is_held_back()
         fleet.run_for(HOUR);
         assert_eq!([BASE, MATE].map(|peer| fleet.text(peer)), ["Check the bilge pump daily. Ice."; 2], "{anew}");
     }
+}
+
+#[test]
+fn text_that_was_put_back_on_the_other_side_does_not_stand_twice() {
+    let (base, ship, fuel) = (folders::BASE, 2, "stores/fuel");
+    let mut fleet = folders::fleet_of(Plan::new(&[0, 1, 2], ""), &[CAMP]);
+    write(&mut fleet, base, fuel, "9 drums");
+    fleet.run_for(HOUR);
+    fleet.isolate(&[base]);
+    fleet.stop(ship);
+    restore(&mut fleet);
+    restore(&mut fleet);
+    fleet.start(ship);
+    fleet.run_for(HOUR);
+    let put_back = fleet.read(ship, fuel).unwrap();
+    fleet.edit(ship, &put_back, vec![Splice { position: 7, deleted: 0, inserted: " left".into() }]);
+    fleet.agree(base, Order::Retire(vec![CAMP, ship]));
+    fleet.run_for(HOUR);
+    fleet.bring_home(ship, base);
+    assert_eq!(text(&mut fleet, base, fuel).unwrap(), "9 drums left");
 }

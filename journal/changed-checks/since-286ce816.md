@@ -1,6 +1,6 @@
 # Changed checks since 286ce816
 
-By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 34551cfd.
+By a reader who wrote none of them, nor any of the product. The verdicts are model-labelled. They come from reading, except where a run is named. The last commit read is 2a8e42cb.
 
 ## Wrongly weaker
 
@@ -32,6 +32,7 @@ By a reader who wrote none of them, nor any of the product. The verdicts are mod
 | [The random days](random-days-excuse-only-a-second-writer.md) | They lose a wide excuse, and gain three narrow ones. Run against an old `mirror`, they caught all that they had caught, and more. | A repeated change that takes another editor's line in the same folder. |
 | [A power cut at a give-up](a-power-cut-at-a-give-up.md) | Yes: it blamed a sound peer. | Just that case. |
 | [Reports after an emptying, or on a peer that has lacked folders](reports-after-an-erasure.md) | It demanded the secret. | A report with less text, or on such a peer none. |
+| [Two people undo once their conflict shows](undo-waits-for-the-conflict.md) | It demanded a guess. | An undo before the mark that does nothing. |
 
 ## The two [that were wrongly weaker](since-df0ec23d.md)
 

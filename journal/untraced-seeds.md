@@ -37,7 +37,4 @@ Twenty more soaks near 577d7293, seeds 753100 to 753119, ran on a machine with f
 | F8 | Several | Each that we looked at is an emptied document's text that was handed back, which this judge counts as a loss. |
 | W3 | Several | In the one that we looked at, a peer was fresh for five to seven seconds after a cut, where the judge allows 4.5. |
 
-Shortly after 45b821b1, with the mends of erasures on top, seed 578 let a checkpoint become stable while a member was paused and a copy of its folder ran.
-That member had just been the leader, and the others had chosen no new one in the ten minutes before the pause. So the copy probably [answered for it](bugs/copy-acknowledged-for-its-original.md). It took its place by an epoch only after the pause. Why the copy stalled until then is not traced.
-
 History's oracle passed 19,999 of the 20,000 seeds from 876000000. Seed 876009047 says that it cannot tell, where an answer is owed.

@@ -12,3 +12,7 @@ This is weaker in one way: by accident, the old check also failed a copy that to
 Of ef737ff9: **wrongly weaker.** Read, and not run. The old check did name the wrong fault, since a copy may answer once an epoch has put it in place.
 But that seed also shows a council with no new leader for ten minutes, for no known reason, and now nothing fails for it. Any change to the roster after the pause opens the excuse, and not only the copy's.
 The strict form fails a copy that has not reached the roster by the pause, and keeps seed 578 as an expected failure.
+
+## Undone
+
+The old check is back. Seed 578 is now an expected failure of [an open bug](../bugs/a-copy-of-the-root-splits-the-tree.md), and the other 599 must pass.

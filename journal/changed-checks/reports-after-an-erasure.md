@@ -18,3 +18,5 @@ Of the changes up to 34551cfd. Read, and not run.
 - **An emptying, and a peer that has lacked folders: weaker, as the cost of the fix.** Such a peer's report may lose even its live text, and it is enough that it once lacked any folder.
 - **Successors: wrongly weaker.** The checker takes every document that was given up for a forebear of every successor, so an erasure of an unrelated one excuses it. The strict form follows the closings, as [`erase_history` already does](reverts-refusals-and-successors.md).
 - **The excerpts: as strict.** An old notice can no longer pass for a new one.
+
+The excuse for successors has since been taken out. Seed 3751000145 passes without it.

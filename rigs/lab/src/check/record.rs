@@ -582,13 +582,6 @@ impl Record {
         self.audits.len()
     }
 
-    /// A `copy` of its folder has taken its place while it was away.
-    pub fn take_acknowledgements_of(&mut self, copy: &Record, now: Time, away: std::time::Duration) {
-        for &(at, checkpoint) in copy.acknowledged.iter().filter(|(at, _)| *at + away > now) {
-            self.acknowledge(at, checkpoint);
-        }
-    }
-
     /// The newest checkpoint that it has ever acknowledged.
     pub fn newest_acknowledged(&self) -> Index {
         self.acknowledged.last().map_or(Index(0), |&(_, checkpoint)| checkpoint)

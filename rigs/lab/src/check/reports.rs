@@ -6,7 +6,7 @@ use super::write_off::deleted_by;
 use super::{Evidence, LastLook, edit_id, show};
 use driftline_protocol::api::{Cause, Lost, MovedBy, Outcome, Report, State};
 use driftline_protocol::change::Index;
-use driftline_protocol::naming::{is_successor, parts_of};
+use driftline_protocol::naming::parts_of;
 use driftline_text::{Edit, Id, Span, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -170,9 +170,7 @@ impl Case<'_> {
     /// the folder cannot tell those apart.
     fn is_left_by_an_erasure(&self, report: &Report, text: &str, peer: usize) -> bool {
         let agreed = self.evidence.fleet_record.agreed();
-        // A successor may have another first name, and still answers to the identity of the document that was given up.
-        let forebears = agreed.give_ups.keys().filter(|_| is_successor(&report.doc)).map(|it| &**it);
-        let is_erased = forebears.chain([&*report.doc]).any(|it| agreed.erased.contains(parts_of(it).0));
+        let is_erased = agreed.erased.contains(parts_of(&report.doc).0);
         if is_erased && report.text == "…" && self.evidence.records[peer].has_lacked_folders {
             return true;
         }

@@ -67,12 +67,6 @@ impl Fleet {
         self.twin = Some(Twin { host, answered_by: BTreeSet::new() });
     }
 
-    /// An epoch has put the copy in the place of its original, which has been `away` for so long.
-    pub fn expect_twin_to_answer(&mut self, peer: usize, away: std::time::Duration) {
-        let twin = self.twin.as_ref().expect("the copy runs");
-        self.machines[peer].host.record.take_acknowledgements_of(&twin.host.record, self.now, away);
-    }
-
     pub fn stop_twin(&mut self) {
         self.say(format_args!("the copy is stopped for good"));
         self.twin = None;

@@ -83,13 +83,8 @@ impl Storm {
             self.fleet.fail(peer, format!("has a clone, and {what}"));
         }
         self.fleet.pause(peer);
-        let paused = self.fleet.elapsed();
         (0..5).for_each(|_| _ = self.write(via));
         self.fleet.settle();
-        // A copy that reaches the roster only now cannot be told from a restored backup.
-        if roster.changes.is_empty() && roster.seen != self::roster(&mut self.fleet, via) {
-            self.fleet.expect_twin_to_answer(peer, self.fleet.elapsed() - paused);
-        }
         // As the advice says.
         self.fleet.stop_twin();
         self.fleet.start(peer);

@@ -23,7 +23,7 @@ a ship that has not heard of it, nor of any other operator's order since the res
 ## Whose edits come home
 
 `bring-home` makes all of a folder's edits, and two peers that run it at once double them. A crew hears the news at once, so here each laptop brings only what its own key wrote or deleted. That also leaves out the thief's deletes, [except in the ship's new text](bugs/thiefs-deletes-in-new-text-come-home.md).
-A marker names its deleter; where it is gone, the text stays. Laptops take turns by their numbers, for up to two minutes, which only affects where text lands.
+A marker names its deleter; where it is gone, the text stays. Laptops take turns by their numbers, for up to ten minutes after they have caught up, which only affects where text lands.
 
 ## What stays by hand
 

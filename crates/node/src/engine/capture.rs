@@ -16,7 +16,7 @@ use driftline_protocol::identity::Key;
 use driftline_protocol::ledger::Standing;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime;
 
 const PREFIX: &str = "captured-";
@@ -25,8 +25,8 @@ const PENDING: &str = "pending";
 /// Its name from then on, if some edits could not be made.
 const INCOMPLETE: &str = "incomplete";
 const PAUSE: Duration = Duration::from_millis(250);
-/// For shipmates whose turn comes first.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// For shipmates whose turn comes first. It runs only while this peer has caught up, since they fetch over the same link.
+const PATIENCE: Duration = Duration::from_mins(10);
 
 /// The peer must be closed.
 pub fn set_data_aside(folder: &Folder) -> Result<()> {
@@ -95,9 +95,9 @@ impl Homecoming {
         let disk = ScratchDisk::open_without(&place.join("data"), &BadPages::default())?;
         let (mut examination, mut is_complete) = (Examination::of(Box::new(disk))?, true);
         is_complete &= examination.has_a_ledger();
-        let waits_until = Instant::now() + PATIENCE.div_f64(self.clock_scale);
+        let mut patience = PATIENCE.div_f64(self.clock_scale);
         for copy in examination.own_copies(self.key, &self.thieves) {
-            is_complete &= copy.map_or(Ok(false), |copy| self.send(copy, waits_until))?;
+            is_complete &= copy.map_or(Ok(false), |copy| self.send(copy, &mut patience))?;
         }
         tracing::info!(is_complete, "this peer has made its edits again");
         match is_complete {
@@ -117,9 +117,9 @@ impl Homecoming {
     }
 
     /// Says whether all its edits were made.
-    fn send(&self, mut copy: AbandonedCopy, waits_until: Instant) -> Result<bool, Problem> {
+    fn send(&self, mut copy: AbandonedCopy, patience: &mut Duration) -> Result<bool, Problem> {
         loop {
-            if Instant::now() >= waits_until {
+            if patience.is_zero() {
                 copy.stop_waiting();
             }
             match self.runtime.block_on(self.engine.request(Request::BringHome(copy.clone().into()))) {
@@ -130,6 +130,9 @@ impl Homecoming {
                     Code::Joining | Code::Busy | Code::DiskFull | Code::DiskFailed => std::thread::sleep(PAUSE),
                     _ => return Ok(false),
                 },
+            }
+            if self.runtime.block_on(self.engine.glance(|node| Ok(node.peer.is_confirmed()))).unwrap_or(false) {
+                *patience = patience.saturating_sub(PAUSE);
             }
         }
     }

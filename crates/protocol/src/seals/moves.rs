@@ -83,18 +83,27 @@ pub fn disputes(
             && !theirs.bounds.has_cut_its_last_line
             && swap.passage.place(text).is_some_and(|it| covers(place, &it))
     };
+    // A seal also covers their place if its author has only changed a line beside them.
+    let is_just_that_delete = |theirs: &Seal| {
+        let [ours, left] = [swap, theirs].map(|seal| seal.passage.left.as_ref().map(|run| run.ids));
+        ours == left
+            && theirs.passage.added().next().is_none()
+            && swap.passage.right.iter().all(|run| text.has_all(run.ids))
+    };
     let dispute = |place: Range<usize>| {
         let middle = place.start.midpoint(place.end);
         let id = text.ids(middle..middle + 1).pop()?.start;
         let has_added_it = |(theirs, _): &&(&Seal, _)| {
             theirs.demand.only_adds() && theirs.passage.added().any(|ids| (ids.start..ids.end()).contains(&id))
         };
-        let deleter = match id.stream == swap.edit.stream {
-            true => rivals.iter().find(has_deleted_them)?.0.author(),
-            false => rivals.iter().any(has_added_it).then(|| swap.author())?,
+        let (deleter, is_proved) = match id.stream == swap.edit.stream {
+            true => rivals.iter().find(has_deleted_them).map(|(it, _)| (it.author(), is_just_that_delete(it)))?,
+            false => rivals.iter().any(has_added_it).then(|| (swap.author(), true))?,
         };
-        let sides = [(PeerId::author_of(id.stream), text.slice(place.clone())), (deleter, String::new())];
-        let sides = sides.map(|(author, text)| Side { author: Some(author), text, is_partial: false });
+        let sides = [
+            Side { author: Some(PeerId::author_of(id.stream)), text: text.slice(place.clone()), is_partial: false },
+            Side { author: Some(deleter), text: String::new(), is_partial: !is_proved },
+        ];
         Some((dispute(text, place.clone(), sides.into(), id, UNCUT).brief(), place))
     };
     places.into_iter().filter_map(dispute).collect()

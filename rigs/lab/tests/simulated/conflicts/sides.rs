@@ -2,6 +2,7 @@
 
 use super::crossings::apart;
 use super::*;
+use driftline_text::Splice;
 
 #[test]
 fn a_side_has_what_its_author_went_on_to_do_beside_the_passage() {
@@ -180,4 +181,51 @@ fn known_issue_a_side_can_lack_words_after_several_changes_by_both() {
 fn known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes() {
     let tally = fuzz::run_crossings(634012193, false);
     assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it() {
+    const TEXT: &str =
+        "Stop.\nOpen the fuel cap.\nFill to 80 litres.\nClose the cap.\nWipe up any spill.\nLock the door.\nGo in.\n";
+    let patch = |position, deleted, words: &str| Splice { position, deleted, inserted: words.into() };
+    for case in 0..8 {
+        let [mover, corrector] = [[SHIP, SHORE], [SHORE, SHIP]][case % 2];
+        let mut fleet = fleet(TEXT);
+        fleet.run_for(HOUR / 10);
+        fleet.isolate(&[SHIP, MATE]);
+        let now = fleet.read(mover, Fleet::LOG).unwrap();
+        assert!(fleet.edit(mover, &now, vec![patch(93, 0, &TEXT[25..44]), patch(25, 19, "")]));
+        match case / 2 {
+            0 => fleet.import_lines(corrector, 6..25, "Open the lid.\n"),
+            1 => {
+                fleet.splice(corrector, 15..24, "lid.");
+                fleet.run_for(4 * SECOND);
+                fleet.splice(corrector, 39..44, "Shut");
+            }
+            2 => fleet.splice(corrector, 44..49, "Screw down tightly"),
+            _ => fleet.import_lines(corrector, 44..59, "Shut the cap.\n"),
+        }
+        fleet.run_for(6 * SECOND);
+        meet(&mut fleet);
+        fleet.run_for(60 * SECOND);
+        for conflict in fleet.conflicts(READER).unwrap().iter().filter(|it| it.text.contains("Fill")) {
+            assert!(conflict.sides.iter().all(|side| side.is_partial || side.text.contains("Fill")), "{conflict:?}");
+        }
+        assert_eq!(fleet.text(READER).matches("Fill to 80 litres.").count(), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a choice deletes it")]
+fn known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_is_in_no_side() {
+    let mut fleet = apart("Time\n12:00 4\n13:00 9\n", |fleet| {
+        fleet.import_lines(SHIP, 13..21, "13:00 5\n");
+        fleet.import_lines(SHORE, 13..21, "13:00 6\n");
+    });
+    for (writer, range, words) in [(READER, 13..13, "12:30 3\n"), (MATE, 19..20, "2")] {
+        fleet.splice(writer, range, words);
+        meet(&mut fleet);
+    }
+    assert!(fleet.text(READER).contains("12:30 2\n"));
+    assert!(choices(&mut fleet).iter().all(|it| it.contains("12:30 2\n")), "a choice deletes it");
 }

@@ -1,0 +1,16 @@
+# Choosing a side undoes a later correction inside the conflict
+
+- Class: lost
+- State: open
+- Found by: an independent test of the fixes
+- Cases: none
+- Test: `known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_is_in_no_side`
+
+**How it shows.** Someone adds a line inside a conflict, while in contact.
+
+- If a colleague then corrects it, both whole sides lack the line, and settling deletes it (16 of 16 runs).
+- If its author corrects it under `mirror`, both sides have the old words (4 of 4).
+
+With no new line, a choice also undoes a later change to the undisputed line above (24 of 24).
+
+**Cause**, by reading. `asides::find` keeps only whole lines whose writers have all published a note, and a corrector publishes none. The sides keep their old wording of any other line.

@@ -10,6 +10,7 @@ use super::replica::Replica;
 use crate::change::{DocId, Index};
 use crate::council::{Council, CouncilStatus, Testimony};
 use crate::disk_age::DiskAge;
+use crate::documents::Documents;
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Epoch, EpochKind};
 use crate::network::Network;
@@ -92,10 +93,11 @@ impl Readiness {
         if self.vouches { Witness::Confirmed } else { Witness::Gathered(it.by_itself()) }
     }
 
-    /// Notes which of the documents that it lacks have come.
-    pub fn follow_withheld(&mut self, is_alone: bool, links: &Replication, network: &Network) {
+    /// Notes which of the documents that it lacks have come. That confirms them, so it waits while any edit is hidden.
+    pub fn follow_withheld(&mut self, is_alone: bool, documents: &Documents, links: &Replication, network: &Network) {
         // A peer that has lost its parent hears of nothing that is withheld.
-        if self.lacks.touches(None) && (is_alone || links.freshness(network).is_some_and(|word| word.behind() == 0)) {
+        let has_word = || is_alone || links.freshness(network).is_some_and(|word| word.behind() == 0);
+        if self.lacks.touches(None) && has_word() && !hides_edits(documents) {
             self.lacks = links.withheld_anywhere(network).still_of(&self.lacks);
         }
     }
@@ -126,11 +128,9 @@ impl Readiness {
         if it.is_with_a_council_of_copies() {
             self.among_copies_until = now + LINGER;
         }
-        let hides_edits = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc))
-            || documents.previews.hiding().next().is_some();
         let has_all = it.has_caught_up() && it.is_vouched_for() && it.has_proof() || is_alone;
         let may_lack_its_own = it.may_be_old() && self.is_kept_from(now, None, it);
-        self.vouches = has_all && !it.knows_it_is_behind() && !hides_edits && !may_lack_its_own;
+        self.vouches = has_all && !it.knows_it_is_behind() && !hides_edits(documents) && !may_lack_its_own;
         if self.vouches && !self.was_confirmed {
             self.lacks = it.links.withheld_anywhere(it.network);
         }
@@ -186,6 +186,11 @@ impl Readiness {
     fn meets_another(&self, it: &Situation) -> bool {
         it.network.contact().iter().any(|peer| !self.met.contains(peer))
     }
+}
+
+/// Whether a read may lack edits that the peer holds.
+fn hides_edits(documents: &Documents) -> bool {
+    documents.stranded.docs().any(|doc| documents.shows_old_copy(doc)) || documents.previews.hiding().next().is_some()
 }
 
 impl Situation<'_> {

@@ -10,9 +10,6 @@ A change to the protocol gives each seed a new history. So these replay only on 
 | Shortly before 9527ebd2 | 781252, with `--folders` | After `restore-council`, the voter read a child no further, as untrusted. That child got no ledger for 10 minutes. |
 | Shortly before 4d5fa6cd | 319912398, with `--folders` | A lone voter that held only some folders could not restore the council. |
 | Shortly before bfdb181a | 790500, with `--folders` | Two trees never met. |
-| 93a375ff and 10387992 | 1737277099 | Two peers went on catching up for ten minutes on a fast link. At the end markers were left, and no member had one saved edit. |
-| The same | 1737277057 | A rejoining voter called a document of seals confirmed, and did not show a change that it held. |
-| The same | 2452967227, with `--folders` | A report became final in a poll in which the checker saw no look. |
 | Shortly before 3a68a2c3 | 1635057584 and 1635058246, by the threads' stacks | Each had not ended after about 16 minutes of processor. Both were saving an edit: one in `Clash::read_sides`, one in `published::rewrite`. |
 
 Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.

@@ -90,3 +90,11 @@ fn the_kept_history_of_a_planted_bug_still_shows_it() {
     println!("{failures:?}");
     assert!(!failures.is_empty() && fuzz::replay(&history, false).failures.is_empty());
 }
+
+#[test]
+#[should_panic(expected = "given no true reason")]
+#[ignore = "a change to the protocol gives the seed another history, which may pass"]
+fn known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit() {
+    let tally = fuzz::run_seed(1_737_277_099, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -1,0 +1,15 @@
+# At 2 kbit/s, a fleet with many crossed edits takes hours to catch up
+
+- Class: promise
+- State: open
+- Found by: the fuzzer, seed 1737277099 at 10387992
+- Cases: six peers, all at sites of 2 kbit/s, edit one document while apart; the thresholds are the fuzzer's tiny ones
+- Test: `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` in `rigs/lab/tests/simulated/fuzzer.rs`, run with `--ignored`
+
+The seed fails for a wait of ten minutes, and then says that no member has two saved edits.
+
+**Those are not lost.** After any failure, `Storm::calm` stops waiting for rest. So the last verdict came 95 s after their removed author was back in contact, while it was rejoining and still had them stranded. With the limit on that wait lifted, the author issues both again.
+
+**Cause of the wait.** The root shares its 2 kbit/s among three children, and that link is full: about 21 KB in 80 s, with bytes queued for each. Each child that catches up then publishes its seals, which the others must fetch. The storm had 247 edits and 142 changes to their seals, and 106 more of those followed it. These figures are from shortly after 291f1f70.
+
+With the limit lifted, the seed's later storms make 2,877 changes to seals for 85 edits. The seals pass 120 KB, and after hours of full contact three peers are still fetching. Why there are so many is not traced. Nor is one report that the checker rejects in that run at 10387992, where the fleet had not come to rest either.

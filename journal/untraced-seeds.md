@@ -35,3 +35,6 @@ Twenty more soaks near 577d7293, seeds 753100 to 753119, ran on a machine with f
 | W3 | Several | In the one that we looked at, a peer was fresh for five to seven seconds after a cut, where the judge allows 4.5. |
 
 History's oracle passed 19,999 of the 20,000 seeds from 876000000. Seed 876009047 says that it cannot tell, where an answer is owed.
+
+Two sightings on real peers near 2a8e42cb have no test. A move beside a deleted next line, both under `mirror`, gave a conflict with one side.
+A captured ship's correction of 45 to 60 came home as "6045", with no conflict, since cleanup had taken the marker of its delete.

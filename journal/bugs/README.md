@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-626 mended, 54 partly mended, 34 open, and 6 that no program can mend.
+670 mended, 55 partly mended, 38 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,60 +9,64 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [A restore to a wipe within the second of a clock step takes out good work](restore-within-the-second-of-a-clock-step.md) | lost | open | see its file |
-| [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | open | `import_fills_in_a_part_of_another_form` |
-| [A correction in text that was put back has a false conflict](put-back-text-has-a-false-conflict.md) | wrong | open | `known_issue_a_correction_in_text_that_was_put_back_is_a_conflict` |
-| [Over one garbled real merge in 100 shows no conflict](real-merges-can-go-unmarked.md) | wrong | open | see its file |
-| [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | see its file |
+| [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | open | `known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_is_in_no_side` |
+| [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | open | see its file |
+| [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
+| [An edit that a write-off has kept is `absent` while its document is a preview](kept-edit-is-absent-in-a-preview.md) | wrong | open | see its file |
+| [A garbled number that is put back has lost its conflict](put-back-unmarks-a-garbled-number.md) | wrong | open | `known_issue_a_garbled_number_that_is_put_back_has_lost_its_conflict` |
+| [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | open | `known_issue_a_thiefs_delete_in_a_ships_new_text_comes_home` |
+| [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A member can make a peer believe that it has been reverted](member-forges-a-revert.md) | security | open | see its file |
-| [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
 | [A shipmate's changes are not held to the size of one batch](shipmates-changes-have-no-bound.md) | security | open | see its file |
+| [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
-| [After four people have typed letters all over one document, a list stops the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | promise | open | see its file |
+| [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `known_issue_a_running_copy_of_the_trees_root_stays_unknown_to_the_council` |
+| [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
+| [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | promise | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
+| [A returning laptop's edits in a folder that it has dropped do not come home by themselves](edits-in-a-dropped-folder-stay-aboard.md) | promise | open | see its file |
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
-| [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | open | see its file |
-| [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | see its file |
+| [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
 | [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | open | see its file |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |
+| [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | promise | open | see its file |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | promise | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
-| [A newcomer at a paused ship never links to its shipmate](newcomer-at-a-paused-site-links-to-nobody.md) | promise | open | see its file |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [A return loads all the markers of a document](returns-load-all-markers.md) | promise | open | `known_issue_a_removed_ship_comes_home_without_loading_all_the_markers` |
+| [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | promise | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
-| [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | see its file |
+| [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
-| [Two sites that hold only some folders exchange nothing without a full peer](two-camps-exchange-nothing.md) | promise | open | `known_issue_two_camps_exchange_their_folder_with_no_full_peer` |
-| [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | see its file |
+| [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
+| [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
-| [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | partly mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
-| [A forced write-off took text that an absent peer still had](forced-write-off-took-an-absent-peers-text.md) | lost | partly mended | `a_replacement_and_a_whole_document_come_back` |
 | [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | partly mended | `days_that_once_went_wrong_go_well` |
 | [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | partly mended | `a_second_editor_does_not_delete_what_the_first_has_added` |
 | [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | partly mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
-| [The text of sound segments went with a damaged root or segment](sound-segments-went-with-a-damaged-one.md) | lost | partly mended | `a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage` |
-| [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | partly mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | partly mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
-| [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | partly mended | `known_issue_a_reader_alone_brings_a_last_key_home_unsealed` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
+| [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
 | [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
+| [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | partly mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
 | [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
+| [A ship that came back by itself doubled what it had restored or put back](returning-ship-doubled-restored-text.md) | wrong | partly mended | `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | partly mended | `undo and redo put nothing beside %s` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
+| [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -71,25 +75,26 @@ Tests that are expected to fail have "known issue" in their names.
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
-| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | partly mended | `one_member_can_change_no_part_of_a_signed_ledger` |
+| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | partly mended | `known_issue_a_revocation_alone_does_not_end_a_voter_that_wrecks_every_election` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
+| [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
-| [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | partly mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
+| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | partly mended | `ones_own_wording_can_be_deleted_from_beside_a_colleagues` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | promise | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
+| [`bring-home --no-deletes` said nothing of text that a thief had wiped](no-deletes-left-wiped-text-unmentioned.md) | promise | partly mended | `without_deletes_it_says_where_text_is_that_a_thief_has_wiped` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [Past its highest rate, a fleet's backlog and memory had no bound](nothing-slowed-authors-down.md) | promise | partly mended | `make real-overload` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | promise | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
 | [Fleet, Link, the report and the list of documents left out what mattered](page-left-out-reasons.md) | promise | partly mended | `a paused ship is named as soon as there are markers, though the council gives it time` |
 | [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
 | [With everyone in contact, a whole peer took more than four times its text](peers-outgrow-their-text.md) | promise | partly mended | `what_is_kept_for_reports_takes_under_a_hundred_bytes_an_edit` |
-| [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | partly mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
@@ -97,26 +102,35 @@ Tests that are expected to fail have "known issue" in their names.
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
+| [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | cannot be mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
+| [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | cannot be mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
+| [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | cannot be mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
+| [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | cannot be mended | see its file |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
+| [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
 | [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
+| [A line that followed a save before its import went with that editor's next save](append-passed-for-part-of-a-save.md) | lost | mended | `a_line_that_follows_a_save_before_its_import_outlasts_that_editors_next_save` |
 | [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
 | [After a write-off, backspaces were done again though the text typed in their place was lost](backspaces-were-done-again-without-their-new-text.md) | lost | mended | `nor_are_backspaces_whose_new_text_was_typed_after_them` |
 | [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
 | [A person deleted one of two equal copies while a peer deleted the other](both-equal-copies-were-deleted.md) | lost | mended | `one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other` |
 | [The CodeMirror binding stopped saving, and said that all was saved](bound-editor-stopped-saving.md) | lost | mended | `a bound editor goes on saving after %s` |
+| [After `bring-home`, the fleet deleted an absent member's text on its return](bring-home-deleted-an-absent-members-text.md) | lost | mended | `an_absent_members_text_outlasts_an_emptying_or_a_retyping_that_is_held_back` |
+| [`bring-home` left out the edits of a laptop that had heard of its retirement](bring-home-left-out-a-retired-authors-edits.md) | lost | mended | `the_edits_of_a_laptop_that_has_heard_of_its_retirement_come_home` |
 | [`bring-home` left out a newcomer's text, the deletes of a trashed document, and a retired laptop](bring-home-left-out-edits.md) | lost | mended | `a_newcomer_is_not_taken_for_a_revoked_peer_of_its_number_and_its_trashed_correction_comes_whole` |
 | [`bring-home` took an emptying for a delete, and restored text for new](bring-home-took-retyped-text-for-new.md) | lost | mended | `neither_a_retyped_passage_nor_a_blank_document_undoes_work_on_this_side` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
+| [Choosing a side deleted a line that was added after the conflict arose](choosing-a-side-deleted-a-later-line.md) | lost | mended | `a_line_that_is_added_within_a_conflict_outlasts_either_choice` |
 | [`git clean` took a logger's kept file, and its later lines were lost](cleaned-kept-file-lost-a-logger.md) | lost | mended | `a_logger_goes_on_though_its_kept_file_is_cleaned_away` |
 | [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
 | [Damage to a returning peer took a saved edit, and no loss named it](damage-in-a-return-names-no-loss.md) | lost | mended | `a_hole_in_a_journal_is_a_loss_though_the_preview_beneath_it_is_damaged_too` |
@@ -137,8 +151,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
 | [A start that could not look a file up left a rebuilt table without its doubt](failed-look-up-skipped-a-rename.md) | lost | mended | `a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up` |
+| [A file that had only the start of its document lost its hard link, or was never updated](file-with-no-base-was-left-to-the-export.md) | lost | mended | `a_file_that_has_the_start_of_its_document_and_no_base_keeps_its_hard_link` |
 | [A peer erased its own last readable copy of an edit](flush-empties-a-log-whose-blobs-are-damaged.md) | lost | mended | `no_flush_empties_the_log_that_has_the_last_copy_of_an_edit` |
 | [A folder can be dropped on the strength of a copy that the neighbour has not synced](folder-dropped-on-an-unsynced-copy.md) | lost | mended | `a_folder_stays_until_a_cut_has_what_another_site_wrote_there` |
+| [A forced write-off took text that an absent peer still had](forced-write-off-took-an-absent-peers-text.md) | lost | mended | `a_replacement_and_a_whole_document_come_back` |
 | [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
 | [After a write-off, a ship deleted again what it had replaced, though the new text was lost](half-of-a-replacement-was-done-again.md) | lost | mended | `half_of_a_replacement_is_not_done_again_after_a_write_off` |
@@ -148,6 +164,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`import` dropped an entry from a log that ends in an empty line](import-dropped-an-entry-above-an-empty-line.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
 | [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
 | [`import` dropped an entry because the file equalled one of long ago](import-took-a-file-for-a-copy-of-an-old-one.md) | lost | mended | `a_file_that_equals_one_from_before_its_export_is_no_copy_of_that` |
+| [A replaced line came back if the other side added its replacement beside it](import-typed-a-replaced-line-again.md) | lost | mended | `a_line_that_one_side_has_replaced_stays_gone_if_the_other_adds_its_replacement_too` |
 | [A link in a mirrored file's place replaced its document](link-in-a-files-place.md) | lost | mended | `a_link_in_a_files_place_is_named_and_not_read` |
 | [A listener that edited or threw made a bound editor lose typing, while it said saved](listeners-put-a-bound-editor-out-of-step.md) | lost | mended | `a bound editor goes on saving after an onUnsaved that %s` |
 | [Under `mirror`, a stale save deleted a colleague's lines](mirror-guessed-what-an-editor-had.md) | lost | mended | `no_line_of_a_colleagues_shows_that_an_editor_had_their_others` |
@@ -163,6 +180,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A document that was damaged on the only holder of the newest cut could only be given up](only-holder-could-not-be-mended.md) | lost | mended | `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` |
 | [A crash in a flush, or after the table had shrunk, left parity that could not mend one sector](parity-was-stale-in-a-flush.md) | lost | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
 | [Another tab threw away what a paused tab typed after it woke](paused-tab-lost-its-typing.md) | lost | mended | `what a paused tab types after its draft was taken over is saved too` |
+| [Putting text back dropped all that a revoked laptop had ever written](put-back-dropped-a-revoked-authors-words.md) | lost | mended | `what_a_revoked_author_wrote_in_good_standing_comes_back_once` |
 | [Read errors that passed made a peer replace its table and empty its logs](read-errors-destroyed-a-sound-disk.md) | lost | mended | `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were` |
 | [After a stop between two renames, a rebuilt table no longer said that it may be old](rebuilt-table-lost-its-doubt.md) | lost | mended | `a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys` |
 | [After a crash of the browser, a nearly full storage kept a draft from being recovered](recovery-in-a-full-storage.md) | lost | mended | `a draft that took the room which another gave up is recovered in a full storage` |
@@ -175,6 +193,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Data that was restored in place passed for a restart](restore-in-place-passed-for-a-restart.md) | lost | mended | `data_that_is_put_back_is_a_copy_however_that_is_done` |
 | [A restore under a running peer replaced its lock, and let a second process in](restore-replaced-the-lock.md) | lost | mended | `a_restore_of_every_file_does_not_let_a_second_process_in` |
 | [After a clock was set back, `restore --all` deleted work from before the wipe](restore-took-both-showings-of-a-time.md) | lost | mended | `work_that_a_fast_clock_has_dated_after_a_wipe_is_not_taken_out_with_it` |
+| [A restore to a wipe within the second of a clock step took out good work](restore-within-the-second-of-a-clock-step.md) | lost | mended | `a_restore_to_a_wipe_in_the_second_of_a_clock_step_takes_out_no_good_work` |
 | [A retired carrier kept a revoked laptop's edits, and a log that it alone had stayed deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | mended | `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` |
 | [A retired laptop silently dropped a shipmate's log that it alone had](retired-laptop-dropped-its-shipmates-log.md) | lost | mended | `a_laptop_that_is_shut_out_goes_on_showing_its_shipmates_log_and_names_it` |
 | [After a write-off, a delete was both done again and named as lost, so that its retry deleted other text](retry-of-a-delete-that-was-done-again.md) | lost | mended | `a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect` |
@@ -187,10 +206,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
 | [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
+| [The text of sound segments went with a damaged root or segment](sound-segments-went-with-a-damaged-one.md) | lost | mended | `a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage` |
 | [A new file took a stale base, and replaced another document](stale-base-led-a-new-file-into-an-old-document.md) | lost | mended | `a_new_file_never_goes_into_the_document_of_an_old_one` |
 | [A stale buffer wiped a new document of the same name](stale-buffer-wiped-a-namesake.md) | lost | mended | `a_stale_buffer_deletes_nothing_of_a_new_document_that_has_taken_its_name` |
 | [A second, stale give-up emptied the mended document](stale-give-up-emptied-the-new-text.md) | lost | mended | `a_give_up_that_was_asked_before_another_was_read_spares_the_new_text` |
 | [After `git clean -fdx`, a stale save deleted a colleague's line](stale-save-after-git-clean.md) | lost | mended | `a_stale_save_deletes_no_colleagues_line_after_the_bases_were_removed` |
+| [A stale save beside a copy passed for a rotation while a program had the log open](stale-save-passed-for-a-rotation.md) | lost | mended | `a_stale_save_beside_a_copy_is_no_rotation` |
 | [Typing that a paused tab took back stayed in silence, if another tab had saved it](taken-back-typing-stays.md) | lost | mended | `typing that a paused tab takes back is deleted or listed, though another has saved it` |
 | [After a write-off, text that both sides had replaced is deleted again, though both new texts are lost](text-that-both-replaced-is-deleted-again.md) | lost | mended | `text_that_both_sides_replaced_stays_if_both_new_texts_are_lost` |
 | [Two histories of the ledger were taken for one, and saved edits vanished](two-histories-taken-for-one.md) | lost | mended | `histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer` |
@@ -211,7 +232,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
+| [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
+| [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
+| [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
+| [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
@@ -223,12 +248,15 @@ Tests that are expected to fail have "known issue" in their names.
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [`bring-home` doubled edits that an absent member carried](bring-home-doubled-what-a-member-carried.md) | wrong | mended | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
+| [After `bring-home`, a carrier or an older folder brought deleted or doubled text](bring-home-let-old-text-come-back.md) | wrong | mended | `a_carrier_brings_back_nothing_old_though_the_bringer_is_gone` |
+| [After a write-off, `bring-home` brought back what people had deleted since](bring-home-undid-deletes-after-a-write-off.md) | wrong | mended | `text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
 | [After a change of folders, status speaks of a new name, site or address](change-of-folders-is-called-a-new-name.md) | wrong | mended | see its file |
 | [A click could settle another conflict](click-settled-another-conflict.md) | wrong | mended | `a link opens the conflict that it stands over, which is shown in its line` |
 | [A click in the preview ticked another box](click-ticked-the-box-above.md) | wrong | mended | `the box under the pointer stays there when a colleague %s` |
 | [`give-up` denied what it had done, and `status` dated a removal that would not come](commands-said-what-was-not-so.md) | wrong | mended | `the_policy_is_dated_only_if_it_will_remove_all` |
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
+| [A peer became `confirmed` while an old copy hid edits that it held](confirmed-anew-beside-an-old-copy.md) | wrong | mended | `rigs/lab/histories/confirmed-beside-an-old-copy.txt` |
 | [A laptop was confirmed with 1 of 21 documents](confirmed-on-a-stale-word.md) | wrong | mended | `a_gateways_word_from_before_an_outage_confirms_nobody` |
 | [A peer was `confirmed` and `fresh` without stranded text that its neighbours showed](confirmed-without-a-neighbours-stranded-text.md) | wrong | mended | `a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows` |
 | [A peer was `confirmed` without stranded text in another branch of the tree](confirmed-without-text-in-another-branch.md) | wrong | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
@@ -248,6 +276,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` |
 | [The page saved a draft a second time on an old disk](draft-doubled-on-an-old-disk.md) | wrong | mended | `typing that may have been saved does not go in again, though nothing stands in its place` |
 | [After a rename, `edit` saved a wholly new text into another document](edit-saved-into-another-document.md) | wrong | mended | `an_edit_stays_with_its_document_through_a_rename_though_every_word_changes` |
+| [A holder's edits did not follow text that another put back or moved](edits-did-not-follow-put-back-text.md) | wrong | mended | `a_removed_holder_that_cannot_vouch_for_the_text_makes_its_edits_in_anothers` |
 | [The editor showed an emoji that the peer had as two U+FFFD](emoji-in-halves.md) | wrong | mended | `an emoji that comes in halves is saved whole, and a lone half is shown as it is saved` |
 | [A document whose text had been emptied was said to be kept](emptied-document-was-called-kept.md) | wrong | mended | `a_rename_that_crosses_an_emptying_is_not_said_to_have_kept_the_text` |
 | [After an upgrade, a document that had been given up and left empty was on some peers only](empty-successor-was-on-some-peers-only.md) | wrong | mended | `one_that_was_left_empty_reaches_the_peers_that_read_of_it_after_their_upgrade` |
@@ -290,6 +319,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`import` doubled a ticked job in a plain list, and kept one that was struck](import-doubled-a-job-in-a-plain-list.md) | wrong | mended | `changes_to_different_lines_merge_in_silence` |
 | [`import` changed a form that had got another name, with no warning](import-filled-in-another-form.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
 | [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
+| [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | mended | `a_change_under_a_heading_that_the_other_side_has_reworded_is_named` |
 | [`import` put its lines ahead of a colleague's that went on with the same section](import-jumped-ahead-of-a-colleagues-lines.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
 | [`import` kept, with no warning, a line that one side deleted and the other moved and changed](import-kept-a-deleted-line-that-was-moved-and-changed.md) | wrong | mended | `a_line_that_one_moved_and_the_other_deleted_is_named` |
 | [`import` still put a reading under the wrong heading, in a text with a title, rules or no blank lines](import-knew-too-few-headings.md) | wrong | mended | `a_change_stays_under_its_heading_where_sections_have_the_same_lines` |
@@ -342,6 +372,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | mended | `a draft whose next id a write-off may have taken is listed, and not saved under a later one` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
+| [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
 | [With the parity lost, an old page of the table was believed, and a voter's records went back unseen](old-page-is-believed.md) | wrong | mended | `without_parity_no_old_page_or_sector_is_believed` |
 | [A member is told of a refusal that it met before it joined](old-refusal-haunts-a-member.md) | wrong | mended | `a_removed_peer_is_not_told_of_a_refusal_from_before_it_joined` |
 | [A peer that had lost its ledger fetched a given-up text again, and kept it for good](old-text-is-fetched-after-a-give-up.md) | wrong | mended | `old_text_that_a_peer_fetches_after_losing_its_ledger_is_given_up_again` |
@@ -354,11 +385,13 @@ Tests that are expected to fail have "known issue" in their names.
 | [The page showed an old disk's text with no warning](page-ignored-confirmed.md) | wrong | mended | `a text is not fresh on the word of a neighbour that may be as stale` |
 | [The page said “Held by everyone” on a laptop with the last copy of a log](page-left-out-the-last-copy.md) | wrong | mended | `a retired laptop with the last copy of a shipmate's log gets the warning that…` |
 | [Replacing `^` or `$` wrote between CR and LF](pattern-split-line-ends.md) | wrong | mended | `replacing the pattern %s splits no line end` |
+| [A logger that paused between CR and LF left its document with CR alone](pause-in-a-line-end-changed-it.md) | wrong | mended | `an_editors_own_line_ends_are_no_change` |
 | [`policy --warn-after` turned automatic removal back on](policy-completed-from-an-old-ledger.md) | wrong | mended | `half_a_policy_is_not_completed_from_an_old_ledger` |
 | [The preview left out lines such as `[14:00]: Calm`](preview-hid-log-lines.md) | wrong | mended | `a line of a log is not taken for the definition of a link` |
 | [A large preview was out of date for 29 s, or printed blank](preview-was-stale-or-blank-on-paper.md) | wrong | mended | `paper gets the whole text while the preview is still being made, and the screen says that it is` |
 | [The times that `history` and `trash` printed did not undo a wipe](printed-time-did-not-undo-the-wipe.md) | wrong | mended | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [A line that was put back was run into a later one](put-back-ran-into-a-later-line.md) | wrong | mended | `a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it` |
+| [A correction in text that was put back has a false conflict](put-back-text-has-a-false-conflict.md) | wrong | mended | `a_correction_in_text_that_was_put_back_is_no_conflict` |
 | [Putting written-off text back undid a saved delete](put-back-undoes-a-delete.md) | wrong | mended | `one_holders_corrections_stand_whichever_puts_the_text_back` |
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
@@ -399,6 +432,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A search answered 404 if any document was renamed meanwhile](search-failed-beside-a-rename.md) | wrong | mended | `a_search_finds_every_document_while_they_are_renamed` |
 | [Search left documents and phrases out in silence](search-left-things-out.md) | wrong | mended | `every_match_is_counted` |
 | [A second `give-up` brought back text that had been deleted since the first](second-give-up-brought-deleted-text-back.md) | wrong | mended | `a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_since` |
+| [A second holder that wrote on through its return scrambled its log](second-holder-scrambled-its-log.md) | wrong | mended | `a_second_holder_that_writes_on_through_its_return_keeps_its_entries_in_order` |
 | [Typing that was placed twice forgot which changes it had crossed](second-restart-hid-a-late-conflict.md) | wrong | mended | `typing that crossed a change still says so after a second restart (sent: %s)` |
 | [Shipmates who typed together at sea raised conflicts, and their seals piled up](shipmates-object-to-each-other.md) | wrong | mended | `shipmates_who_take_turns_at_rewriting_each_others_words_raise_nothing` |
 | [An edit was called shown on a peer that lacked its folder](shown-in-a-folder-that-is-not-held.md) | wrong | mended | `a_camp_does_not_say_that_it_shows_an_edit_to_a_folder_that_it_lacks` |
@@ -432,7 +466,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
 | [Undo put a number back beside the one that had replaced it](undo-joined-two-numbers.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
+| [Unticking a box doubled a line that had been appended since it was ticked](unticking-a-box-doubled-an-entry.md) | wrong | mended | `to_untick_a_box_doubles_no_later_entry` |
 | [Storms with folders fail in ways that are not traced](untraced-failures-with-folders.md) | wrong | mended | `rigs/lab/histories` |
+| [With `--encoding utf-16le`, one appended line garbled a whole exported document](utf-16-line-garbled-its-file.md) | wrong | mended | `lines_in_utf_16_garble_none_that_are_in_utf_8` |
 | [Versions were listed twice after damage and a failed `open`](versions-are-listed-twice-after-two-faults.md) | wrong | mended | `versions_are_listed_once_though_damage_and_a_failed_open_come_together` |
 | [`voters` named another laptop when the operator's roster was old](voters-by-an-old-roster.md) | wrong | mended | `an_operator_with_an_old_roster_names_the_present_bearer_as_a_voter` |
 | [A document that was watched but not open was called fresh while a paste was on its way](watched-but-not-open-called-fresh.md) | wrong | mended | `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` |
@@ -450,6 +486,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
+| [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
+| [A camp that restored the council forked from another camp in reach](camp-forked-from-a-running-camp.md) | hang | mended | `camps_with_unlike_folders_and_checkpoints_exchange_each_folder_over_few_links` |
 | [Camps stayed for good beneath a hub that had been revoked](camps-stay-with-a-revoked-hub.md) | hang | mended | `camps_leave_a_hub_that_was_revoked_while_they_were_the_majority_with_it` |
 | [`chmod -R` and a later power cut made a sound disk a copy](chmod-and-a-power-cut-made-a-copy.md) | hang | mended | `a_chmod_beside_an_idle_peer_and_then_a_power_cut_make_no_copy` |
 | [A claim that lists thousands of rivals can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md) | hang | mended | `a_claim_with_thousands_of_rivals_crosses_in_short_contacts` |
@@ -461,7 +499,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Small changes to many documents never crossed in short contacts](dates-held-up-their-batch.md) | hang | mended | `small_changes_to_many_documents_do_not_wait_for_all_their_dates` |
 | [With a cut full of holes, catching up stops the sender](delta-over-holes-is-quadratic.md) | hang | mended | `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` |
 | [`import` took quadratic time on lines that repeat](diff-of-repeating-lines.md) | hang | mended | `a_million_readings_that_repeat_are_all_found_again` |
-| [After an erasure, a peer rewrote its seals without end](erasure-rewrote-seals-for-ever.md) | hang | mended | `the_first_seeds_pass` |
+| [After an erasure, a peer rewrote its seals without end](erasure-rewrote-seals-for-ever.md) | hang | mended | `an_erasure_replaces_a_seal_that_is_too_long_for_one_change_to_delete` |
 | [A peer that was retired just as it linked never heard of that](expelled-on-a-new-link-never-heard.md) | hang | mended | `rigs/lab/histories/retired-while-fetching-old-streams.txt` |
 | [`join --find-again` ignored the ticket's address for a member that it knew](find-again-ignored-new-addresses.md) | hang | mended | `a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address` |
 | [A folder is `leaving` for ever once the only base has dropped one](folder-leaves-for-ever.md) | hang | mended | `a_camp_drops_a_folder_though_the_only_voter_has_chosen_few` |
@@ -504,11 +542,13 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two removals waited for each other, since together they left only a camp](two-removals-leave-only-a-camp.md) | hang | mended | `of_two_removals_that_together_leave_only_a_camp_one_goes_first` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
+| [A write-off waited for good for a laptop that had nothing to pass on](write-off-waited-for-a-document-that-nobody-had.md) | hang | mended | `rigs/lab/histories/lost-cut-while-shipmates-join-a-folder.txt` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
 | [Damage could leave an order obeyed, and its secret in the files](damage-undid-half-an-erasure.md) | security | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
+| [An erased secret stayed in a notice of a new order, and in the table of a returning ship](erased-secret-stayed-in-notices-and-spare-texts.md) | security | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [An erased secret stayed in freed pages, conflicts, reports and kept wordings](erased-secret-stayed-in-the-store.md) | security | mended | `an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings` |
 | [An erasure was not carried out on a document that was not there yet, or no longer](erasure-missed-an-absent-document.md) | security | mended | `an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
@@ -522,8 +562,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [Idle connections locked the owner out under a low limit on open files](idle-connections-under-a-low-limit.md) | security | mended | `idle_strangers_do_not_lock_the_owner_out_under_a_low_limit_on_open_files` |
 | [`import` published a peer's key and token](import-published-a-peers-key.md) | security | mended | `an_import_leaves_out_a_peers_own_folder` |
 | [Any link could sign the browser out](link-signed-the-browser-out.md) | security | mended | `a link with a bad token signs nobody out` |
+| [The logs and the rules of the link stayed readable by every user](logs-stayed-readable.md) | security | mended | `a_start_makes_the_logs_and_the_links_rules_private_again` |
 | [Revoke on the page could hit a member of the thief's choice](page-revoked-by-name.md) | security | mended | `the page names a member by its key, which no renaming changes` |
 | [After a folder had been copied, other users could read the password of a proxy](proxy-password-after-a-copy.md) | security | mended | `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` |
+| [Reports quoted an emptied document, and an erased one in a dropped folder](reports-quoted-what-had-gone.md) | security | mended | `no_report_quotes_an_emptied_document` |
 | [An operator whose roster was old revoked the wrong laptop, and was told of success](revocation-by-an-old-roster.md) | security | mended | `an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked` |
 | [An accepted revocation was dropped in silence when its request ended](revocation-ended-with-its-request.md) | security | mended | `an_accepted_revocation_outlasts_its_request_and_a_restart` |
 | [A start under `sudo` took the folder if `key` was lost, and left a token readable](root-kept-a-key-that-it-put-back.md) | security | mended | `a_lost_key_is_put_back_as_its_owners_whoever_starts_the_peer` |
@@ -534,10 +576,13 @@ Tests that are expected to fail have "known issue" in their names.
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
 | [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
+| [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
+| [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
+| [`bring-home` was refused on the only voter while all others were away](bring-home-refused-a-lone-voter.md) | promise | mended | `the_only_voter_brings_a_folder_home_while_all_others_are_away` |
 | [A camp is not told that its rename has lost](camp-is-not-told-of-a-lost-rename.md) | promise | mended | `a_camp_is_told_that_its_rename_has_lost_to_a_move_out_of_its_folders` |
 | [Two partial laptops that have moved to one camp do not link](camps-that-moved-together-do-not-link.md) | promise | mended | `every_kept_history_passes` |
 | [The checker forbade a true `unchecked`](checker-forbade-a-true-unchecked.md) | promise | mended | see its file |
@@ -548,6 +593,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A `chown -R` between `init` and the first start stopped the council](chown-after-init-made-a-copy.md) | promise | mended | `a_new_fleet_is_not_taken_for_a_copy_after_a_change_of_permissions` |
 | [Without times of birth, `chown -R` made a lone voter take its data for a copy](chown-without-birth-times.md) | promise | mended | `a_handle_outlasts_a_rename_and_differs_for_a_file_that_is_made_in_its_place` |
 | [Claims that never competed lock a shipmate out for hours](claims-in-batches-lock-a-mate-out.md) | promise | mended | `claims_on_different_ids_do_not_lengthen_a_lock_out` |
+| [The TypeScript client needed a third module, whose name changed with each build](client-had-a-third-module.md) | promise | mended | `an import map needs only the package's two modules` |
 | [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | mended | `a_copy_of_the_only_peer_that_is_not_metered_is_noticed` |
 | [A document that had been given up stayed damaged for good](closed-document-stayed-damaged.md) | promise | mended | `a_document_that_was_given_up_needs_no_neighbour_after_damage` |
 | [With no checkpoints, a peer read each long journal every two minutes](compactions-in-vain.md) | promise | mended | `a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again` |
@@ -563,9 +609,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [Near its budget, a site ends the day's contact with work left](daily-contact-ends-early.md) | promise | mended | `a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits` |
 | [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [One damaged document in the trash stopped all emptying](damaged-document-blocked-the-emptying.md) | promise | mended | `a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied` |
+| [A member's deleted edit followed a moved passage, with no report](deleted-follower-is-quiet.md) | promise | mended | `so_is_it_though_it_has_deleted_that_again` |
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | mended | `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` |
 | [The demo now and then did not start, because a port was taken](demo-loses-its-port.md) | promise | mended | `no_port_is_one_that_another_program_could_be_handed` |
 | [Laptops on different dates made the daily contact every quarter of an hour](different-dates-defeated-the-daily-contact.md) | promise | mended | `laptops_on_different_dates_share_one_contact_a_day` |
+| [After a kill between the renames of a new table, `doctor` reported damage](doctor-took-a-renewal-for-damage.md) | promise | mended | `a_stop_between_the_renames_of_a_new_table_is_no_damage` |
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |
 | [A folder could not be dropped while one voter of three was away](drop-waits-for-an-absent-voter.md) | promise | mended | `a_camp_drops_a_folder_while_one_of_two_voters_that_have_chosen_all_is_away` |
 | [A folder that is dropped as it arrives is fetched in full](dropped-folder-is-fetched-in-full.md) | promise | mended | `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` |
@@ -617,6 +665,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer that a shipmate's claim locks out does not say why it waits](lock-out-gives-no-reason.md) | promise | mended | `a_peer_that_a_shipmates_claim_locks_out_says_so` |
 | [Along a long chain of slow links, cleanup stopped](long-chain-stops-cleanup.md) | promise | mended | `voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it` |
 | [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | mended | `a_long_cut_does_not_cross_again_from_a_new_parent` |
+| [A name of 70,000 bytes raised `JSONDecodeError` in the Python client](long-name-broke-the-python-client.md) | promise | mended | `test_a_name_that_no_url_can_hold_is_a_bad_name` |
 | [A new volume's `lost+found` passed for damage](lost-and-found-passed-for-damage.md) | promise | mended | `a_volume_with_only_its_lost_and_found_is_empty` |
 | [A lost commit took an `exact` report for good](lost-commit-took-an-exact-report.md) | promise | mended | `a_report_that_a_lost_commit_takes_is_made_again_though_its_last_look_is_left` |
 | [An edit that damage took, and a shipmate brought back, is `unchecked`](lost-edit-that-returns-is-unchecked.md) | promise | mended | `an_edit_that_damage_took_and_a_shipmate_brought_back_is_judged_again` |
@@ -634,6 +683,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A new last line with no line end was refused as cut off](new-ending-passed-for-a-cut.md) | promise | mended | `a_new_ending_needs_no_line_end` |
 | [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | mended | `a_new_link_at_rest_is_not_said_to_owe_a_document` |
 | [The page did not announce a new or corrected report](new-report-not-announced.md) | promise | mended | `a report is announced though there are no more than have been read` |
+| [A newcomer at a paused ship never linked to its shipmate](newcomer-at-a-paused-site-links-to-nobody.md) | promise | mended | `a_newcomer_that_hears_of_the_pause_before_its_admission_has_come_still_syncs_aboard` |
 | [A newcomer stayed refused for a name that had become free](newcomer-refused-for-a-freed-name.md) | promise | mended | `a_newcomer_joins_once_the_bearer_of_its_name_is_renamed` |
 | [A newcomer whose ticket named only retired laptops was told to check its link](newcomer-waited-for-a-retired-host.md) | promise | mended | `a_newcomer_whose_ticket_names_only_a_retired_laptop_is_told_to_get_another` |
 | [A newcomer to an old fleet waited minutes for its past, even beside a shipmate](newcomer-waits-for-the-past.md) | promise | mended | `a_newcomer_fetches_the_past_from_its_shipmate_if_that_runs` |
@@ -667,6 +717,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a restore, an edit that was typed beside stranded text had no report](quiet-report-after-a-restore.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_reported_if_its_disk_was_put_back` |
 | [An edit is said to have reached another site, while its folder is still on the way there](reach-counts-a-folder-that-is-arriving.md) | promise | mended | `a_camp_whose_folders_are_arriving_is_no_copy` |
 | [A read error that passed undid an edit of the settings, or brought back an old token](read-error-undid-an-edit-of-the-settings.md) | promise | mended | `a_read_error_does_not_undo_an_edit` |
+| [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A report that had been read was announced as new](read-report-was-announced-again.md) | promise | mended | `a report that was read is no news when only its digest changes, as it does on becoming final` |
 | [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [A preview that was refused again and again stopped the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | mended | `a_refused_preview_holds_up_no_other_document` |
@@ -709,12 +760,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
 | [Commands under `sudo` left root's files in the folder](sudo-locked-the-owner-out.md) | promise | mended | `whoever_runs_a_command_leaves_the_folder_its_owners` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
+| [Tests of real peers held each other's files and sockets open](tests-held-each-others-files-open.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
 | [Cleanup cost a thin link 31 B/s, against a limit of 30](thin-link-sat-on-its-limit.md) | promise | mended | `a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work` |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [The tour described a conflict that was not there](tour-told-of-a-missing-conflict.md) | promise | mended | `it tells of no conflict if the visitor has changed the pressure, and follows a restarted demo` |
 | [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | mended | see its file |
+| [Two sites that hold only some folders exchanged nothing without a full peer](two-camps-exchange-nothing.md) | promise | mended | `two_camps_exchange_their_folder_with_no_full_peer` |
 | [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |

@@ -1,7 +1,7 @@
 # After a lost disk, an old erasure took the wordings of later conflicts
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: an independent check of a record against the promises
 - Cases: `old_erasure`
 - Test: `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts`
@@ -15,3 +15,5 @@
 An objection names no checkpoint, and was never cleaned. Now those are that the peer has published since its start, when it first carries the order out.
 
 **Cost.** A peer that loses its disk between publishing a seal and hearing of the order may leave that seal as it is. Erasing again cleans it.
+
+**Left.** An independent test showed it again on a peer that was removed and readmitted after the erasure, and then lost its disk. By reading, every seal from before its last return passes for older than the order. That has no test, and no fix was tried.

@@ -71,7 +71,6 @@ impl Versions {
         let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
         let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
-        let last_rival = if saved.is_subset(&known) { self.last_arrival_among(file) } else { 0 };
         let is_replaced_whole = loaded.pairs.is_empty()
             && loaded.version == self.last
             && entries().all(|it| it.is_typed() || it.born <= surely_had);
@@ -115,17 +114,7 @@ impl Versions {
                             || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
                         let is_replaced =
                             stand_ins.contains(&loaded.lines[line]) && (is_replaced_again || has_another_value());
-                        // As when a conflict is settled for the other side, which came later and stands beside it.
-                        let mut neighbours = file.all[..new.start].last().into_iter().chain(file.all.get(new.end));
-                        let has_a_rival = has_a_companion[line]
-                            && entry.born < last_rival
-                            && neighbours.any(|it| is_correction(&text, it));
-                        all[line]
-                            || only_moved.contains(&entry.hash)
-                            || is_taken_back
-                            || is_replaced
-                            || has_a_rival
-                            || is_reworded()
+                        all[line] || only_moved.contains(&entry.hash) || is_taken_back || is_replaced || is_reworded()
                     }
                     Source::TypedOrAppended => all[line] && has_a_companion[line] || is_reworded(),
                     Source::Moved => {

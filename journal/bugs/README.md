@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-670 mended, 55 partly mended, 38 open, and 10 that no program can mend.
+669 mended, 55 partly mended, 39 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -25,6 +25,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | promise | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
+| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | open | `known_issue_ones_own_wording_cannot_be_deleted_from_beside_a_colleagues` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
@@ -60,6 +61,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
+| [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | partly mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
 | [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | partly mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
 | [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
@@ -81,7 +83,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
-| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | partly mended | `ones_own_wording_can_be_deleted_from_beside_a_colleagues` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | promise | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
@@ -372,7 +373,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | mended | `a draft whose next id a write-off may have taken is listed, and not saved under a later one` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
-| [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
 | [With the parity lost, an old page of the table was believed, and a voter's records went back unseen](old-page-is-believed.md) | wrong | mended | `without_parity_no_old_page_or_sector_is_believed` |
 | [A member is told of a refusal that it met before it joined](old-refusal-haunts-a-member.md) | wrong | mended | `a_removed_peer_is_not_told_of_a_refusal_from_before_it_joined` |
 | [A peer that had lost its ledger fetched a given-up text again, and kept it for good](old-text-is-fetched-after-a-give-up.md) | wrong | mended | `old_text_that_a_peer_fetches_after_losing_its_ledger_is_given_up_again` |

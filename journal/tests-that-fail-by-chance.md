@@ -31,5 +31,6 @@ Running one suspect alone. The budget's test had passed 40 such runs, and then f
 
 ## What is left
 
+Of 24 runs at 6796be1f, one failed, [in a restore](bugs/restore-could-not-tell-a-peers-first-second.md).
 `promises-short` can still meet [an open bug of order](bugs/stranded-inserts-change-sides-on-a-third-peer.md). `damage-short` once missed its time on a starved machine, which is not traced.
 The thin link's test is exact for one commit, but [has no slack](bugs/thin-link-sat-on-its-limit.md) against a change to the protocol.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-669 mended, 55 partly mended, 39 open, and 10 that no program can mend.
+668 mended, 56 partly mended, 40 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -40,6 +40,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | promise | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
+| [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | promise | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [A return loads all the markers of a document](returns-load-all-markers.md) | promise | open | `known_issue_a_removed_ship_comes_home_without_loading_all_the_markers` |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | promise | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
@@ -75,6 +76,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | partly mended | `one_host_s_announcements_push_out_no_other_s` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
+| [An erased secret stayed in a notice of a new order, and in the table of a returning ship](erased-secret-stayed-in-notices-and-spare-texts.md) | security | partly mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | partly mended | `known_issue_a_revocation_alone_does_not_end_a_voter_that_wrecks_every_election` |
@@ -548,7 +550,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Damage could leave an order obeyed, and its secret in the files](damage-undid-half-an-erasure.md) | security | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
-| [An erased secret stayed in a notice of a new order, and in the table of a returning ship](erased-secret-stayed-in-notices-and-spare-texts.md) | security | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [An erased secret stayed in freed pages, conflicts, reports and kept wordings](erased-secret-stayed-in-the-store.md) | security | mended | `an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings` |
 | [An erasure was not carried out on a document that was not there yet, or no longer](erasure-missed-an-absent-document.md) | security | mended | `an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |

@@ -15,3 +15,5 @@ Those at its end do not count as typed either, so no undo takes them.
 
 **Cost.** One watch for each folder. To delete such a line is a conflict, until a later save has added one, and for a lone line at the end for good. A base can have a new kind of line, for which an older build refuses it.
 Other systems are as before. A new folder is not watched for its first quarter of a second. To distrust all that it has then would make conflicts after each `cp -r`, so there a line is proof of those above it.
+
+**Since.** An independent test of 2a2faed6 found new needless conflicts for a lone writer: after a tick, an append and an untick, and after replacing a last line that `cp -r` had brought. Nothing is lost. They have no test.

@@ -48,7 +48,7 @@ use crate::platform::uptime;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
-use driftline_protocol::chronicle::{Note, Sink};
+use driftline_protocol::chronicle::{LARGE_DELETE, Note, Sink};
 use recorder::Recorder;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -158,7 +158,8 @@ impl Chronicle {
         let chronicle = self.clone();
         Box::new(move |note| {
             let (bytes, is_urgent) = match &note {
-                Note::Arrived(_, arrival) => (size_of::<Job>(), arrival.deleted > 1),
+                // People go back to the time before a large delete, so a kill should not blur that time.
+                Note::Arrived(_, arrival) => (size_of::<Job>(), arrival.deleted > LARGE_DELETE),
                 Note::Shown(it) => (it.copy.bytes() + it.next.as_ref().map_or(0, |next| next.bytes()), true),
                 _ => (0, true),
             };

@@ -4,12 +4,12 @@ use super::frames::scan;
 use super::record::Record;
 use super::recorder::Recorder;
 use super::timeline::Reading;
-use super::{Kind, Past, Point, VersionId};
+use super::{Chronicle, Kind, Past, Point, VersionId};
 use crate::files::OnDisk;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
 use driftline_protocol::change::{Change, Index};
-use driftline_protocol::chronicle::{Arrival, Erasure, Held, Note, Recording, Shown};
+use driftline_protocol::chronicle::{Arrival, Erasure, Held, LARGE_DELETE, Note, Recording, Shown};
 use driftline_protocol::codec::write_change;
 use driftline_protocol::identity::PeerId;
 use driftline_text::{Document, Id, Splice};
@@ -450,4 +450,14 @@ fn a_document_that_the_disk_has_lost_from_its_trash_is_not_taken_for_live_until_
     desk.recorder.take(refilled, Note::Filed(vec![("log".into(), true)]));
     assert_eq!(desk.recorder.was_trashed("log", started + 1000), None);
     assert_eq!(desk.recorder.was_trashed("log", refilled + 1000), Some(true));
+}
+
+#[test]
+fn only_a_large_delete_is_written_without_waiting_for_other_notes() {
+    let (chronicle, change) = (Chronicle::default(), Id { stream: PeerId(1).stream(1), counter: 0 });
+    for (deleted, is_urgent) in [(0, false), (2, false), (LARGE_DELETE, false), (LARGE_DELETE + 1, true)] {
+        let arrival = Arrival { change, deleted, oldest_target: None, is_key: false, is_restore: false };
+        chronicle.sink()(Note::Arrived("log".into(), arrival));
+        assert_eq!(chronicle.queue().is_urgent, is_urgent, "{deleted} characters");
+    }
 }

@@ -20,7 +20,8 @@ test-release:
 # Runs the named targets side by side, and prints each one's output in one piece.
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --output-sync=target --keep-going --jobs=$$(($$(nproc) / 3 + 2))
 # Real peers run on scaled clocks, where every wait for a core counts many times over. So all else yields to them.
-YIELDING = nice -n 19
+YIELDING = $(TIMED) nice -n 19
+TIMED = $(CURDIR)/rigs/timed $@
 
 .PHONY: lint-rust lint-page lint-python lint-journal
 lint: lint-rust lint-page lint-python lint-journal
@@ -55,6 +56,12 @@ $(PYTHON)/installed: rigs/requirements.txt
 SIMULATOR = --locked -p driftline-lab --no-default-features
 SLOW_SIMULATIONS = fuzzer:: rules:: voyages:: priority:: scenarios::
 
+# The protocol's own tests and the quick simulations. It builds neither the node, the daemon nor the page.
+.PHONY: quick
+quick: toolchain
+	cargo test $(SIMULATOR) -p driftline-protocol --lib --test architecture
+	cargo test $(SIMULATOR) -p driftline-protocol --test simulated -- $(addprefix --skip ,$(SLOW_SIMULATIONS))
+
 # The quick part of `make test`.
 .PHONY: test-quick
 check:
@@ -88,23 +95,34 @@ fuzz-decoders: toolchain
 	@cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked
 	rigs/decoders/run
 
-# Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
-.PHONY: programs test-python test-simulated test-processes test-units test-others test-page-units test-page-on-peers
+.PHONY: programs test-on-peers test-python test-simulated test-processes test-units test-others test-page-units test-page-on-peers
 test:
-	@$(SIDE_BY_SIDE) programs lint test-page-units
-	@$(SIDE_BY_SIDE) real-overload real-hosts real-every-fault real-smoke promises-short test-simulated
-	@$(SIDE_BY_SIDE) test-others test-page-on-peers test-processes test-units test-python damage-short
+	@$(TIMED) $(SIDE_BY_SIDE) test-on-peers test-simulated costs lint test-page-units
+
+# Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
+test-on-peers: programs chromium firefox $(PYTHON)/installed
+	@$(MAKE) real-overload real-hosts real-every-fault real-smoke promises-short
+	@$(MAKE) test-others test-page-on-peers test-processes test-units test-python damage-short
+
+# Fails if a short simulated scenario costs clearly more than is recorded. WITH=--record records the costs anew.
+.PHONY: costs histories
+costs: programs
+	$(YIELDING) python3 -B rigs/costs.py $(TARGET)/debug/driftline-lab $(WITH)
+
+# Finds a new history for each safety rule whose kept one no longer shows that it is needed.
+histories: programs
+	RENEW_HISTORIES=1 cargo test --workspace --locked --test simulated rules::
 
 # One build serves every part of `make test`.
 programs: toolchain page
-	cargo build --workspace --all-targets --locked
+	$(TIMED) cargo build --workspace --all-targets --locked
 
 test-simulated: programs
 	$(YIELDING) cargo test --workspace --locked --test simulated
 
 test-processes: programs
 	@rigs/install-if-missing vim vim --version
-	cargo test --workspace --locked --test processes --config 'target."cfg(unix)".runner=["$(CURDIR)/rigs/each-alone"]'
+	$(TIMED) cargo test --workspace --locked --test processes --config 'target."cfg(unix)".runner=["$(CURDIR)/rigs/each-alone"]'
 
 test-python: programs $(PYTHON)/installed
 	DRIFTLINE=$(TARGET)/debug/driftline PYTHONPATH=clients/python/src $(PYTHON)/python -B -m unittest discover -s clients/python/tests
@@ -130,7 +148,7 @@ promises: toolchain
 
 # These seeds begin with an old disk, a crash at each step of a rejoin, and a fault of every peer at once.
 promises-short: programs
-	$(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
+	$(TIMED) $(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
 		--seconds 12 --edits 1500 --keep $(TARGET)/promises
 
 # Each story once, from a random seed, against the list of promises: see docs/promises.md.
@@ -145,7 +163,7 @@ FIRST_RELEASE := d614c6e3
 OLD ?= $(TARGET)/$(FIRST_RELEASE)/target/release/driftline
 .PHONY: upgrade upgrade-fleets kept-folders
 upgrade: upgrade-fleets
-	RELEASED=$(abspath $(OLD)) cargo test --workspace --locked --test upgrade -- --ignored
+	EVERY_FORMAT=1 RELEASED=$(abspath $(OLD)) cargo test --workspace --locked --test upgrade -- --include-ignored
 
 upgrade-fleets: programs $(OLD)
 	DRIFTLINE=$(TARGET)/debug/driftline RELEASED=$(OLD) python3 -B rigs/stories/check.py --story upgrade --runs $(or $(RUNS),8) \
@@ -166,7 +184,7 @@ damage: toolchain
 	$(TARGET)/release/driftline-promises damage $(TARGET)/release/driftline --jobs $$(nproc) --report $(TARGET)/damage.json
 
 damage-short: programs
-	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
+	$(TIMED) $(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
 
 # Every bug that an audit has reproduced, in about half an hour. It needs what `test-drive` does, and Python's `cryptography`.
 # Those of rigs/cases/open.txt are expected to fail. ONLY names groups or cases, and ONLY=open just those.
@@ -205,7 +223,7 @@ test-page-units: page
 
 # In one run, since its workers share out the ports.
 test-page-on-peers: programs chromium firefox
-	cd web && npm run --silent test:browser -- --project firefox --project random
+	cd web && $(TIMED) npm run --silent test:browser -- --project firefox --project random
 
 # Writes web/src/peer/schema.ts again, after a change to the API's JSON.
 api-types: toolchain page
@@ -230,13 +248,13 @@ chromium firefox:
 
 # A scenario on real processes. It spends its minute mostly waiting.
 real-%: programs
-	$(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
+	$(TIMED) $(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
 
 real-overload: programs
-	DRIFTLINE=$(TARGET)/debug/driftline $(TARGET)/debug/driftline-lab run scenarios/overload-quick.toml --mode real --program $(CURDIR)/rigs/on-one-core
+	DRIFTLINE=$(TARGET)/debug/driftline $(TIMED) $(TARGET)/debug/driftline-lab run scenarios/overload-quick.toml --mode real --program $(CURDIR)/rigs/on-one-core
 
 real-hosts: programs
-	cargo test --workspace --locked --test hosts -- --ignored
+	$(TIMED) cargo test --workspace --locked --test hosts -- --ignored
 
 # The binary embeds web/dist, so the page is built first.
 page: web/dist/index.html

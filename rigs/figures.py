@@ -12,7 +12,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
-from typing import TypedDict
+from typing import Any, TypedDict
 
 ROOT = Path(__file__).resolve().parent.parent
 RECORD = ROOT / "scenarios" / "figures.json"
@@ -52,13 +52,17 @@ def processor_seconds() -> float:
     return usage.ru_utime + usage.ru_stime
 
 
+def report_of(lab: Path, scenario: Path, *options: str) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory() as scratch:
+        path = Path(scratch) / "report.json"
+        status = subprocess.call([lab, "run", scenario, *options, "--report", path], stdout=subprocess.DEVNULL)
+        return json.loads(path.read_text()) if path.exists() else {"failures": [f"the lab ended with {status}"]}
+
+
 def play(lab: Path, run: str, commit: str) -> Result:
     mode, scenario = run.split("/")
-    with tempfile.TemporaryDirectory() as scratch:
-        path, before = Path(scratch) / "report.json", processor_seconds()
-        arguments = [lab, "run", ROOT / "scenarios" / f"{scenario}.toml", "--mode", mode, "--report", path]
-        status = subprocess.run([str(it) for it in arguments], stdout=subprocess.DEVNULL).returncode
-        report = json.loads(path.read_text()) if path.exists() else {"failures": [f"the lab ended with {status}"]}
+    before = processor_seconds()
+    report = report_of(lab, ROOT / "scenarios" / f"{scenario}.toml", "--mode", mode)
     report["processor"] = processor_seconds() - before
     figures = {name: float(f"{report[name]:.4g}") for name in FIGURES if report.get(name) is not None}
     return Result(commit=commit, cores=os.cpu_count() or 1, failures=report["failures"][:3], figures=figures)

@@ -4,7 +4,7 @@
 - State: open
 - Found by: the fuzzer, seed 578
 - Cases: none
-- Test: `known_issue_a_running_copy_of_the_trees_root_stays_unknown_to_the_council`
+- Test: `the_first_seeds_pass`
 
 **How it showed.** A leader gave up its seat, and a copy of its folder started two seconds later. In ten idle minutes the two voters chose no leader, and the roster never named the copy.
 Once the original was paused, the copy took its place by an epoch and acknowledged for it. So markers could go that the original had not seen. `status` did say that a copy runs.

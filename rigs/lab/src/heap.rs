@@ -9,14 +9,15 @@ use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-/// Bytes held, and the most that were ever held at once.
+/// Bytes held, the most that were ever held at once, and how often more were asked for.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Account {
     bytes: isize,
     peak_bytes: isize,
+    allocations: u64,
 }
 
-thread_local!(static CURRENT: Cell<Account> = const { Cell::new(Account { bytes: 0, peak_bytes: 0 }) });
+thread_local!(static CURRENT: Cell<Account> = const { Cell::new(Account { bytes: 0, peak_bytes: 0, allocations: 0 }) });
 
 impl Account {
     /// Runs `work`, with all that this thread allocates and frees meanwhile going to this account alone.
@@ -40,6 +41,10 @@ impl Account {
     pub fn peak_bytes(&self) -> usize {
         self.peak_bytes as usize
     }
+
+    pub fn allocations(&self) -> u64 {
+        self.allocations
+    }
 }
 
 /// Runs `work` at nobody's expense.
@@ -58,8 +63,9 @@ pub fn keep_freed_pages(seconds: u16) {
 
 #[inline]
 fn count(change: isize) {
-    let Account { bytes, peak_bytes } = CURRENT.get();
-    CURRENT.set(Account { bytes: bytes + change, peak_bytes: peak_bytes.max(bytes + change) });
+    let Account { bytes, peak_bytes, allocations } = CURRENT.get();
+    let (bytes, allocations) = (bytes + change, allocations + u64::from(change > 0));
+    CURRENT.set(Account { bytes, peak_bytes: peak_bytes.max(bytes), allocations });
 }
 
 struct Counting;
@@ -102,7 +108,7 @@ mod tests {
             drop(black_box(vec![0u8; 5000]));
             (black_box(vec![0u8; 1000]), uncharged(|| black_box(vec![0u8; 9000])))
         });
-        assert_eq!((account.bytes(), account.peak_bytes()), (1000, 5000));
+        assert_eq!((account.bytes(), account.peak_bytes(), account.allocations()), (1000, 5000, 2));
         account.charge(|| drop(kept));
         assert_eq!(account.bytes(), 0);
     }

@@ -1,8 +1,7 @@
 // Tabs that take living tabs for dead, against a real peer. Two tabs may then send one piece of typing, so the list may
 // repeat what was saved. But nothing may be saved twice, or be neither saved nor listed, and that goes for deletes
-// too. Each editor must end up with the peer's text. The peer is killed now and then. It runs if `RUNS` is set.
+// too. Each editor must end up with the peer's text. The peer is killed now and then. `FIRST` is the first seed.
 
-import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ChangeSet, Text } from "@codemirror/state";
 import { expect, test } from "vitest";
@@ -13,7 +12,7 @@ import { Profile } from "./typist";
 import { Wire } from "./wire";
 
 const RUNS = Number(process.env.RUNS ?? 50);
-const FIRST = Number(process.env.FIRST ?? randomInt(1e9));
+const FIRST = Number(process.env.FIRST ?? 1);
 const RUNS_AT_ONCE = 50;
 const STEPS = 100;
 const PAUSE_MS = 1500;

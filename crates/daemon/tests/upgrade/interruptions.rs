@@ -37,11 +37,17 @@ interrupted! {
 fn at_each_write(fleet: &str, name: &str, interrupt: impl AsyncFn(&mut Station, &Watch, u32) -> bool + Copy + Send) {
     // That one has megabytes in its logs, which take thousands of like writes to flush.
     let step = if name == "killed" { 23 } else { 1 };
+    let mut formats = Kept::all(fleet);
+    formats.retain(|kept| kept.format < disk::FORMAT);
+    // `make upgrade` sets it.
+    if std::env::var_os("EVERY_FORMAT").is_none() {
+        let newest = formats.iter().map(|kept| kept.format).max().unwrap();
+        formats.retain(|kept| kept.format == newest);
+    }
     // A start mostly waits, so a few threads share out the writes of each format.
-    let threads = thread::available_parallelism().unwrap().get().div_ceil(16);
-    let formats = Kept::all(fleet);
+    let threads = thread::available_parallelism().unwrap().get().div_ceil(8 * formats.len().min(2));
     thread::scope(|scope| {
-        for kept in formats.iter().filter(|kept| kept.format < disk::FORMAT) {
+        for kept in &formats {
             for turn in 0..threads {
                 let writes = (1..).step_by(step).skip(turn).step_by(threads);
                 scope.spawn(move || at_writes(kept, name, writes, interrupt));

@@ -13,6 +13,8 @@ const SYNC_TIME: Duration = Duration::from_millis(2);
 pub struct Drive {
     /// The least and the most that one sync takes.
     pub sync_time: (Duration, Duration),
+    /// How many syncs it has begun, in all starts.
+    pub syncs: u64,
     rng: SmallRng,
     /// How many syncs the peer had waited for at its last poll.
     awaited: u64,
@@ -28,7 +30,7 @@ impl Drive {
     pub fn new(seed: u64, peer: usize) -> Drive {
         let (awaited, busy_until, commit_begins, under_way) = Default::default();
         let rng = generator(seed, "drive", peer);
-        Drive { sync_time: (SYNC_TIME, SYNC_TIME), rng, awaited, busy_until, commit_begins, under_way }
+        Drive { sync_time: (SYNC_TIME, SYNC_TIME), syncs: 0, rng, awaited, busy_until, commit_begins, under_way }
     }
 
     pub fn start(&mut self, disk: &MemoryDisk) {
@@ -81,6 +83,7 @@ impl Drive {
     }
 
     fn draw(&mut self) -> Duration {
+        self.syncs += 1;
         self.rng.random_range(self.sync_time.0..=self.sync_time.1)
     }
 }

@@ -41,6 +41,11 @@ pub fn measure(world: &World, sites: &mut [Site], report: &mut Report) {
     sites.iter().for_each(|site| series.iter_mut().zip(&site.series).for_each(|(all, here)| all.join(here)));
     report.figures.most_documents_behind = series.last().map(|last| last.documents_behind as u64);
     report.note("series", series);
+    let mut work = BTreeMap::<&str, u64>::new();
+    for (name, count) in machines(sites).flat_map(|machine| machine.host.work()) {
+        *work.entry(name).or_default() += count;
+    }
+    work.into_iter().for_each(|(name, count)| report.note(name, count));
     traffic(world, sites, report);
     removals(world, sites, report);
     returns(world, sites, report);

@@ -16,19 +16,16 @@ const PATHS_OF_AN_OLD_FLEET: [&str; 7] = [
     "old streams kept for the next link",
 ];
 
-const A_COPY_OF_THE_ROOT: u64 = 578;
-
-#[test]
-#[should_panic(expected = "before peer-5 has it")]
-fn known_issue_a_running_copy_of_the_trees_root_stays_unknown_to_the_council() {
-    let tally = fuzz::run_seed(A_COPY_OF_THE_ROOT, false);
-    assert!(tally.failures.is_empty(), "{tally}");
-}
+/// The one seed that may fail, and how: see journal/bugs/a-copy-of-the-root-splits-the-tree.md.
+const A_COPY_OF_THE_ROOT: (u64, &str) = (578, "before peer-5 has it");
 
 #[test]
 fn the_first_seeds_pass() {
     let tally = fuzz::run(0..SEEDS, fuzz::run_seed, &AtomicU64::new(0));
-    assert!(tally.failures.keys().all(|&seed| seed == A_COPY_OF_THE_ROOT), "{tally}");
+    let (known_seed, known_failure) = A_COPY_OF_THE_ROOT;
+    for (&seed, failures) in &tally.failures {
+        assert!(seed == known_seed && format!("{failures:?}").contains(known_failure), "{tally}");
+    }
     for path in PATHS_OF_AN_OLD_FLEET {
         assert!(tally.counts.contains_key(path), "no seed counts {path:?}");
     }

@@ -16,20 +16,19 @@ use std::time::Duration;
 /// The most seeds to try for a failure. The search stops at the first.
 const SEEDS: u64 = 20_000;
 
-/// A kept history spares the search, for as long as it shows the need. A search leaves a new one, unshrunk, in `target/tmp`.
+/// A kept history shows the need. If a change to the protocol has ended that, `make histories` searches for another.
 fn the_fuzzer_needs(rule: Rule) {
     let fails = |history: &History| !fuzz::replay(history, false).failures.is_empty();
     let shows_it = |history: &History| rule.dropped(|| fails(history)) && !fails(history);
-    let file = format!("needs-{rule:?}.txt");
-    let kept = fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("histories").join(&file));
-    if kept.is_ok_and(|kept| shows_it(&kept.parse().unwrap())) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("histories/needs-{rule:?}.txt"));
+    if fs::read_to_string(&path).is_ok_and(|kept| shows_it(&kept.parse().unwrap())) {
         return;
     }
-    let fails = |seed| !fuzz::run_seed(seed, false).failures.is_empty();
-    let caught = (0..SEEDS).par_bridge().find_any(|&seed| rule.dropped(|| fails(seed)) && !fails(seed));
-    let seed = caught.unwrap_or_else(|| panic!("no seed needs {rule:?}"));
-    let history = rule.dropped(|| fuzz::record(seed, false));
-    fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join(file), history.to_string()).unwrap();
+    assert!(std::env::var_os("RENEW_HISTORIES").is_some(), "no kept history needs {rule:?}: run `make histories`");
+    let caught =
+        (0..SEEDS).par_bridge().filter(|&seed| rule.dropped(|| !fuzz::run_seed(seed, false).failures.is_empty()));
+    let history = caught.map(|seed| rule.dropped(|| fuzz::record(seed, false))).find_any(shows_it);
+    fs::write(path, history.unwrap_or_else(|| panic!("no seed needs {rule:?}")).to_string()).unwrap();
 }
 
 pub fn the_story_needs(rule: Rule, story: fn()) {

@@ -8,10 +8,12 @@
 
 mod filing;
 mod forks;
+mod revoked;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 pub(crate) use forks::OneAuthor;
 pub use forks::{AbandonedCopy, Brought};
+pub use revoked::RevokedEdits;
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};
@@ -164,6 +166,13 @@ pub enum Request {
     },
     /// Makes anew the edits that only a fork's abandoned side has of one document, and answers `BroughtHome`.
     BringHome(Box<AbandonedCopy>),
+    /// An operator's decision on edits that a revocation took out. It answers `Done`, and their holders act on it later.
+    DecideRevoked {
+        /// Each a [`RevokedEdits::key`].
+        keys: Vec<u64>,
+        /// Otherwise they stay out.
+        bring_back: bool,
+    },
     /// Ends a conflict for everyone, and answers `Done`.
     Settle {
         /// As it was listed.

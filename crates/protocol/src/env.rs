@@ -118,7 +118,7 @@ pub enum EditEvent {
     Restored { doc: DocId, changes: Vec<Change>, cause: Cause },
     /// Stranded text has passed these changes of this peer's, which were made in sight of it.
     ChangedSides { doc: DocId, changes: Vec<Change> },
-    /// A revoked author's inserts have left the `old_copy` for good.
+    /// A revoked author's changes have left the `old_copy` for good.
     Dropped { doc: DocId, changes: Vec<Change>, old_copy: Box<Document> },
     /// These changes have found no place on the fleet's copy, and are let go.
     Unplaced { doc: DocId, changes: Vec<Change> },

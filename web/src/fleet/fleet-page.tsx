@@ -13,6 +13,7 @@ import { Cleanup } from "./cleanup";
 import { InviteDialog, LeaveDialog, type Leaving } from "./dialogs";
 import { Plot } from "./plot";
 import { History, Links } from "./records";
+import { Revoked } from "./revoked";
 import { Sites } from "./sites";
 import { Versions } from "./versions";
 import "./fleet.css";
@@ -44,6 +45,7 @@ export function FleetPage() {
         {mayOperate.value && <button onClick={() => setInviting(true)}>Invite</button>}
       </div>
       <Cleanup fleet={fleet} onRemove={onRemove} />
+      <Revoked />
       <Versions fleet={fleet} />
       <Waits />
       <Attempts />

@@ -135,7 +135,8 @@ export type Topic =
   | "reports"
   | "collisions"
   | "budget"
-  | "orders";
+  | "orders"
+  | "revoked-edits";
 
 export interface Abandoned {
   copy: string;
@@ -365,6 +366,7 @@ export interface Expelled {
   names: string[];
   obstacle: string | null;
   still_blocking: string[];
+  takes_out: string | null;
 }
 
 export interface Filed {
@@ -610,6 +612,21 @@ export interface RestoredDocument {
   identity: string;
   name: string;
   outcome: Restoral;
+}
+
+export interface RevokedDecision {
+  bring_back: boolean;
+  ids: string[];
+}
+
+export interface RevokedEdits {
+  asked_for: boolean;
+  author: string;
+  deleted: number;
+  doc: string;
+  holder: string;
+  id: string;
+  inserted: number;
 }
 
 export interface Sample {

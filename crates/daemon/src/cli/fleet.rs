@@ -171,6 +171,9 @@ pub async fn expel(
         }
         false => format!("The council has {verb}d {who}, in epoch {}. That frees about {frees} here.", done.epoch),
     })?;
+    if let Some(edits) = &done.takes_out {
+        say(super::words::harmless(&format!("{edits} See `driftline revoked-edits`.")))?;
+    }
     if verb == "revoke" && !done.invited.is_empty() {
         say(format!(
             "Invited by {who}, or by those in turn, and still in the fleet: {}. Add --with-invited to revoke them too.",

@@ -15,6 +15,7 @@ mod names;
 mod open;
 mod reports;
 mod restore;
+mod revoked;
 mod run;
 pub(crate) mod service;
 mod setup;
@@ -145,6 +146,8 @@ enum Command {
     Retire(fleet::Expel),
     /// Shut stolen laptops out, with whatever they wrote that no checkpoint holds
     Revoke(fleet::Expel),
+    /// List the edits that revocations have taken out, or bring them back
+    RevokedEdits(revoked::Revoked),
     /// Show or choose the council's voters
     Voters(fleet::Voters),
     /// Show or set how long a member may be silent
@@ -268,6 +271,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,
         Command::Retire(expel) => fleet::expel(&peer.await?, expel, "retire").await,
         Command::Revoke(expel) => fleet::expel(&peer.await?, expel, "revoke").await,
+        Command::RevokedEdits(which) => revoked::revoked(&peer.await?, which).await,
         Command::Voters(voters) => fleet::voters(&peer.await?, voters).await,
         Command::Policy(policy) => fleet::policy(&peer.await?, policy).await,
         Command::RestoreCouncil(restore) => fleet::restore(&peer.await?, restore).await,

@@ -21,6 +21,7 @@ pub(crate) mod proof;
 pub mod reorderings;
 pub mod reports;
 pub mod restore;
+pub mod revoked;
 pub mod search;
 mod server;
 pub mod sign_in;
@@ -123,6 +124,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(losses::dismiss))
         .routes(routes!(give_up::give_up))
         .routes(routes!(forks::bring_home))
+        .routes(routes!(revoked::revoked, revoked::decide_revoked))
         .routes(routes!(search::search))
         .routes(routes!(socket::follow_one))
         .routes(routes!(socket::follow_any))

@@ -168,6 +168,8 @@ pub struct Expelled {
     pub invited: Vec<String>,
     /// In a preview: why it cannot be done now, in a sentence.
     pub obstacle: Option<String>,
+    /// For a revocation: which edits go with it, in whole sentences.
+    pub takes_out: Option<String>,
 }
 
 /// Stop waiting for members. They return by themselves when next in contact
@@ -212,7 +214,7 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
     let look = app.engine.inspect(move |node| {
         let ledger = node.ledger()?;
         let peers = whom.find(ledger.roster(), None)?;
-        let foreseen = foresee(node, ledger, &whom::widened(ledger, node.peer.me(), &peers, with_invited));
+        let foreseen = foresee(node, ledger, &whom::widened(ledger, node.peer.me(), &peers, with_invited), event);
         let (names, epoch) = (foreseen.names.clone(), Some(ledger.epoch()));
         Ok((Order { whom, peers, names, with_invited, reason, epoch }, foreseen))
     });
@@ -281,7 +283,7 @@ async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Exp
         }
         let peers = whom::widened(ledger, node.peer.me(), &peers, with_invited);
         let is_due = |&peer: &PeerId| !tried.as_ref().is_some_and(|it| it.has_removed(ledger, node.peer.me(), peer));
-        Ok((foresee(node, ledger, &peers), Vec::from_iter(peers.iter().copied().filter(is_due)), peers))
+        Ok((foresee(node, ledger, &peers, event), Vec::from_iter(peers.iter().copied().filter(is_due)), peers))
     });
     let (expelled, due, peers) = look.await?;
     let motion = match (event, due) {
@@ -307,7 +309,7 @@ fn no_change() -> Motion {
 }
 
 /// Markers have piled up since the first blocker fell silent, and cleanup would go on until the first that remains.
-fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
+fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId], event: EpochKind) -> Expelled {
     let blockers = cleanup::blockers(node, ledger);
     let remaining: Vec<_> = blockers.iter().filter(|blocker| !peers.contains(&blocker.peer)).collect();
     let freed_share = match (blockers.first(), remaining.first()) {
@@ -319,6 +321,7 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
     let obstacle = format!("That cannot be done now: the council needs contact with {} to decide it.", list(&awaited));
     Expelled {
         obstacle: (!awaited.is_empty()).then_some(obstacle),
+        takes_out: (event == EpochKind::Revoked).then(|| super::revoked::takes_out(node, ledger, peers)),
         names: node.names_of(peers),
         invited: node.names_of(&whom::invited_by(ledger, node.peer.me(), peers)),
         epoch: ledger.epoch(),

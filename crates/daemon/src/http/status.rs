@@ -239,7 +239,7 @@ impl Status {
         };
         let own = SoleCopy::of(&node.peer).map(sole_copy_warning);
         let warnings = warnings(&status, whereabouts, &problems).into_iter().chain(own).chain(usage::warning(node));
-        Status { warnings: warnings.collect(), ..status }
+        Status { warnings: warnings.chain(super::revoked::warning(node)).collect(), ..status }
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Topic {
     Budget,
     /// To remove, retire or revoke: undecided, or refused after the request had ended.
     Orders,
+    /// For operators: a revocation has taken out edits, which can be brought back.
+    RevokedEdits,
 }
 
 impl Topic {
@@ -37,6 +39,7 @@ impl Topic {
             Topic::Conflicts => Some("driftline conflicts"),
             Topic::Budget => Some("driftline usage"),
             Topic::Reports => Some("driftline reports"),
+            Topic::RevokedEdits => Some("driftline revoked-edits"),
             Topic::Problem | Topic::Orders | Topic::Damaged | Topic::LastCopy | Topic::Carried | Topic::ReadsWait => {
                 None
             }

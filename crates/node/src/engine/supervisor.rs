@@ -335,6 +335,7 @@ pub fn needs_room(request: &Request) -> bool {
         | AppendLines { .. }
         | BeginAnew { .. }
         | BringHome(_)
+        | DecideRevoked { .. }
         | Settle { .. } => true,
         // A filing is a short line, and the way to empty the trash.
         File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) => false,

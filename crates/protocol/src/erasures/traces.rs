@@ -106,6 +106,7 @@ impl Traces {
         let judged = BTreeSet::from_iter(self.quoted.extract_if(.., is_judged));
         if !judged.is_empty()
             && (reports.forget_all_text(env, documents, &judged)
+                | reports.forget_dropped(&mut env.store, |of| judged.contains(of))
                 | Reorderings::forget_excerpts(&mut env.store, |of, _| judged.contains(of)))
         {
             env.store.want_thorough_flush();
@@ -141,6 +142,7 @@ impl Traces {
         let (is_first, cut) = (cut.is_none(), cut.unwrap_or(work.cut));
         let (Editor { env, documents, .. }, predates) = (&mut *editor, |seen| seen < cut);
         reports.forget_deleted_text(env, documents, doc);
+        reports.forget_dropped(&mut env.store, |of| *of == **documents.identity(doc));
         forget_deleted_excerpts(env, documents, doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
         // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.

@@ -33,6 +33,7 @@ mod recent_reads;
 mod registry;
 mod replica;
 mod requests;
+mod revoked;
 mod safekeeping;
 mod sleep;
 mod space;
@@ -55,6 +56,7 @@ pub use inspector::Inspector;
 pub use listed::Listed;
 pub use overload::{FleetLoad, review_load};
 pub use registry::Registry;
+pub use revoked::{revoked_edits, unconfirmed_docs};
 pub use space::Space;
 pub use submit::note_aboard;
 

@@ -19,9 +19,9 @@ use crate::names::rescue::Rescuer;
 use crate::names::trash::Sweeper;
 use crate::naming::{FORKS, Identity, seals_of};
 use crate::recovery::{ParentLocation, Recovery, read_renumberings};
-use crate::repair::{self, Homecoming, write_off};
+use crate::repair::{self, Homecoming, Revoked, write_off};
 use crate::replication::DocAccess;
-use crate::reports::Reports;
+use crate::reports::{DroppedList, Reports};
 use crate::seals::Seals;
 use crate::store::Kind;
 use crate::time::Time;
@@ -39,6 +39,7 @@ pub(super) struct Replica {
     pub(super) sweeper: Sweeper,
     pub(super) rescuer: Rescuer,
     pub(super) homecoming: Homecoming,
+    pub(super) revoked: Revoked,
     latecomers: Latecomers,
     pub(super) eraser: Eraser,
     pub(super) trash_as_told: crate::names::TrashContents,
@@ -60,6 +61,7 @@ impl Replica {
                 check_base(env, &mut documents, doc);
             }
         }
+        DroppedList::mend(&mut env.store);
         let (seals, names, sweeper, eraser) = Default::default();
         Replica {
             cleanup: Cleanup::new(env.now, &documents),
@@ -70,6 +72,7 @@ impl Replica {
             names,
             sweeper,
             homecoming: Homecoming::open(&mut env.store),
+            revoked: Revoked::default(),
             rescuer: Rescuer::open(&mut env.store),
             latecomers: Latecomers::default(),
             eraser,
@@ -174,6 +177,13 @@ impl Replica {
         let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
         // Putting back asks the reports what the changes that were just issued were meant to delete.
         reports.listen(env, documents);
+        if std::mem::take(&mut reports.has_dropped) {
+            self.revoked.look_soon();
+        }
+        if let Some(me) = me.filter(|me| me.is_member() && !me.is_reader()) {
+            let notes = self.names.closings().current(FORKS);
+            self.revoked.advance(env, documents, recovery, &mut self.homecoming, notes, me.id);
+        }
         self.homecoming.put_back(env, documents, recovery, &self.names, ledger);
         reports.listen(env, documents);
         for emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {

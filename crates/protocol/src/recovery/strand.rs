@@ -68,8 +68,7 @@ pub(super) fn tell_restored(env: &mut Env, documents: &Documents, doc: DocId, ch
 }
 
 /// For a revoked author's changes, while the old copy still has them.
-pub(super) fn tell_dropped(env: &mut Env, doc: DocId, mut changes: Vec<Change>) {
-    changes.retain(Change::inserts);
+pub(super) fn tell_dropped(env: &mut Env, doc: DocId, changes: Vec<Change>) {
     if !changes.is_empty() {
         let old_copy = Box::new(stranded::old_copy(&mut env.store, doc));
         env.effects.tell(EditEvent::Dropped { doc, changes, old_copy });

@@ -23,7 +23,7 @@ use crate::ledger::{Claim, Extent, Ledger, Standing};
 use crate::names::{Names, rescue};
 use crate::naming::{FORKS, Identity, is_hidden};
 use crate::recovery::Recovery;
-use crate::reports::Rivalled;
+use crate::reports::{DroppedEdits, Rivalled};
 use crate::retyped::Retyped;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
@@ -49,6 +49,8 @@ struct Waiting {
     survivor: Survivor,
     /// Its nonce was drawn since this start.
     is_new: bool,
+    /// Its author is revoked, and an operator wants it back all the same.
+    is_asked_for: bool,
     /// The characters that nobody had claimed at the last look.
     open: Version,
     /// When the next look is due, unless the ledger, the document or the notes get further than this.
@@ -65,6 +67,8 @@ struct Waiting {
 pub struct Homecoming {
     waiting: Vec<Waiting>,
     claims_at: Time,
+    /// The revoked peers' text that an operator wants back, as far as it has been taken on since this start.
+    asked_for: Version,
 }
 
 impl Homecoming {
@@ -76,7 +80,11 @@ impl Homecoming {
         let mut work = load::<Work>(store, WORK).into_iter();
         let survivors =
             load(store, SURVIVORS).into_iter().map(|it| Survivor { work: work.next().unwrap_or_default(), ..it });
-        Homecoming { waiting: survivors.map(|it| Waiting::new(it, false)).collect(), claims_at: Time::default() }
+        Homecoming {
+            waiting: survivors.map(|it| Waiting::new(it, false)).collect(),
+            claims_at: Time::default(),
+            asked_for: Version::default(),
+        }
     }
 
     fn save(&self, store: &mut Store) {
@@ -166,6 +174,20 @@ impl Homecoming {
         self.add(&mut env.store, survivor);
     }
 
+    /// Takes on a revoked peer's text, at the first call for it. Returns whether this peer has done its part.
+    pub(super) fn bring_back(&mut self, env: &mut Env, edits: &DroppedEdits) -> bool {
+        let ids = Version::from_iter(edits.inserted.iter().map(|&(ids, _)| ids));
+        let is_waiting = self.waiting.iter().any(|it| it.survivor.missing == edits.inserted);
+        let is_new = !self.asked_for.includes(&ids);
+        self.asked_for.merge(&ids);
+        if is_new && !is_waiting {
+            let DroppedEdits { doc, runs, inserted: missing, deleted: undeleted, ids: all, .. } = edits.clone();
+            let work = Work { deleted: Version::from(all).without(&ids).into(), ..Work::default() };
+            self.add(&mut env.store, Survivor { doc, nonce: env.rng.random(), runs, missing, undeleted, work });
+        }
+        !is_new && !is_waiting
+    }
+
     /// Before `theirs`, a rival's copy with other text for the same edits, takes the document's place.
     pub fn keep_differing(
         &mut self,
@@ -202,7 +224,7 @@ impl Homecoming {
             let best = if writers.is_empty() { &readers } else { &writers };
             let Some(&taker) = best.iter().cycle().nth(*times as usize) else { return true };
             // Once all is claimed, a writer still needs its deletes. Two readers would pass it to and fro for ever.
-            let is_open = !Shares::of(survivor, ledger, me).open.is_empty();
+            let is_open = !Shares::of(survivor, ledger, me, false).open.is_empty();
             if is_open || !writers.is_empty() {
                 env.counts.bump("lost text handed over");
                 due.push((taker, survivor.to_bytes()));
@@ -274,6 +296,7 @@ impl Homecoming {
             }
             let is_done = !can_write || {
                 let docs = [doc, notes].map(|it| documents.intern(env, &Identity::recorded(it)));
+                it.is_asked_for = it.survivor.missing.first().is_some_and(|&(ids, _)| self.asked_for.covers(ids));
                 it.advance(env, documents, recovery, ledger, me, docs) == Ok(true)
             };
             has_changed |= it.followed.take().is_some() || is_done || it.survivor.missing.len() != claimed;
@@ -314,7 +337,7 @@ fn ever_shown(documents: &Documents, doc: DocId) -> Version {
 }
 
 /// Stranded edits go first, since they may lie within the text.
-fn is_ready(documents: &Documents, identity: &str) -> bool {
+pub(super) fn is_ready(documents: &Documents, identity: &str) -> bool {
     let is_settled = |doc| documents.is_current(doc) && !documents.stranded.contains(doc);
     documents.progress.held().index >= documents.stability.stable()
         && documents.catalog.find(identity).is_none_or(is_settled)
@@ -352,9 +375,9 @@ struct Shares {
 }
 
 impl Shares {
-    fn of(survivor: &Survivor, ledger: &Ledger, me: PeerId) -> Shares {
+    fn of(survivor: &Survivor, ledger: &Ledger, me: PeerId, is_asked_for: bool) -> Shares {
         let is_allowed = |ids: &Span| {
-            (!is_revoked(ledger, *ids) || ledger.newest().cut.covers(*ids))
+            (is_asked_for || !is_revoked(ledger, *ids) || ledger.newest().cut.covers(*ids))
                 && !ledger.roster().is_reader(PeerId::author_of(ids.start.stream))
         };
         let mut shares =
@@ -379,6 +402,7 @@ impl Waiting {
         Waiting {
             survivor,
             is_new,
+            is_asked_for: false,
             open: Version::default(),
             next_look: None,
             since: None,
@@ -403,7 +427,7 @@ impl Waiting {
         }
         self.next_look = Some((env.now + CLAIM_AGAIN_AFTER, grounds));
         let survivor = &mut self.survivor;
-        let Shares { won, open, mut lost } = Shares::of(survivor, ledger, me);
+        let Shares { won, open, mut lost } = Shares::of(survivor, ledger, me, self.is_asked_for);
         self.open = open;
         if !self.open.is_empty() {
             return Ok(false);
@@ -429,7 +453,7 @@ impl Waiting {
             let misplaced = look_at(env, documents, doc, |now| survivor.misplaced(now, &retyped))?;
             if !misplaced.is_empty() {
                 survivor.missing.extend(misplaced);
-                self.open = Shares::of(survivor, ledger, me).open;
+                self.open = Shares::of(survivor, ledger, me, self.is_asked_for).open;
                 return Ok(false);
             }
         }

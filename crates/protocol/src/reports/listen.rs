@@ -1,11 +1,13 @@
 //! Hearing what has become of edits. The modules that make, strand and issue them know nothing of reports.
 
+use super::dropped::DroppedList;
 use super::receipts::Receipt;
 use super::state::Reports;
 use crate::api::Cause;
 use crate::documents::Documents;
 use crate::env::{EditEvent, Env};
 use crate::first::First;
+use crate::naming::is_hidden;
 use crate::store::Kind;
 
 impl Reports {
@@ -25,7 +27,12 @@ impl Reports {
                 EditEvent::ChangedSides { doc, changes } => {
                     self.open_stranded(&mut env.store, documents, doc, changes, Cause::Waited);
                 }
-                EditEvent::Dropped { doc, changes, old_copy } => {
+                EditEvent::Dropped { doc, mut changes, old_copy } => {
+                    if !is_hidden(documents.identity(doc)) {
+                        DroppedList::add(&mut env.store, documents.identity(doc), &changes, &old_copy);
+                        self.has_dropped = true;
+                    }
+                    changes.retain(|change| change.inserts());
                     self.report_dropped(env, documents, doc, changes, &old_copy);
                 }
                 EditEvent::Unplaced { doc, changes } => self.losses.hand_back(env, documents.identity(doc), &changes),

@@ -13,6 +13,7 @@ mod absence;
 mod aliases;
 mod cases;
 mod company;
+mod dropped;
 mod given_up;
 mod judge;
 mod kept;
@@ -33,6 +34,7 @@ mod stubs;
 mod written_off;
 
 pub use cases::Case;
+pub use dropped::{DroppedEdits, DroppedList};
 pub use judge::is_undone;
 pub use log::{Entry as ReportEntry, ReportCount, SLOT as REPORTS_SLOT};
 pub use losses::Losses;

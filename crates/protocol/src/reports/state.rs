@@ -26,6 +26,8 @@ use std::collections::BTreeMap;
 
 /// This peer's account of its own edits.
 pub struct Reports {
+    /// The [`DroppedList`](super::DroppedList) has changed since this was last cleared.
+    pub has_dropped: bool,
     /// The edits that were called saved.
     pub receipts: Receipts,
     /// The names that their clients used.
@@ -62,6 +64,7 @@ impl Reports {
     /// The receipts come later: [`repair::load`](crate::repair::load) mends their slots first.
     pub fn open(env: &mut Env) -> Reports {
         Reports {
+            has_dropped: false,
             receipts: Receipts::new(env.now),
             stubs: Stubs::default(),
             run: Run::begin(&mut env.store, RunId(env.rng.clone().random())),

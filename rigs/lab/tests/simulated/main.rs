@@ -42,6 +42,7 @@ mod reports;
 mod retiring;
 mod retries;
 mod returns;
+mod revoked_edits;
 mod rules;
 mod scenarios;
 mod segments;

@@ -1,0 +1,43 @@
+//! What a revocation takes out, and an operator's [answer](crate::repair::Revoked) to that.
+
+use super::replica::Replica;
+use super::{Inspector, Peer, filing};
+use crate::api::{Rejection, Reply, RevokedEdits};
+use crate::hidden;
+use crate::identity::PeerId;
+use crate::naming::{FORKS, Identity};
+use crate::repair::Revoked;
+use driftline_text::Id;
+
+/// The edits that revocations have taken out anywhere, and that can still be brought back.
+pub fn revoked_edits(Inspector(peer, _): &mut Inspector) -> Vec<RevokedEdits> {
+    let Replica { documents, names, revoked, .. } = &mut peer.replica;
+    let Some((notes, ledger)) = documents.catalog.find(names.closings().current(FORKS)).zip(peer.council.ledger())
+    else {
+        return Vec::new();
+    };
+    let mut all = revoked.list(&mut peer.env, documents, notes);
+    all.retain(|it| ledger.roster().get(it.holder).is_some_and(|holder| !holder.standing.is_final()));
+    all
+}
+
+/// The names of the documents in which this peer has edits that would go if those `authors` were revoked.
+pub fn unconfirmed_docs(Inspector(peer, _): &Inspector, authors: &[PeerId]) -> Vec<String> {
+    let Replica { documents, names, .. } = &peer.replica;
+    let would_go =
+        |id: Id| authors.contains(&PeerId::author_of(id.stream)) && !documents.progress.newest().cut.contains(id);
+    let docs = documents.catalog.ordinary_docs().filter(|&doc| {
+        let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
+        let journalled = documents.catalog[doc].journal.tips.iter().copied();
+        journalled.chain(stranded.map(|ids| ids.start.plus(ids.len - 1))).any(would_go)
+    });
+    docs.map(|doc| names.name_of(documents.identity(doc)).into()).collect()
+}
+
+pub(super) fn decide(peer: &mut Peer, keys: &[u64], bring_back: bool) -> Result<Reply, Rejection> {
+    filing::require_standing(peer, true)?;
+    let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
+    let notes = documents.intern(env, &Identity::recorded(names.closings().current(FORKS)));
+    hidden::rewrite(env, documents, recovery, notes, |_| false, &Revoked::answers(keys, bring_back))?;
+    Ok(Reply::Done)
+}

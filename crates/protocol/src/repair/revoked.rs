@@ -1,0 +1,185 @@
+//! Bringing back, at an operator's word, the edits that a revocation took out.
+//!
+//! Only a ship may have had them. So each holder lists what it dropped in the [notes](crate::retyped), without the text, and an
+//! operator answers there. [`Homecoming`] then types the text, once however many peers hold it.
+//!
+//! ```text
+//! dropped KEY HOLDER AUTHOR INSERTED DELETED IDENTITY
+//! bring-back KEY
+//! leave-out KEY
+//! ```
+
+use super::homecoming::{Homecoming, is_ready};
+use crate::api::{Rejection, Revision, RevokedEdits};
+use crate::change::DocId;
+use crate::documents::{Documents, look_at};
+use crate::env::Env;
+use crate::hidden;
+use crate::identity::PeerId;
+use crate::naming::{Identity, hash_of, is_hidden};
+use crate::recovery::{Recovery, delete_each};
+use crate::reports::{DroppedEdits, DroppedList};
+use crate::retyped::Retyped;
+use crate::store;
+use crate::time::Time;
+use driftline_text::Version;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// The lines above, by their keys.
+#[derive(Default)]
+struct Lines {
+    listed: BTreeMap<u64, RevokedEdits>,
+    wanted: BTreeSet<u64>,
+    unwanted: BTreeSet<u64>,
+}
+
+/// A line's first word, its key and the rest.
+fn split(line: &str) -> Option<(&str, u64, &str)> {
+    let mut fields = line.splitn(3, ' ');
+    let word = fields.next().filter(|it| ["dropped", "bring-back", "leave-out"].contains(it))?;
+    Some((word, fields.next()?.parse().ok()?, fields.next().unwrap_or_default()))
+}
+
+fn parse_listing(key: u64, rest: &str) -> Option<RevokedEdits> {
+    let [holder, author, inserted, deleted, doc] = Vec::from_iter(rest.splitn(5, ' '))[..] else { return None };
+    Some(RevokedEdits {
+        key,
+        doc: Identity::parse(doc).filter(|it| !is_hidden(it))?.text(),
+        holder: PeerId(holder.parse().ok()?),
+        author: PeerId(author.parse().ok()?),
+        inserted: inserted.parse().ok()?,
+        deleted: deleted.parse().ok()?,
+        is_asked_for: false,
+    })
+}
+
+fn key_of(edits: &DroppedEdits, holder: PeerId) -> u64 {
+    hash_of(&store::encode(&(holder, &edits.ids)))
+}
+
+fn listing(edits: &DroppedEdits, holder: PeerId) -> String {
+    let inserted: u64 = edits.inserted.iter().map(|(ids, _)| ids.len).sum();
+    let deleted: u64 = edits.deleted.iter().map(|ids| ids.len).sum();
+    format!("dropped {} {} {} {inserted} {deleted} {}", key_of(edits, holder), holder.0, edits.author.0, edits.doc)
+}
+
+/// This peer's part, as a holder and as an operator's laptop.
+#[derive(Default)]
+pub struct Revoked {
+    lines: Lines,
+    read: Option<(DocId, Revision)>,
+    /// When to look at the [`DroppedList`] again, unless the notes change first.
+    next_look: Time,
+}
+
+impl Revoked {
+    fn read(&mut self, env: &mut Env, documents: &mut Documents, notes: DocId) {
+        let state = (notes, documents.catalog[notes].revision);
+        if self.read.replace(state) == Some(state) {
+            return;
+        }
+        (self.lines, self.next_look) = Default::default();
+        for line in hidden::lines(env, documents, notes).unwrap_or_default() {
+            match split(&line.text) {
+                Some(("bring-back", key, _)) => _ = self.lines.wanted.insert(key),
+                Some(("leave-out", key, _)) => _ = self.lines.unwanted.insert(key),
+                Some((_, key, rest)) => self.lines.listed.extend(parse_listing(key, rest).map(|it| (key, it))),
+                None => {}
+            }
+        }
+        // If two operators disagree, the text is kept.
+        self.lines.unwanted.retain(|key| !self.lines.wanted.contains(key));
+    }
+
+    /// This peer has just dropped more.
+    pub fn look_soon(&mut self) {
+        self.next_look = Time::default();
+    }
+
+    /// What has been listed, and is neither back nor left out.
+    pub fn list(&mut self, env: &mut Env, documents: &mut Documents, notes: DocId) -> Vec<RevokedEdits> {
+        self.read(env, documents, notes);
+        let Lines { listed, wanted, unwanted } = &self.lines;
+        let open = listed.values().filter(|it| !unwanted.contains(&it.key));
+        open.map(|it| RevokedEdits { is_asked_for: wanted.contains(&it.key), ..it.clone() }).collect()
+    }
+
+    /// The lines by which an operator answers the listings with these `keys`.
+    pub fn answers(keys: &[u64], bring_back: bool) -> Vec<String> {
+        keys.iter().map(|key| format!("{} {key}", if bring_back { "bring-back" } else { "leave-out" })).collect()
+    }
+
+    /// Lists what this peer holds, and does what operators have asked. It must be a member that may write.
+    pub fn advance(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        recovery: &mut Recovery,
+        homecoming: &mut Homecoming,
+        notes: &str,
+        me: PeerId,
+    ) {
+        if let Some(notes) = documents.catalog.find(notes) {
+            self.read(env, documents, notes);
+        }
+        if env.now < self.next_look || !is_ready(documents, notes) {
+            return;
+        }
+        self.next_look = Time::NEVER;
+        let held = DroppedList::load(&mut env.store);
+        // After a lost disk, this peer is listed for text that it no longer has.
+        let mut ended = BTreeSet::from_iter(self.lines.listed.values().filter(|it| it.holder == me).map(|it| it.key));
+        if held.is_empty() && ended.is_empty() {
+            return;
+        }
+        let (notes, mut unlisted) = (documents.intern(env, &Identity::recorded(notes)), BTreeSet::new());
+        for edits in &held {
+            let key = key_of(edits, me);
+            let is_over = if self.lines.wanted.contains(&key) {
+                self.next_look = env.now + LOOK_AGAIN_AFTER;
+                bring_back(env, documents, recovery, homecoming, notes, edits) == Ok(true)
+            } else {
+                self.lines.unwanted.contains(&key)
+            };
+            if is_over {
+                ended.insert(key);
+            } else {
+                ended.remove(&key);
+                unlisted.extend((!self.lines.listed.contains_key(&key)).then(|| listing(edits, me)));
+            }
+        }
+        let has_ended = |line: &hidden::Line| split(&line.text).is_some_and(|(_, key, _)| ended.contains(&key));
+        match hidden::rewrite(env, documents, recovery, notes, has_ended, &Vec::from_iter(unlisted)) {
+            Ok(_) => _ = DroppedList::retain(&mut env.store, |it| !ended.contains(&key_of(it, me))),
+            Err(_) => self.next_look = env.now + LOOK_AGAIN_AFTER,
+        }
+    }
+}
+
+/// Takes the next step, and returns whether none is left. The deletes come last, so that no correction is without its new text.
+fn bring_back(
+    env: &mut Env,
+    documents: &mut Documents,
+    recovery: &mut Recovery,
+    homecoming: &mut Homecoming,
+    notes: DocId,
+    edits: &DroppedEdits,
+) -> Result<bool, Rejection> {
+    if !is_ready(documents, &edits.doc) || !edits.inserted.is_empty() && !homecoming.bring_back(env, edits) {
+        return Ok(false);
+    }
+    let mut retyped = Retyped::read(env, documents, notes, &edits.doc)?;
+    if !retyped.settled().includes(&edits.inserted.iter().map(|&(ids, _)| ids).collect::<Version>()) {
+        return Ok(false);
+    }
+    if let Some(doc) = documents.catalog.find(&edits.doc).filter(|&doc| documents.catalog[doc].exists()) {
+        let targets = retyped.translate(edits.deleted.iter().copied());
+        let doomed = look_at(env, documents, doc, |now| targets.iter().flat_map(|&it| now.stretches_of(it)).collect())?;
+        delete_each(doomed, |splice| recovery.issue(env, documents, doc, vec![splice].into(), None))?;
+    }
+    retyped.note_done(&edits.ids.clone().into());
+    retyped.save(env, documents, recovery).map(|()| true)
+}

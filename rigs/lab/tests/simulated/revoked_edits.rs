@@ -1,0 +1,95 @@
+//! An operator brings back the edits that a revocation took out.
+
+use crate::names::write;
+use driftline_lab::fleet::Fleet;
+use driftline_lab::host::Order;
+use driftline_protocol::api::{Request, RevokedEdits};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::time::Duration;
+
+const BASE: usize = 0;
+const LOST: usize = 1;
+const MATE: usize = 2;
+const COOK: usize = 3;
+const TEXT: &str = "Wind 40. Ice thin. Fuel low.";
+const A_WHILE: Duration = Duration::from_secs(900);
+
+fn at_sea() -> Fleet {
+    let (mut fleet, _) = Fleet::with_text([0, 1, 1, 1], TEXT);
+    fleet.seat(BASE, &[BASE]);
+    fleet.isolate(&[LOST, MATE, COOK]);
+    fleet
+}
+
+fn revoke(fleet: &mut Fleet) {
+    fleet.settle();
+    fleet.stop(LOST);
+    fleet.agree(BASE, Order::Revoke(vec![LOST]));
+    fleet.heal();
+    fleet.run_for(A_WHILE);
+}
+
+fn listed(fleet: &mut Fleet) -> Vec<RevokedEdits> {
+    fleet.inspect(BASE, driftline_protocol::revoked_edits).unwrap()
+}
+
+fn decide(fleet: &mut Fleet, bring_back: bool) {
+    let keys = listed(fleet).iter().map(|it| it.key).collect();
+    fleet.ask(BASE, &Request::DecideRevoked { keys, bring_back }).unwrap().unwrap();
+}
+
+#[test]
+fn what_is_brought_back_reads_as_it_did_aboard_though_holders_restart() {
+    for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
+        let (mut fleet, mut rng) = (at_sea(), SmallRng::seed_from_u64(seed));
+        write(&mut fleet, LOST, "voyage", "Día 1.");
+        for step in 0..12 {
+            let len = fleet.text(LOST).len();
+            let at = rng.random_range(0..=len);
+            let typed = if rng.random_bool(0.7) { format!("<{step}>") } else { String::new() };
+            fleet.splice(LOST, at..len.min(at + rng.random_range(0..4)), &typed);
+        }
+        let aboard = fleet.text(LOST);
+        revoke(&mut fleet);
+        assert_eq!([BASE, MATE].map(|peer| fleet.text(peer)), [TEXT; 2]);
+        assert_eq!(listed(&mut fleet).len(), 4, "seed {seed}: two holders of two documents");
+        decide(&mut fleet, true);
+        for peer in [MATE, COOK, BASE] {
+            fleet.run_for(Duration::from_millis(rng.random_range(0..4000)));
+            fleet.stop(peer);
+            fleet.start(peer);
+        }
+        fleet.run_for(A_WHILE);
+        assert_eq!([BASE, MATE, COOK].map(|peer| fleet.text(peer)), [&*aboard; 3], "seed {seed}");
+        assert_eq!(fleet.read(BASE, "voyage").unwrap().text, "Día 1.", "seed {seed}");
+        assert_eq!(listed(&mut fleet), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_with_an_older_copy_brings_back_nothing_that_was_corrected() {
+    let mut fleet = at_sea();
+    fleet.append(LOST, " Depot at 45 km.");
+    fleet.settle();
+    fleet.stop(COOK);
+    fleet.splice(LOST, 38..40, "60");
+    revoke(&mut fleet);
+    decide(&mut fleet, true);
+    fleet.start(COOK);
+    fleet.run_for(A_WHILE);
+    decide(&mut fleet, true);
+    fleet.run_for(A_WHILE);
+    assert_eq!((fleet.text(BASE), listed(&mut fleet)), (format!("{TEXT} Depot at 60 km."), vec![]));
+}
+
+#[test]
+fn what_is_left_out_stays_out() {
+    let mut fleet = at_sea();
+    fleet.splice(LOST, 13..17, "safe!");
+    revoke(&mut fleet);
+    assert_eq!(Vec::from_iter(listed(&mut fleet).iter().map(|it| (it.inserted, it.deleted))), [(5, 4); 2]);
+    decide(&mut fleet, false);
+    fleet.run_for(A_WHILE);
+    assert_eq!((fleet.text(BASE), listed(&mut fleet)), (TEXT.into(), vec![]));
+    assert!(fleet.reports(MATE).iter().any(|it| it.text == "safe!"));
+}

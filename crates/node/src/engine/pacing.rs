@@ -1,7 +1,7 @@
-//! Slows this peer's clients down while a member in contact is overloaded, so that the fleet's backlog has a bound.
+//! Slows this peer's clients down while the fleet is overloaded, so that its backlog has a bound.
 //!
-//! Edits then wait their turn in one short queue. A client that waits for each answer is only slowed. One that sends ahead
-//! fills the queue, and is refused with `busy`. Nothing overtakes an earlier request that it could depend on.
+//! Edits then wait their turn in one queue. A client that waits for each answer is only slowed. So is one that sends ahead,
+//! until ten seconds' worth wait. Then it is refused with `busy`. Nothing overtakes an earlier request that it could depend on.
 
 use super::handle::Command;
 use super::subscribers::SubscriberId;
@@ -23,8 +23,10 @@ const CALM: Duration = Duration::from_secs(40);
 const LEAST_FLEET_RATE: f64 = 200.0;
 const LEAST_RATE: f64 = 2.0;
 /// The queue holds so many seconds of edits, and at least so many.
-const QUEUE_SECONDS: f64 = 1.0;
-const LEAST_QUEUE: usize = 20;
+const QUEUE_SECONDS: f64 = 10.0;
+const LEAST_QUEUE: usize = 100;
+/// Turns that nobody took can be made up for this long.
+const LONGEST_BURST: Duration = Duration::from_secs(1);
 
 struct Limit {
     edits_per_second: f64,
@@ -140,7 +142,7 @@ impl Pacing {
             if limit.next_at > now {
                 return false;
             }
-            let unused = (now - limit.next_at).min(Duration::from_secs_f64(QUEUE_SECONDS));
+            let unused = (now - limit.next_at).min(LONGEST_BURST);
             limit.next_at = now - unused + Duration::from_secs_f64(1.0 / limit.edits_per_second);
         }
         self.edits += 1;
@@ -202,10 +204,10 @@ mod tests {
     fn no_edit_of_a_socket_overtakes_one_that_was_refused() {
         let start = Instant::now();
         let mut pacing = overloaded(start);
-        let first = (0..100).find(|&it| matches!(pacing.admit(start, append(it)), Admission::Refused(..))).unwrap();
+        let first = (0..200).find(|&it| matches!(pacing.admit(start, append(it)), Admission::Refused(..))).unwrap();
         let mut released = |seconds| std::iter::from_fn(|| pacing.next(start + SECOND * seconds)).count();
-        assert_eq!((released(1), (2..20).map(released).sum::<usize>()), (2, first - 3));
-        let later = start + SECOND * 30;
+        assert_eq!((released(1), (2..60).map(released).sum::<usize>()), (2, first - 3));
+        let later = start + SECOND * 70;
         assert!(matches!(pacing.admit(later, append(first + 1)), Admission::Refused(..)));
         assert!([first, first + 1].iter().all(|&it| matches!(pacing.admit(later, append(it)), Admission::Now(_))));
     }

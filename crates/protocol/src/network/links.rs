@@ -4,6 +4,7 @@
 use super::event::LinkId;
 use super::offer::FolderHashes;
 use super::overlay::{Advice, News, NewsHeard, NewsSent};
+use super::overload::Overload;
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::traffic::Traffic;
@@ -49,7 +50,7 @@ pub struct Link {
     /// The neighbour's last [`News::WayOut`].
     pub has_way_out: bool,
     /// Its last [`News::Overloaded`].
-    pub overloaded: Option<PeerId>,
+    pub overloaded: Option<Overload>,
     pub news_sent: NewsSent,
     pub news_heard: NewsHeard,
     /// The last that passed, from the parent to the child.

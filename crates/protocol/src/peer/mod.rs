@@ -116,6 +116,7 @@ pub struct Peer {
     recent_reads: recent_reads::RecentReads,
     last_poll: LastPoll,
     links_deadline: Time,
+    strain: overload::Strain,
     /// What waits for the disk.
     pub gate: Gate,
     observation_sink: Option<ObservationSink>,

@@ -7,6 +7,7 @@
 use super::{Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
 use crate::network::offer::{CrewRank, Lineage, Tree};
+use crate::network::overload::Overload;
 use crate::network::session::Session;
 use crate::time::Time;
 use serde::{Deserialize, Serialize};
@@ -46,8 +47,8 @@ pub enum News {
     CrewPath(Vec<CrewRank>),
     /// Another tree can reach this one only at a peer that lacks folders, at or beneath the sender.
     GiveWay,
-    /// A member on the sender's side of this link whose processor cannot keep up, if there is one.
-    Overloaded(Option<PeerId>),
+    /// The members on the sender's side of this link whose processors cannot keep up, if there are any.
+    Overloaded(Option<Overload>),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -102,7 +103,7 @@ pub struct NewsSent {
     spent_until: Time,
     contact: PeerSet,
     pub way_out: Option<bool>,
-    pub overloaded: (Option<PeerId>, Time),
+    pub overloaded: (Option<Overload>, Time),
     pub crew_path: Vec<CrewRank>,
 }
 

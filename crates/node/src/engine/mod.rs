@@ -18,6 +18,7 @@ mod respite;
 mod saturation;
 mod subscribers;
 mod supervisor;
+mod tick;
 mod versions;
 mod wire;
 
@@ -269,15 +270,29 @@ impl Engine {
         let (mut commands, synced) = (Vec::new(), self.supervisor.synced.clone());
         self.start_homecoming();
         loop {
+            let began = Instant::now();
             self.turn(&mut commands)?;
             if self.job.is_none() {
                 let job = self.supervisor.working().ok().and_then(Peer::take_job);
                 self.job = job.map(|job| tokio::task::spawn_blocking(|| job.run()));
             }
             self.wake_by = self.deadline();
+            let (connections, datagrams) =
+                (self.wire.transport.connection_count(), std::mem::take(&mut self.wire.datagrams));
+            let tick = tick::length(connections, datagrams, self.supervisor.config.clock_scale);
+            // Work that is due already goes on without a pause.
+            let rest_ends = (!tick.is_zero() && self.wake_by > Instant::now()).then_some(began + tick);
+            self.wake_by = self.wake_by.max(rest_ends.unwrap_or(self.wake_by));
             // Lets answers go out, and new requests in, however busy the peer is.
             tokio::task::yield_now().await;
             alarm.as_mut().reset(self.wake_by.into());
+            let wire = &mut self.wire;
+            let packets = async {
+                wire.readable().await;
+                if let Some(at) = rest_ends.filter(|&at| at > Instant::now()) {
+                    tokio::time::sleep_until(at.into()).await;
+                }
+            };
             tokio::select! {
                 biased;
                 () = &mut stop => return self.close(),
@@ -287,8 +302,11 @@ impl Engine {
                 }
                 1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
                 () = synced.notified() => {}
-                () = self.wire.readable() => {}
+                () = packets => {}
                 () = &mut alarm => {}
+            }
+            if let Some(at) = rest_ends {
+                self.saturation.rest_until(at.min(Instant::now()));
             }
         }
     }

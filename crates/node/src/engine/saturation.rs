@@ -22,6 +22,11 @@ impl Saturation {
         self.period_began + PERIOD
     }
 
+    /// A pause that the engine chose is not work.
+    pub fn rest_until(&mut self, until: Instant) {
+        self.last_turn_ended = self.last_turn_ended.max(until);
+    }
+
     /// Counts a turn that was `due` then. If it ends a period, returns that one's length, and whether the processor was full.
     pub fn end_turn(&mut self, due: Instant, now: Instant) -> Option<(Duration, bool)> {
         self.busy += now - due.max(std::mem::replace(&mut self.last_turn_ended, now));

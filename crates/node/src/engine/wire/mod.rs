@@ -25,6 +25,8 @@ const DATAGRAMS_PER_TURN: usize = 512;
 
 pub struct Wire {
     pub transport: Transport,
+    /// How many it has sent and received since the engine last took this count.
+    pub datagrams: usize,
     udp: Udp,
     tunnels: Tunnels,
     mdns: Mdns,
@@ -43,6 +45,7 @@ impl Wire {
             tunnels: Tunnels::open(secret, settings, udp.address)?,
             mdns: Mdns::start(Instant::now(), &key, udp.address, if settings.mdns { &interfaces } else { &[] }),
             uses_mdns: settings.mdns,
+            datagrams: 0,
             udp,
             key,
             interfaces,
@@ -76,6 +79,7 @@ impl Wire {
         };
         for _ in 0..DATAGRAMS_PER_TURN {
             let Ok((len, from, arrived)) = self.udp.receive(&mut buffer) else { break };
+            self.datagrams += 1;
             if TunnelId::at(from.remote).is_none() {
                 self.transport.handle_datagram(now, from, &buffer[..len]);
                 take_events(&mut self.transport, arrived);
@@ -83,6 +87,7 @@ impl Wire {
         }
         for _ in 0..DATAGRAMS_PER_TURN {
             let Some(report) = self.tunnels.next_report() else { break };
+            self.datagrams += 1;
             self.take_report(now, report);
         }
         for (prefix, address) in self.mdns.advance(now) {
@@ -109,6 +114,7 @@ impl Wire {
     /// What the kernel or a tunnel will not take at once is lost, like any packet.
     pub fn flush(&mut self) {
         while let Some((to, bytes)) = self.transport.next_datagram() {
+            self.datagrams += 1;
             let sent = match TunnelId::at(to.remote) {
                 Some(id) => self.tunnels.send(id, bytes),
                 None => self.udp.send(to, &bytes),

@@ -46,7 +46,7 @@ def restores(fleet):
                 deletions = [it["deletion"] for it in answer["parts"] if it["deletion"]] if status == 200 else []
                 if not deletions:
                     return
-                request["deletion"] = rng.choice(deletions)
+                request.update(deletion=rng.choice(deletions), replacing="")
             status, answer = insist(peer, path(doc) + "/restore", request)
         if status >= 300 and answer["code"] not in ("base-too-old", "no-such-version"):
             odd.append(answer)

@@ -159,7 +159,7 @@ test("a word that a colleague backspaces amid typing is in a version, which a pu
   expect(await station.text("valves.md")).toBe(`A${SAMPLE}`);
 });
 
-test("a put back replaces its deleter's words, and is refused beside somebody else's", async () => {
+test("a put back replaces only the words that it has shown, and asks again if they change", async () => {
   const { station, ship, meet } = await sampleOnBoth();
   const at = SAMPLE.indexOf("45");
   for (const [index, key] of [..."3 bar"].entries()) await ship.edit("valves.md", [at + index, index ? 0 : 6, key]);
@@ -169,10 +169,16 @@ test("a put back replaces its deleter's words, and is refused beside somebody el
   await versions(page).filter({ hasText: "bo" }).click();
   await marked(page, "del").toEqual(["45 psi"]);
   await press(page, "Put back");
-  await comesToSay(page, /now reads "5 bar"; nothing was put back/);
+  await comesToSay(page, "There now: 5 bar");
+  await isUsable(page);
   await meet(station, ship);
   await ship.edit("valves.md", [at, 1, "4"]);
   await meet(ship, station);
+  await page.getByLabel("Take out what is there now").check();
+  await press(page, "Put back");
+  await comesToSay(page, "There now: 4 bar");
+  expect(await station.text("valves.md")).toContain("4 bar");
+  await page.getByLabel("Take out what is there now").check();
   await press(page, "Put back");
   await station.comesToShow("valves.md", SAMPLE);
 });

@@ -52,6 +52,8 @@ pub enum Code {
     EditLost,
     /// Another document has that name, or one that looks like it.
     NameTaken,
+    /// It would take out text that its user has not been shown. Show that, and ask again.
+    Unconfirmed,
     /// The council has refused.
     Denied,
     /// The request or the edit is over a limit.
@@ -85,7 +87,7 @@ impl Code {
                 StatusCode::NOT_FOUND
             }
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            BaseTooOld | RunEnded | EditLost | NameTaken | NotHeld | Denied => StatusCode::CONFLICT,
+            BaseTooOld | RunEnded | EditLost | NameTaken | NotHeld | Unconfirmed | Denied => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
             Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,
@@ -105,6 +107,7 @@ impl Code {
             status: status.as_u16(),
             detail: detail.to_string(),
             maybe_saved_before: false,
+            instead: None,
         }
     }
 }
@@ -127,6 +130,10 @@ pub struct Problem {
     /// If this was a retry, an earlier try may have been saved, so sending the edit anew could double it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub maybe_saved_before: bool,
+    /// With `unconfirmed`: the text that stands where a deletion would be put back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub instead: Option<String>,
 }
 
 impl Problem {

@@ -1,6 +1,6 @@
-// Restoring a version, erasing a history, and taking every document back to a moment.
+// Restoring a version or a deletion, erasing a history, and taking every document back to a moment.
 
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, number, utcToTheSecond } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
@@ -17,13 +17,62 @@ interface Props {
   onClose: () => void;
 }
 
-export function RestoreDialog({ version, path, onDone, onClose }: Props & { version: EarlierVersion }) {
+/** Going back to this time undoes the version. */
+export function whenBegun({ began }: EarlierVersion): string {
+  return utcToTheSecond(Date.parse(began) / 1000);
+}
+
+export interface Restoring {
+  version: EarlierVersion;
+  /** The id of the newest version that was listed when the user asked. */
+  newest: string;
+}
+
+export function RestoreDialog({ version, newest, path, onDone, onClose }: Props & Restoring) {
   const [id] = useState(freshId);
-  const run = () => ask("POST", `${path}/restore`, { id, version: version.id }).then(onClose).then(onDone);
+  const run = () => ask("POST", `${path}/restore`, { id, version: version.id, newest }).then(onClose).then(onDone);
   return (
     <Dialog title="Restore this version" submit={{ label: "Restore", busyLabel: "Restoring…", run }} onClose={onClose}>
-      <p>Give the document the text that it had on {utcToTheSecond(version.at)}, on every laptop?</p>
+      <p>Give the document the text of the version of {whenBegun(version)}, on every laptop?</p>
       <p class="faint">All that was written since is taken out, and stays in the history.</p>
+    </Dialog>
+  );
+}
+
+interface PutBackProps {
+  text: string;
+  /** What stands in its place. */
+  instead: string;
+  putBack: (replacing: string) => Promise<void>;
+  onClose: () => void;
+}
+
+export function PutBackDialog({ text, instead, putBack, onClose }: PutBackProps) {
+  const [first] = useState(instead);
+  const run = (form: FormData) => putBack(form.get("later") === "replace" ? instead : "");
+  return (
+    <Dialog
+      title="Other text stands in its place"
+      submit={{ label: "Put back", busyLabel: "Putting back…", run }}
+      onClose={onClose}
+    >
+      {instead !== first && (
+        <p class="notice waiting" role="alert">
+          That text has changed again, so nothing was put back. Choose once more.
+        </p>
+      )}
+      <p class="passage">
+        To put back: <b>{text}</b>
+      </p>
+      <p class="passage">
+        There now: <b>{instead}</b>
+      </p>
+      <label class="choice" key={`keep ${instead}`}>
+        <input name="later" type="radio" value="keep" defaultChecked /> Keep both
+      </label>
+      <label class="choice" key={`replace ${instead}`}>
+        <input name="later" type="radio" value="replace" /> Take out what is there now
+      </label>
     </Dialog>
   );
 }
@@ -50,14 +99,24 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
   const plan = answer?.time === time ? answer : undefined;
   const those = (outcome: RestoredDocument["outcome"]) => plan?.docs.filter((it) => it.outcome === outcome) ?? [];
   const [restored, missed] = [those("restored").length, [...those("failed"), ...those("unknown")]];
+  const changed = those("changed");
+  const summary = useRef<HTMLParagraphElement>(null);
+  useLayoutEffect(() => summary.current?.focus(), [answer]);
   const asking = (apply: boolean) => async () => {
     const before = new Date(`${time}Z`).toISOString();
-    setAnswer({ ...(await ask<RestoredAll>("POST", "/restore", { before, apply })), time, isDone: apply });
+    const plans = those("restored").map((it) => it.plan);
+    setAnswer({ ...(await ask<RestoredAll>("POST", "/restore", { before, apply, plans })), time, isDone: apply });
     pollAgain();
   };
   const look = { label: "See what would change", busyLabel: "Looking…", run: asking(false) };
-  const go = { label: `Restore ${count(restored, "document")}`, busyLabel: "Restoring…", isGrave: true };
-  const submit = !plan ? look : !plan.isDone && restored > 0 ? { ...go, run: asking(true) } : undefined;
+  const go = {
+    label: `Restore ${count(restored, "document")}`,
+    busyLabel: "Restoring…",
+    isGrave: true,
+    confirmsPreview: true,
+  };
+  const submit =
+    !plan || changed.length > 0 ? look : !plan.isDone && restored > 0 ? { ...go, run: asking(true) } : undefined;
   return (
     <Dialog title="Go back in time" submit={submit} onClose={onClose}>
       <p>
@@ -69,6 +128,7 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
         <input
           type="datetime-local"
           step="1"
+          max="9999-12-31T23:59:59"
           required
           value={time}
           onInput={({ currentTarget }) => setTime(currentTarget.value)}
@@ -76,7 +136,7 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
       </label>
       {plan && (
         <>
-          <p role="status">
+          <p role="status" tabIndex={-1} ref={summary}>
             {plan.isDone ? "Restored" : "This would restore"} {count(restored, "document")}. Unchanged since then:{" "}
             {number(plan.unchanged)}.
           </p>
@@ -86,7 +146,12 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
               version in its History, or use another laptop.
             </p>
           )}
-          <Some of={[...missed, ...those("restored"), ...those("newer")]} first={5}>
+          {changed.length > 0 && (
+            <p class="error" role="alert">
+              {count(changed.length, "document")} changed after the preview. See what would change, and decide again.
+            </p>
+          )}
+          <Some of={[...changed, ...missed, ...those("restored"), ...those("newer")]} first={5}>
             {(shown) => (
               <ul class="restored">
                 {shown.map((it) => (
@@ -108,6 +173,7 @@ function inWords({ outcome, from_trash, added, deleted, detail }: RestoredDocume
   if (outcome === "newer") return "left alone: it had no text here at that time";
   if (outcome === "unknown") return `left alone: ${detail ?? "its history here begins later"}`;
   if (outcome === "failed") return `failed: ${detail}`;
-  if (from_trash && added + deleted === 0) return "out of the trash";
-  return `${from_trash ? "out of the trash, " : ""}${count(added, "character")} back, ${number(deleted)} out`;
+  if (outcome === "changed") return "left alone: it has changed since the preview";
+  const text = added + deleted > 0 && `${count(added, "character")} back, ${number(deleted)} out`;
+  return [from_trash && "out of the trash", text, detail].filter(Boolean).join(", ");
 }

@@ -4,7 +4,9 @@ import { useState } from "preact/hooks";
 import { count, utc } from "../format";
 import { useAction } from "../parts/hooks";
 import { useSome } from "../parts/some";
+import { Problem } from "../peer/api";
 import type { Part } from "../peer/types";
+import { PutBackDialog } from "./dialogs";
 
 /** How much is shown at each end of a long passage: of one that is the same in both texts, and of any other. */
 const CONTEXT = { lines: 3, characters: 300 };
@@ -13,7 +15,7 @@ const LONGEST = { lines: 1000, characters: 50_000 };
 interface Props {
   parts: Part[];
   isWhole: boolean;
-  putBack?: (deletion: string) => Promise<void>;
+  putBack?: (deletion: string, replacing?: string) => Promise<void>;
 }
 
 export function Difference({ parts, isWhole, putBack }: Props) {
@@ -41,21 +43,37 @@ export function Difference({ parts, isWhole, putBack }: Props) {
   );
 }
 
-function Credit({ part: { kind, author, at, deletion }, putBack }: { part: Part; putBack: Props["putBack"] }) {
+function Credit({ part: { kind, text, author, at, deletion }, putBack }: { part: Part; putBack: Props["putBack"] }) {
   const action = useAction();
   const [isBack, setBack] = useState(false);
+  const [instead, setInstead] = useState<string>();
   const when = utc(at!);
+  async function attempt(replacing?: string) {
+    try {
+      await putBack!(deletion!, replacing);
+      setInstead(undefined);
+      setBack(true);
+    } catch (error) {
+      if (!(error instanceof Problem && error.instead)) throw error;
+      setInstead(error.instead);
+    }
+  }
   return (
-    <span class={`credit ${kind}`} title={`${kind === "added" ? "Typed" : "Deleted"} by ${author} on ${when}`}>
-      <bdi>{author}</bdi> {when.slice(11, 16)}
-      {deletion && putBack && !isBack && (
-        <button class="inline" onClick={() => action.run(() => putBack(deletion).then(() => setBack(true)))}>
-          Put back
-        </button>
+    <>
+      <span class={`credit ${kind}`} title={`${kind === "added" ? "Typed" : "Deleted"} by ${author} on ${when}`}>
+        <bdi>{author}</bdi> {when.slice(11, 16)}
+        {deletion && putBack && !isBack && (
+          <button class="inline" onClick={() => action.run(attempt)}>
+            Put back
+          </button>
+        )}
+        {isBack && <b role="status">It is back</b>}
+        {action.error && <b role="alert">{action.error}</b>}
+      </span>
+      {instead && putBack && (
+        <PutBackDialog text={text} instead={instead} putBack={attempt} onClose={() => setInstead(undefined)} />
       )}
-      {isBack && <b role="status">It is back</b>}
-      {action.error && <b role="alert">{action.error}</b>}
-    </span>
+    </>
   );
 }
 

@@ -2,8 +2,9 @@
 
 import { useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
-import { count, names, number, splitName, utcToTheSecond } from "../format";
+import { count, names, number, splitName } from "../format";
 import { useFiling } from "../names/filing";
+import { RestoreButton } from "../names/trash-page";
 import { Empty } from "../parts/empty";
 import { useLoaded, useTitle } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
@@ -11,7 +12,7 @@ import { repeat } from "../peer/polling";
 import { mayWrite, status } from "../peer/status";
 import type { Changes, Document, EarlierVersion } from "../peer/types";
 import { docLink, historyLink, replaceRoute, route } from "../route";
-import { EraseDialog, RestoreDialog } from "./dialogs";
+import { EraseDialog, RestoreDialog, type Restoring, whenBegun } from "./dialogs";
 import { Difference } from "./difference";
 import "./history.css";
 
@@ -46,6 +47,7 @@ function Versions({ identity: name }: { identity: string }) {
   const isOperator = useComputed(() => status.value!.operator).value;
   const filing = useFiling(name);
   const title = filing?.name ?? "";
+  const isTrashed = filing?.place === "trashed";
   const path = docPath(name);
   useEffect(() => repeat(async () => document.hidden || setPolls((it) => it + 1), LIST_EVERY_MS), []);
   const list = useLoaded(
@@ -83,6 +85,8 @@ function Versions({ identity: name }: { identity: string }) {
         <h1>
           History of <a href={docLink(name)}>{title}</a>
         </h1>
+        {isTrashed && <span class="tag stale">In the trash</span>}
+        {isTrashed && <RestoreButton identity={name} label="Take out of the trash" />}
         {isOperator && (
           <button class="quiet" onClick={() => setErasing(true)}>
             Erase history
@@ -115,15 +119,10 @@ function Versions({ identity: name }: { identity: string }) {
           </button>
         )}
       </nav>
-      <Comparison {...{ name, path, versions, chosen, onChanged }} round={list.value.round} />
+      <Comparison {...{ name, path, versions, chosen, isTrashed, onChanged }} round={list.value.round} />
       {isErasing && <EraseDialog name={title} path={path} onDone={onErased} onClose={() => setErasing(false)} />}
     </div>
   );
-}
-
-/** Going back to this time undoes the version. */
-function whenBegun({ began }: EarlierVersion): string {
-  return utcToTheSecond(Date.parse(began) / 1000);
 }
 
 function whoMade({ authors }: EarlierVersion): string {
@@ -146,13 +145,14 @@ interface ComparisonProps {
   /** None for what is new since the last look. */
   chosen?: EarlierVersion;
   round: number;
+  isTrashed: boolean;
   onChanged: () => void;
 }
 
-function Comparison({ name, path, versions, chosen, round, onChanged }: ComparisonProps) {
+function Comparison({ name, path, versions, chosen, round, isTrashed, onChanged }: ComparisonProps) {
   const [isWhole, setWhole] = useState(false);
-  const [restoring, setRestoring] = useState<EarlierVersion>();
-  const isReadOnly = !mayWrite.value;
+  const [restoring, setRestoring] = useState<Restoring>();
+  const isReadOnly = !mayWrite.value || isTrashed;
   const { query } = route.value;
   const at = chosen ? versions.indexOf(chosen) : -1;
   const rival = versionWith(versions, query.get("with"));
@@ -171,10 +171,10 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
     replaceRoute(historyLink(name));
     onChanged();
   }
-  async function putBack(deletion: string) {
+  async function putBack(deletion: string, replacing?: string) {
     // The new version must not take the place of the one that is being read.
     if (chosen && !query.has("version")) replaceRoute(historyLink(name, { version: chosen.id }));
-    await ask("POST", `${path}/restore`, { id: freshId(), deletion });
+    await ask("POST", `${path}/restore`, { id: freshId(), deletion, replacing });
     onChanged();
   }
   return (
@@ -183,7 +183,7 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
         <h2>{chosen ? whenBegun(chosen) : "Since you last looked"}</h2>
         <span class="faint">{chosen && whoMade(chosen)}</span>
         {chosen && at > 0 && !isReadOnly && (
-          <button class="primary" onClick={() => setRestoring(chosen)}>
+          <button class="primary" onClick={() => setRestoring({ version: chosen, newest: versions[0].id })}>
             Restore this version
           </button>
         )}
@@ -224,7 +224,7 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
         <Difference key={key} parts={value.parts} isWhole={isWhole} putBack={isReadOnly ? undefined : putBack} />
       )}
       {restoring && (
-        <RestoreDialog version={restoring} path={path} onDone={onRestored} onClose={() => setRestoring(undefined)} />
+        <RestoreDialog {...restoring} path={path} onDone={onRestored} onClose={() => setRestoring(undefined)} />
       )}
     </section>
   );

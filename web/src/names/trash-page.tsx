@@ -34,12 +34,22 @@ export function TrashPage() {
   const isOperator = useComputed(() => status.value!.operator).value;
   const [doomed, setDoomed] = useState<Doomed>();
   const [folders, setFolders] = useState<Filled[]>();
-  const [restored, setRestored] = useState<Filed>();
-  const news = restored && (
+  const [renamed, setRenamed] = useState<Filed[]>([]);
+  const news = renamed.length > 0 && (
     <p class="notice long-name" role="status">
-      Restored as <a href={docLink(restored.identity)}>{restored.name}</a>
+      Restored as{" "}
+      {renamed.map(({ identity, name }, index) => (
+        <>
+          {index > 0 && ", "}
+          <a href={docLink(identity)}>{name}</a>
+        </>
+      ))}
     </p>
   );
+  function onRestored(docs: Filed[]) {
+    const namesBefore = new Map(trash?.map(({ identity, name }) => [identity, name]));
+    setRenamed(docs.filter(({ identity, name }) => namesBefore.get(identity) !== name));
+  }
   useTitle("Trash");
   if (!trash) return <NoAnswer />;
   if (trash.length === 0 && !doomed && !folders)
@@ -75,7 +85,10 @@ export function TrashPage() {
                   <a href={docLink(identity)}>{name}</a>{" "}
                   {edited && <span class="tag stale">Edited after it was deleted</span>}
                   <small>
-                    Deleted by {by} on {arrived ? utcToTheSecond(Date.parse(arrived) / 1000) : utc(at)}
+                    Deleted by {by}
+                    {arrived
+                      ? `; in the trash here since ${utcToTheSecond(Date.parse(arrived) / 1000)}`
+                      : ` on ${utc(at)}`}
                   </small>
                 </div>
                 {isOperator && (
@@ -92,14 +105,14 @@ export function TrashPage() {
                     Delete for good
                   </button>
                 )}
-                <RestoreButton identity={identity} onDone={(now) => now.name !== name && setRestored(now)} />
+                <RestoreButton identity={identity} onDone={(now) => onRestored([now])} />
               </li>
             ))}
           </ul>
         )}
       </Some>
       {doomed && <EmptyDialog {...doomed} onClose={() => setDoomed(undefined)} />}
-      {folders && <RestoreFolderDialog folders={folders} onClose={() => setFolders(undefined)} />}
+      {folders && <RestoreFolderDialog folders={folders} onDone={onRestored} onClose={() => setFolders(undefined)} />}
     </div>
   );
 }
@@ -112,9 +125,18 @@ function filledFolders(trash: Trashed[]): Filled[] {
   return [...counts].filter(([, documents]) => documents > 1);
 }
 
-function RestoreFolderDialog({ folders, onClose }: { folders: Filled[]; onClose: () => void }) {
+function RestoreFolderDialog({
+  folders,
+  onDone,
+  onClose,
+}: {
+  folders: Filled[];
+  onDone: (docs: Filed[]) => void;
+  onClose: () => void;
+}) {
   const run = (form: FormData) =>
-    ask("POST", `${trashPath(`${form.get("folder")}/`)}/restore`, { id: freshId() })
+    ask<Refiled>("POST", `${trashPath(`${form.get("folder")}/`)}/restore`, { id: freshId() })
+      .then(({ docs }) => onDone(docs))
       .then(pollAgain)
       .then(onClose);
   return (
@@ -133,8 +155,16 @@ function RestoreFolderDialog({ folders, onClose }: { folders: Filled[]; onClose:
   );
 }
 
-export function RestoreButton({ identity, onDone }: { identity: string; onDone?: (doc: Filed) => void }) {
-  return <FilingButton label="Restore" path={`${trashPath(identity)}/restore`} onDone={onDone} />;
+export function RestoreButton({
+  identity,
+  label = "Restore",
+  onDone,
+}: {
+  identity: string;
+  label?: string;
+  onDone?: (doc: Filed) => void;
+}) {
+  return <FilingButton label={label} path={`${trashPath(identity)}/restore`} onDone={onDone} />;
 }
 
 /** Makes one change to the names, or says why it cannot. */

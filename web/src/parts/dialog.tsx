@@ -11,6 +11,8 @@ interface Props {
     busyLabel: string;
     busyNote?: string;
     isGrave?: boolean;
+    /** It follows a preview in the same dialog. So it inherits neither the focus nor Enter in a field. */
+    confirmsPreview?: boolean;
     run: (form: FormData) => Promise<unknown>;
   };
   /** What was asked for goes on, even if the dialog is closed. */
@@ -24,13 +26,13 @@ export function Dialog({ title, submit, isPastCancelling, onClose, children }: P
   const dialog = useRef<HTMLDialogElement>(null);
   const action = useAction();
   useLayoutEffect(() => dialog.current!.showModal(), []);
+  const run = (form: HTMLFormElement) => submit && void action.run(() => submit.run(new FormData(form)));
   return (
     <dialog ref={dialog} onClose={onClose} aria-label={title}>
       <form
         onSubmit={(event) => {
           event.preventDefault();
-          const form = new FormData(event.currentTarget);
-          if (submit) void action.run(() => submit.run(form));
+          if (!submit?.confirmsPreview) run(event.currentTarget);
         }}
       >
         <h2>{title}</h2>
@@ -50,7 +52,13 @@ export function Dialog({ title, submit, isPastCancelling, onClose, children }: P
             {submit && !action.isBusy && !isPastCancelling ? "Cancel" : "Close"}
           </button>
           {submit && (
-            <button class={submit.isGrave ? "grave" : "primary"} aria-disabled={action.isBusy}>
+            <button
+              key={submit.confirmsPreview ? "confirm" : "submit"}
+              type={submit.confirmsPreview ? "button" : "submit"}
+              onClick={({ currentTarget }) => submit.confirmsPreview && run(currentTarget.form!)}
+              class={submit.isGrave ? "grave" : "primary"}
+              aria-disabled={action.isBusy}
+            >
               {action.isBusy ? submit.busyLabel : submit.label}
             </button>
           )}

@@ -9,6 +9,8 @@ export class Problem extends Error {
   constructor(
     readonly code: string,
     detail: string,
+    /** The text that stands where a deletion would be put back. */
+    readonly instead?: string,
   ) {
     super(detail);
   }
@@ -44,7 +46,7 @@ export async function askAt<T>({ url, token }: Address, method: string, path: st
     body: JSON.stringify(body),
   });
   const reply = await response.json();
-  if (!response.ok) throw new Problem(reply.code, reply.detail);
+  if (!response.ok) throw new Problem(reply.code, reply.detail, reply.instead);
   return reply;
 }
 

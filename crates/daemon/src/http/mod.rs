@@ -61,6 +61,7 @@ struct App {
     guard: Arc<Guard>,
     orders: Arc<orders::Orders>,
     shown_trash: names::Shown,
+    previews: restore::Previews,
 }
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -76,7 +77,13 @@ struct Description;
 /// Also takes up the orders that the last run left undecided.
 pub(crate) fn router(engine: Handle, folder: Folder, guard: Guard, adjustable_clock: bool) -> Router {
     let (orders, undecided) = orders::Orders::load(folder);
-    let app = App { engine, orders: Arc::new(orders), guard: Arc::new(guard), shown_trash: Default::default() };
+    let app = App {
+        engine,
+        orders: Arc::new(orders),
+        guard: Arc::new(guard),
+        shown_trash: Default::default(),
+        previews: Default::default(),
+    };
     for order in undecided {
         tokio::spawn(operate::pursue(app.clone(), order, None));
     }

@@ -6,7 +6,7 @@ use super::names::file;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, State};
-use driftline_node::chronicle::{Difference, Kind, Past, Point, no_such_version};
+use driftline_node::chronicle::{Difference, Kind, Obstacle, Past, Point, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
 use driftline_protocol::Registry;
@@ -16,9 +16,9 @@ use driftline_protocol::naming::pinned;
 use driftline_text::Splice;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use utoipa::ToSchema;
 
 /// Well within what one edit may have.
@@ -66,6 +66,12 @@ pub struct RestoreOne {
     /// Or one deletion, as the changes name it. It is put back, and all else stays.
     #[schema(nullable = false)]
     pub deletion: Option<String>,
+    /// With `deletion`, if other text stands in its place: exactly that text, which then goes, or "" to keep both.
+    #[schema(nullable = false)]
+    pub replacing: Option<String>,
+    /// The id of the newest version that the user was shown. If there is a newer one, nothing is changed.
+    #[schema(nullable = false)]
+    pub newest: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -77,11 +83,16 @@ pub struct Restored {
     pub unchanged: bool,
 }
 
-fn no_place(instead: String) -> Problem {
-    let instead = String::from_iter(instead.chars().take(80));
-    Code::NoSuchVersion.because(format!(
-        "the text there has changed since, and now reads {instead:?}; nothing was put back, so copy it from the version"
-    ))
+fn not_put_back(obstacle: Obstacle) -> Problem {
+    match obstacle {
+        Obstacle::NoPlace => Code::NoSuchVersion.because(
+            "the text around it has been moved, rewritten or deleted; nothing was put back, so copy it from the version",
+        ),
+        Obstacle::Occupied(instead) => Problem {
+            instead: Some(instead),
+            ..Code::Unconfirmed.because("other text stands in its place; nothing was put back")
+        },
+    }
 }
 
 /// Bring back an earlier version, or one deletion. Answers once that is on disk
@@ -91,7 +102,7 @@ fn no_place(instead: String) -> Problem {
 pub(super) async fn restore_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
-    Body(RestoreOne { id, version, before, deletion }): Body<RestoreOne>,
+    Body(RestoreOne { id, version, before, deletion, replacing, newest }): Body<RestoreOne>,
 ) -> Answer<Restored> {
     // The version may be gone by the time of a retry.
     if let Ok(saved) = save(app.clone(), None, Request::Recall { doc: name.clone(), id: id.clone() }).await {
@@ -104,10 +115,20 @@ pub(super) async fn restore_one(
         _ => return Err(Code::Malformed.because("give one of version, before and deletion")),
     };
     let thieves = if matches!(point, Point::Before(_)) && stretch.is_none() { revoked(&app).await? } else { [].into() };
+    let doc = name.clone();
+    if app.engine.inspect(move |node| Ok(node.peer.known(&doc).is_some_and(|it| it.is_trashed))).await? {
+        return Err(Code::NoSuchDocument.because("the document is in the trash; restore it from there first"));
+    }
     let attempt = || {
+        let (replacing, newest) = (replacing.clone(), newest.clone());
         let (app, name, id, stretch, thieves) = (&app, name.clone(), id.clone(), stretch.clone(), thieves.clone());
         async move {
             let plan = with_past(app, name.clone(), true, move |past| {
+                if newest.is_some_and(|shown| past.versions().next().is_some_and(|it| it.id.to_string() != shown)) {
+                    let why =
+                        "the document has a newer version than was shown; nothing was changed, so look at that first";
+                    return Err(Code::Unconfirmed.because(why));
+                }
                 past.disregard_erasures_by(&thieves);
                 let difference = past.compare(point, Point::Now)?;
                 let patches = match (stretch, point) {
@@ -117,7 +138,7 @@ pub(super) async fn restore_one(
                         if check_of(&passage) != check {
                             return Err(Code::NoSuchVersion.because("this peer has no such deletion in that document"));
                         }
-                        difference.put_back(stretch).map_err(no_place)?
+                        difference.put_back(stretch, replacing.as_deref()).map_err(not_put_back)?
                     }
                     (None, Point::Before(_)) if outcome_of(&difference) == Restoral::Unknown => {
                         return Err(
@@ -163,6 +184,31 @@ pub struct RestoreAll {
     /// Without it, the answer only says what would be done.
     #[serde(default)]
     pub apply: bool,
+    /// The `plan` of each document that may be changed. Without it, those of the last preview for that time
+    /// that had no `plans` either. If there was none, every document.
+    #[schema(nullable = false)]
+    pub plans: Option<Vec<String>>,
+}
+
+type Plans = Arc<HashSet<String>>;
+
+/// The latest previews by their times, for clients that ask twice and keep nothing in between, as the command does.
+#[derive(Clone, Default)]
+pub(super) struct Previews(Arc<Mutex<VecDeque<(u64, Plans)>>>);
+
+impl Previews {
+    const KEPT: usize = 8;
+
+    fn note(&self, time: u64, docs: &[RestoredDocument]) {
+        let mut all = self.0.lock().expect("no holder panics");
+        all.retain(|it| it.0 != time);
+        all.push_front((time, Arc::new(docs.iter().filter_map(|it| it.plan.clone()).collect())));
+        all.truncate(Self::KEPT);
+    }
+
+    fn plans_for(&self, time: u64) -> Option<Plans> {
+        self.0.lock().expect("no holder panics").iter().find(|it| it.0 == time).map(|it| it.1.clone())
+    }
 }
 
 /// What is done about one document.
@@ -176,6 +222,8 @@ pub enum Restoral {
     Newer,
     /// This peer cannot tell what it was at that time, and it is left alone.
     Unknown,
+    /// It has changed since the preview, and is left alone.
+    Changed,
     Failed,
 }
 
@@ -190,8 +238,10 @@ pub struct RestoredDocument {
     pub added: u64,
     /// How many go.
     pub deleted: u64,
-    /// Why it has failed, or is unknown.
+    /// Why it has failed, or is unknown, or cannot keep its name.
     pub detail: Option<String>,
+    /// Names exactly this change to this text, for `plans`.
+    pub plan: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -207,6 +257,8 @@ struct Goal {
     time: u64,
     /// Their erasures and emptyings do not stand in the way.
     thieves: Arc<[PeerId]>,
+    /// No other plan is carried out. None if there was no preview.
+    confirmed: Option<Plans>,
 }
 
 impl Goal {
@@ -231,8 +283,10 @@ fn outcome_of(difference: &Difference) -> Restoral {
 /// Give every document the text that this peer had at a time, and take back those that have been put in the trash since
 #[utoipa::path(post, path = "/v1/restore", request_body = RestoreAll, responses((status = OK, body = RestoredAll)))]
 pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAll>) -> Answer<RestoredAll> {
-    let goal = &Goal { time: time_ms(&it.before)?, thieves: revoked(&app).await? };
-    let (time, thieves) = (goal.time, goal.thieves.clone());
+    let (time, keeps_its_plans) = (time_ms(&it.before)?, it.plans.is_some());
+    let plans = it.plans.map(|plans| Arc::new(HashSet::from_iter(plans))).or_else(|| app.previews.plans_for(time));
+    let goal = &Goal { time, thieves: revoked(&app).await?, confirmed: plans.filter(|_| it.apply) };
+    let thieves = goal.thieves.clone();
     let all = app.engine.inspect(move |node| {
         let live = node.peer.names()?.into_iter().filter_map(|name| node.peer.known(&name));
         let mut all = Vec::from_iter(live);
@@ -242,6 +296,7 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     });
     let (app, apply, (mut all, emptied)) = (&app, it.apply, all.await?);
     let were_emptied: HashSet<String> = emptied.iter().map(|it| pinned(&it.identity).into()).collect();
+    let taken: &HashSet<String> = &all.iter().filter(|it| !it.is_trashed).map(|it| it.name.to_lowercase()).collect();
     all.extend(emptied);
     let identities = Vec::from_iter(all.iter().map(in_history));
     let were_trashed = app.engine.inspect(move |node| Ok(node.chronicle.were_trashed(identities, time))).await?;
@@ -255,7 +310,9 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
             from_trash: doc.is_trashed,
             added: 0,
             deleted: 0,
-            detail: None,
+            detail: (doc.is_trashed && taken.contains(&doc.name.to_lowercase()))
+                .then(|| format!("another document is now called {}", doc.name)),
+            plan: None,
         };
         if doc.is_trashed && was_trashed.is_none() {
             let detail = Some("this peer cannot tell whether it was in the trash at that time".into());
@@ -281,6 +338,9 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     }
     let unchanged = docs.extract_if(.., |it| it.outcome == Restoral::Unchanged).count();
     docs.sort_by(|a, b| a.name.cmp(&b.name));
+    if !apply && !keeps_its_plans {
+        app.previews.note(time, &docs);
+    }
     Ok(Json(RestoredAll { docs, unchanged }))
 }
 
@@ -305,7 +365,10 @@ async fn make_anew(app: &App, entry: &RestoredDocument, goal: &Goal) -> Result<R
 async fn out_of_the_trash(app: &App, batch: Vec<RestoredDocument>, goal: &Goal) -> Vec<RestoredDocument> {
     let docs = batch.iter().map(|it| it.identity.as_str().into()).collect();
     let filed = &file(app, Request::File { id: None, filing: Filing::RestoreEach { docs } }).await;
-    let each = stream::iter(batch).map(|entry| async move {
+    let each = stream::iter(batch).map(|mut entry| async move {
+        if let Some(now) = filed.iter().flatten().find(|it| it.identity == entry.identity) {
+            entry.name.clone_from(&now.name);
+        }
         match filed {
             Err(problem) => {
                 RestoredDocument { outcome: Restoral::Failed, detail: Some(problem.detail.clone()), ..entry }
@@ -331,15 +394,21 @@ async fn take_back(
     applies: bool,
 ) -> Result<RestoredDocument, Problem> {
     let (doc, goal) = (Arc::<str>::from(entry.identity.as_str()), goal.clone());
+    let (confirmed, subject) = (goal.confirmed.clone(), format!("{} {}", entry.identity, entry.from_trash));
     let plan = with_past(app, doc.clone(), applies, move |past| {
         let difference = goal.compare(past)?;
-        Ok((outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
+        let hashes = [&subject, &past.text, &difference.old_text()].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
+        let id = hex(&blake3::hash(hashes.as_flattened()).as_bytes()[..12]);
+        Ok((id, outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
     });
-    let (outcome, base, patches) = plan.await?;
+    let (plan, outcome, base, patches) = plan.await?;
     entry.outcome = if outcome == Restoral::Unchanged && entry.from_trash { Restoral::Restored } else { outcome };
     if entry.outcome != Restoral::Restored {
-        return Ok(entry);
+        return Ok(RestoredDocument { detail: None, ..entry });
+    } else if confirmed.is_some_and(|plans| !plans.contains(&plan)) {
+        return Ok(RestoredDocument { outcome: Restoral::Changed, detail: None, ..entry });
     }
+    entry.plan = Some(plan);
     entry.added = patches.iter().map(|patch| patch.inserted.chars().count() as u64).sum();
     entry.deleted = patches.iter().map(|patch| patch.deleted as u64).sum();
     if applies && !patches.is_empty() {

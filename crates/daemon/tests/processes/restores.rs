@@ -233,3 +233,56 @@ async fn a_document_that_left_the_trash_while_the_data_was_lost_is_dated_by_its_
     bo.says(&format!("restore --all --before {} --yes", first_time_in(&trash)));
     ada.shows("Day 1.\nDay 2.\n").await;
 }
+
+#[tokio::test]
+async fn the_command_puts_back_over_later_text_only_when_told_which() {
+    let ada = alone(vec![("log".into(), "Set 45 psi.\n".into())]).await;
+    edit(&ada, "log", 4, 2, "").await;
+    let said = ada.says("diff log");
+    let put_back =
+        format!("restore log --deletion {}", said.split("--deletion ").nth(1).unwrap().split(')').next().unwrap());
+    edit(&ada, "log", 4, 0, "48").await;
+    for unconfirmed in [put_back.clone(), format!("{put_back} --replacing 4")] {
+        ada.refuses(&unconfirmed, "\"48\" stands in its place");
+    }
+    ada.says(&format!("{put_back} --keep-both"));
+    assert_eq!(ada.says("cat log"), "Set 45 48 psi.\n");
+    edit(&ada, "log", 4, 3, "").await;
+    ada.says(&format!("{put_back} --replacing 48"));
+    assert_eq!(ada.says("cat log"), "Set 45 psi.\n");
+}
+
+#[tokio::test]
+async fn what_has_changed_after_the_preview_is_left_alone_until_the_next_preview() {
+    let names = ["log", "plan", "valves"];
+    let ada = alone(names.map(|it| (it.into(), "Day 1.\n".into())).into()).await;
+    let preview = format!("restore --all --before {}", this_moment().await);
+    for wiped in ["log", "plan"] {
+        edit(&ada, wiped, 0, 7, "").await;
+    }
+    assert!(ada.says(&preview).contains("would restore 2 documents"));
+    for written in ["plan", "valves"] {
+        edit(&ada, written, 0, 0, "New.").await;
+    }
+    ada.refuses(&format!("{preview} --yes"), "2 documents changed after the preview");
+    let texts = || names.map(|it| ada.says(&format!("cat {it}")));
+    assert_eq!(texts(), ["Day 1.\n", "New.", "New.Day 1.\n"]);
+    ada.says(&preview);
+    ada.says(&format!("{preview} --yes"));
+    assert_eq!(texts(), ["Day 1.\n"; 3]);
+}
+
+#[tokio::test]
+async fn a_version_is_not_restored_over_an_unseen_one_or_in_the_trash_and_a_new_name_is_said() {
+    let ada = alone(vec![("log".into(), "Day 1.\n".into())]).await;
+    let (first, before) = (versions(&ada).await.remove(0).id, this_moment().await);
+    edit(&ada, "log", 7, 0, "Day 2.\n").await;
+    ada.refuses(&format!("restore log --version {first} --newest {first}"), "newer version than was shown");
+    let doc: Value = ada.client().get("/v1/docs/log").await.unwrap();
+    ada.says("rm log");
+    let path = format!("{}/restore", driftline::client::document_path(doc["identity"].as_str().unwrap()));
+    let refused = ada.client().post::<Value>(&path, &json!({ "id": "back", "version": first })).await;
+    assert_eq!(code(refused), Code::NoSuchDocument);
+    ada.client().put::<Value>("/v1/docs/log", &()).await.unwrap();
+    assert!(ada.says(&format!("restore --all --before {before} --yes")).contains("log (2)"));
+}

@@ -30,6 +30,7 @@ mod intake;
 pub(crate) mod oracle;
 mod past;
 mod progress;
+mod put_back;
 mod record;
 mod recorder;
 mod shelves;
@@ -41,6 +42,7 @@ mod weave;
 
 pub use difference::{Difference, Part};
 pub use past::{Past, Version, VersionId, no_such_version};
+pub use put_back::Obstacle;
 pub use weave::{Deed, Kind, Point};
 
 use crate::files::OnDisk;

@@ -4,7 +4,7 @@ use super::frames::scan;
 use super::record::Record;
 use super::recorder::Recorder;
 use super::timeline::Reading;
-use super::{Chronicle, Kind, Past, Point, VersionId};
+use super::{Chronicle, Kind, Obstacle, Past, Point, VersionId};
 use crate::files::OnDisk;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
@@ -286,10 +286,10 @@ fn a_deletion_is_put_back_among_later_work_and_only_once() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(deleters), [(Some(PeerId(1)), "not ")]);
-    let [patch] = &difference.put_back(3..7).unwrap()[..] else { panic!("one patch") };
+    let [patch] = &difference.put_back(3..7, None).unwrap()[..] else { panic!("one patch") };
     desk.edit(0, patch.position, patch.deleted, &patch.inserted);
     assert_eq!(desk.text, "Note: Do not open valve 3.\n");
-    assert_eq!(desk.past().compare(origin, Point::Now).unwrap().put_back(3..7).unwrap(), []);
+    assert_eq!(desk.past().compare(origin, Point::Now).unwrap().put_back(3..7, None).unwrap(), []);
     assert!(desk.past().compare(Point::At(VersionId(12345)), Point::Now).is_err());
 }
 
@@ -312,7 +312,7 @@ fn a_number_that_is_put_back_takes_the_place_of_its_replacement() {
     desk.edit(1, 5, 1, "8");
     desk.edit(1, 15, 1, "12");
     let origin = Point::At(desk.past().versions().last().unwrap().id);
-    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(0..22).unwrap();
+    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(0..22, Some("8\n12")).unwrap();
     assert_eq!(patches.iter().fold(desk.text.clone(), |text, it| spliced(&text, it)), desk.texts[0].1);
 }
 
@@ -322,7 +322,7 @@ fn a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it() {
     desk.edit(1, 5, 11, "");
     desk.edit(1, 5, 0, "wind 12 kn\n");
     let origin = Point::At(desk.past().versions().last().unwrap().id);
-    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(5..16).unwrap();
+    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(5..16, None).unwrap();
     assert_eq!(spliced(&desk.text, &patches[0]), "Log.\nwind 40 kn\nwind 12 kn\n");
 }
 
@@ -399,14 +399,56 @@ fn a_ships_version_reads_the_same_after_the_shores_edits_have_entered_its_base()
 }
 
 #[test]
-fn a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses() {
-    for (author, typed) in [(1, "450"), (1, "48 or 50"), (2, "50")] {
-        let mut desk = Desk::new(13, "Set 45 psi.\n", 1 << 30);
-        desk.edit(1, 4, 2, "");
-        desk.edit(author, 4, 0, typed);
-        let patches = desk.past().compare(Point::Before(desk.now - 1500), Point::Now).unwrap().put_back(4..6);
-        let expected = if author == 1 { Ok("Set 45 psi.\n".into()) } else { Err(typed.into()) };
-        assert_eq!(patches.map(|it| spliced(&desk.text, &it[0])), expected);
+fn a_put_back_takes_out_only_the_text_that_was_named() {
+    for (text, gone, typed, both) in [
+        ("Set 45 psi.\n", "45", "450", "Set 45 450 psi.\n"),
+        ("Set 45 psi.\n", "45", "45.5", "Set 45 45.5 psi.\n"),
+        ("Set 45 psi.\n", "45", "48 or 50", "Set 45 48 or 50 psi.\n"),
+        ("Ice is thin today\n", " today", ". Crack at flag 7.", "Ice is thin today. Crack at flag 7.\n"),
+        ("Log\n09:00 Out", "09:00 Out", "10:00 Failed\n11:00 Fixed", "Log\n09:00 Out\n10:00 Failed\n11:00 Fixed"),
+        ("A\nFuel is low\nB\n", "Fuel is low", "Order 40 drums", "A\nFuel is low\nOrder 40 drums\nB\n"),
+    ] {
+        for author in [1, 2] {
+            let (mut desk, at) = (Desk::new(13, text, 1 << 30), text.find(gone).unwrap());
+            desk.edit(1, at, gone.len(), "");
+            desk.edit(author, at, 0, typed);
+            let instead = typed.lines().next().unwrap();
+            for unconfirmed in [None, Some(&instead[1..])] {
+                assert_eq!(put_back(&mut desk, gone, unconfirmed), Err(Obstacle::Occupied(instead.into())));
+            }
+            let replaced = put_back(&mut desk, gone, Some(instead)).unwrap().remove(0);
+            assert_eq!(spliced(&desk.text, &replaced), desk.text.replace(instead, gone));
+            let beside = put_back(&mut desk, gone, Some("")).unwrap().remove(0);
+            desk.edit(0, beside.position, beside.deleted, &beside.inserted);
+            assert_eq!(desk.text, both);
+            assert_eq!(put_back(&mut desk, gone, None), Ok(vec![]));
+        }
+    }
+}
+
+fn put_back(desk: &mut Desk, gone: &str, replacing: Option<&str>) -> Result<Vec<Splice>, Obstacle> {
+    let (origin, at) = (Point::At(desk.past().versions().last().unwrap().id), desk.texts[0].1.find(gone).unwrap());
+    desk.past().compare(origin, Point::Now).unwrap().put_back(at..at + gone.len(), replacing)
+}
+
+#[test]
+fn a_word_is_put_back_beside_a_neighbour_that_has_changed() {
+    for (neighbour, now, expected) in [
+        ("40", "25", "Give max 25 mg daily.\n"),
+        ("40 mg", "2 g", "Give max 2 g daily.\n"),
+        ("Give ", "Take ", "Take max 40 mg daily.\n"),
+        ("Give ", "", "max 40 mg daily.\n"),
+        ("Give 40 ", "", "max mg daily.\n"),
+    ] {
+        for author in [1, 2] {
+            let mut desk = Desk::new(14, "Give max 40 mg daily.\n", 1 << 30);
+            desk.edit(1, 5, 4, "");
+            desk.edit(author, desk.text.find(neighbour).unwrap(), neighbour.len(), now);
+            let patch = put_back(&mut desk, "max ", None).unwrap().remove(0);
+            desk.edit(0, patch.position, patch.deleted, &patch.inserted);
+            assert_eq!(desk.text, expected);
+            assert_eq!(put_back(&mut desk, "max ", None), Ok(vec![]));
+        }
     }
 }
 

@@ -40,8 +40,8 @@ export function EditorPage(props: { name: string }) {
   const { query } = route.value;
   const isPreview = query.has("preview");
   const top = useRef<() => number>(() => 0);
-  const isReadOnly = useComputed(() => session.isRevoked.value || !mayWrite.value || !!failure.value).value;
   const isGone = useFiling(session.isTrashed.value ? session.identity : undefined)?.place === "deleted for good";
+  const isReadOnly = useComputed(() => session.isRevoked.value || !mayWrite.value || !!failure.value).value || isGone;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
   useShortcut("F2", newEntry);

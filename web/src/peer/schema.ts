@@ -30,6 +30,7 @@ export type Code =
   | "run-ended"
   | "edit-lost"
   | "name-taken"
+  | "unconfirmed"
   | "denied"
   | "too-large"
   | "out-of-range"
@@ -116,7 +117,7 @@ export type LossKind =
 
 export type ReorderingKind = "swapped" | "guessed";
 
-export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "failed";
+export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "changed" | "failed";
 
 export type Restored = Saved & {
   unchanged?: boolean;
@@ -522,6 +523,7 @@ export interface Period {
 export interface Problem {
   code: Code;
   detail: string;
+  instead?: string;
   maybe_saved_before?: boolean;
   status: number;
   title: string;
@@ -584,12 +586,15 @@ export interface Restore {
 export interface RestoreAll {
   apply?: boolean;
   before: string;
+  plans?: string[];
 }
 
 export interface RestoreOne {
   before?: string;
   deletion?: string;
   id: string;
+  newest?: string;
+  replacing?: string;
   version?: string;
 }
 
@@ -612,6 +617,7 @@ export interface RestoredDocument {
   identity: string;
   name: string;
   outcome: Restoral;
+  plan: string | null;
 }
 
 export interface RevokedDecision {

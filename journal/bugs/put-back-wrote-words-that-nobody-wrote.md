@@ -3,7 +3,7 @@
 - Class: wrong
 - State: mended
 - Found by: an independent test of the page
-- Test: `a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses`
+- Test: `a_put_back_takes_out_only_the_text_that_was_named`
 
 **How it showed.** Putting back "45" left "450", or gave "4550" or "45 psi3 bar", and said that it was back. After a line was moved, a "not" joined another instruction.
 

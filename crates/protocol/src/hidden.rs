@@ -42,6 +42,28 @@ pub fn rewrite(
     recovery.issue(env, documents, doc, splices.into(), None).map(|(_, ids)| Some(ids))
 }
 
+/// A [`rewrite`] that removes nothing, and so need not read the lines that are there.
+pub fn append(
+    env: &mut Env,
+    documents: &mut Documents,
+    recovery: &mut Recovery,
+    doc: DocId,
+    add: &[String],
+) -> Result<Option<Span>, Rejection> {
+    let document = &documents.view(env, doc)?.document;
+    let position = document.len();
+    if add.is_empty() || document.slice(position.saturating_sub(1)..position).unwrap_or_default() != "\n" {
+        return rewrite(env, documents, recovery, doc, |_| false, add);
+    }
+    let splice = Splice { position, deleted: 0, inserted: with_line_ends(add).collect() };
+    recovery.issue(env, documents, doc, vec![splice].into(), None).map(|(_, ids)| Some(ids))
+}
+
+fn with_line_ends(lines: &[String]) -> impl Iterator<Item = &str> {
+    assert!(lines.iter().all(|line| !line.contains('\n')), "a line has no line end in it");
+    lines.iter().flat_map(|line| [line.as_str(), "\n"])
+}
+
 /// For a line that is too long for one change to delete, which costs more than to insert it. It is shortened from its end, so a
 /// reader who has only some of the changes sees its beginning.
 pub fn remove_in_parts(
@@ -74,7 +96,6 @@ pub fn splices_for(
     add: &[String],
 ) -> Result<Vec<Splice>, Rejection> {
     assert!(is_hidden(documents.identity(doc)), "only a hidden document is a set of lines");
-    assert!(add.iter().all(|line| !line.contains('\n')), "a line has no line end in it");
     let document = &documents.view(env, doc)?.document;
     let (mut splices, mut kept, mut unread) = (Vec::<Splice>::new(), 0, document.len());
     for_each_line(document, |line, len| {
@@ -87,7 +108,7 @@ pub fn splices_for(
     });
     if !add.is_empty() {
         // Only damage leaves text after the last line end. It goes, or the first new line would be run into it.
-        let inserted = add.iter().flat_map(|line| [line.as_str(), "\n"]).collect();
+        let inserted = with_line_ends(add).collect();
         splices.push(Splice { position: kept, deleted: unread, inserted });
     }
     Ok(splices)
@@ -100,8 +121,14 @@ fn lines_of(document: &Document) -> Vec<Line> {
 }
 
 /// Each with the number of its characters, its line end included.
-pub fn for_each_line(document: &Document, mut visit: impl FnMut(&Line, usize)) {
-    let (all, runs) = (document.text(), document.runs(0..document.len()));
+pub fn for_each_line(document: &Document, visit: impl FnMut(&Line, usize)) {
+    for_each_line_from(document, 0, visit);
+}
+
+/// The same, from the line that begins at position `start`.
+pub fn for_each_line_from(document: &Document, start: usize, mut visit: impl FnMut(&Line, usize)) {
+    let rest = start..document.len();
+    let (all, runs) = (document.slice(rest.clone()).unwrap_or_default(), document.runs(rest.clone()));
     let (mut run, mut offset, mut text) = (0, 0, String::new());
     for next in all.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')) {
         while offset >= runs[run].len {
@@ -109,7 +136,7 @@ pub fn for_each_line(document: &Document, mut visit: impl FnMut(&Line, usize)) {
         }
         next.clone_into(&mut text);
         let line = Line { id: runs[run].start.plus(offset), text };
-        let len = 1 + if all.len() == document.len() { next.len() } else { next.chars().count() };
+        let len = 1 + if all.len() == rest.len() { next.len() } else { next.chars().count() };
         visit(&line, len);
         (offset, text) = (offset + len as u64, line.text);
     }

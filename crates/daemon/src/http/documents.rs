@@ -13,7 +13,6 @@ use driftline_protocol::api::{self, Comparison, Reach, Reply, Request};
 use driftline_protocol::change::Index;
 use driftline_protocol::naming::pinned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
@@ -43,8 +42,7 @@ pub struct Listed {
 #[utoipa::path(get, path = "/v1/docs", responses((status = OK, body = [Listed])))]
 pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
     let (conflicts, mut listings) =
-        app.engine.inspect(|node| Ok((Conflicts(&mut node.peer).list(None)?, node.peer.documents()?))).await?;
-    let conflicts = BTreeMap::from_iter(conflicts.chunk_by(|a, b| a.0 == b.0).map(|all| (&all[0].0, all.len())));
+        app.engine.inspect(|node| Ok((Conflicts(&mut node.peer).count_each()?, node.peer.documents()?))).await?;
     listings.sort_by(|a, b| a.name.cmp(&b.name));
     let listed = listings.into_iter().map(|it| Listed {
         name: it.name.to_string(),

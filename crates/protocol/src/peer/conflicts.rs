@@ -8,6 +8,7 @@ use crate::clients::edit::{self, Draft};
 use crate::clients::retry::Attempt;
 use crate::naming::FORKS;
 use crate::seals::{self, Contact, Editor, Intent, Issuer, Settlement};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// What is to follow [`advance`].
@@ -97,6 +98,17 @@ impl Conflicts<'_, '_> {
             all.extend(seals.reader.conflicts(&mut peer.env, documents, doc).map(|it| (name.clone(), it.clone())));
         }
         Ok(all)
+    }
+
+    /// How many each listed document has that has any seals, by its name. This is much cheaper than to list them.
+    pub fn count_each(&mut self) -> Result<BTreeMap<Arc<str>, usize>, Rejection> {
+        let docs = self.0.may_list().map(|()| self.sealed_docs())?;
+        let Inspector(peer, lookup) = self.0;
+        let count = |doc| {
+            let (name, Replica { documents, seals, .. }) = (lookup.label(peer, doc), &mut peer.replica);
+            (name, seals.reader.count_exactly(&mut peer.env, documents, doc))
+        };
+        Ok(docs.into_iter().map(count).collect())
     }
 
     /// How many there are. It loads only a few documents, so after a great many have changed it takes a few calls to be exact.

@@ -8,7 +8,7 @@ use super::passage::Origin;
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::seal::{Demand, Seal};
-use super::sealing::{Sealed, Sealing, Word, sketch_of_edit};
+use super::sealing::{Sealed, Sealing, Word, needs_distant_seals, sketch_of_edit};
 use super::sketch::Sketch;
 use super::text::Text;
 use super::{copies, disputes, dormant};
@@ -39,6 +39,8 @@ const REST_FOR_EACH_DOCUMENT: Duration = Duration::from_micros(20);
 const FEW_DOCUMENTS: usize = 16;
 /// Of others' last edits, in one seal.
 const MOST_SEEN: usize = 8;
+/// How long after an edit its document's published seals stay parsed.
+const READING_KEPT: Duration = Duration::from_secs(30);
 const SAME_TURN: Duration = Duration::from_millis(100);
 
 /// What a client says of its edit.
@@ -104,8 +106,10 @@ impl Issuer<'_> {
 #[derive(Default)]
 pub struct Author {
     pending: BTreeMap<DocId, Pending>,
-    /// The other seals of those documents, as they were at the last edit here.
+    /// The published seals of each document, as they were at the last edit here.
     published: BTreeMap<DocId, Published>,
+    /// When that was, for [`READING_KEPT`].
+    edited: BTreeMap<DocId, Time>,
     pub kept: OwnWordings,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
     pub has_no_stand_in: bool,
@@ -144,6 +148,7 @@ impl Author {
                 let sealed = sealed.filter(|edit| edit.stream == stream).max();
                 let new = afterwards::seal(env, documents, doc, stream, sealed);
                 pending.seals.extend(new.into_iter().map(|seal| Own::new(seal, now, now, true)));
+                pending.quiet = None;
                 pending.save(&mut env.store, doc);
             }
         }
@@ -154,13 +159,12 @@ impl Author {
     }
 
     fn first_due(&self) -> Time {
-        self.pending.values().flat_map(|pending| &pending.seals).map(Own::deadline).min().unwrap_or(Time::NEVER)
+        self.pending.values().map(Pending::deadline).min().unwrap_or(Time::NEVER)
     }
 
     /// See [`copies::before_an_edit`]. It reads no text unless two peers' settlements or restores are on record.
     fn equal_copies(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> Vec<[Vec<Span>; 2]> {
-        let read = self.published.entry(doc).or_default();
-        read.refresh(env, documents, doc);
+        let read = reading(&mut self.published, env, documents, doc);
         let mut settlers = read.seals.iter().filter(|(_, it)| it.demand == Demand::Settled).map(|(_, it)| it.author());
         if settlers.next().is_none_or(|first| settlers.all(|it| it == first)) {
             return Vec::new();
@@ -180,23 +184,26 @@ impl Author {
         let Editor { env, documents, recovery } = editor;
         let pending = self.pending.entry(doc).or_default();
         self.touched.insert(doc);
+        self.edited.insert(doc, env.now);
+        pending.quiet = None;
         // Those of a document that had no view may have yet to follow others' changes.
         if pending.revision != Some(documents.catalog[doc].revision) {
             let now = env.now;
             pending.catch_up(documents, doc);
             look_at(env, documents, doc, |text| pending.follow(text, now, false))?;
         }
-        let read = self.published.entry(doc).or_insert_with(|| {
-            env.counts.bump("seals read anew");
-            Published::default()
-        });
-        read.refresh(env, documents, doc);
+        let read = reading(&mut self.published, env, documents, doc);
         let changed = Changed::by(&patches.splices);
         let sketch = match read.seals.len() > FEW_PUBLISHED {
             true => look_at(env, documents, doc, |text| sketch_of_edit(text, &changed))?,
             false => Sketch::ALL,
         };
-        let (lines, published) = read.counting_near(documents, doc, &sketch);
+        let (mut lines, mut published) = read.counting_near(documents, doc, &sketch);
+        if published.len() < read.seals.len()
+            && look_at(env, documents, doc, |text| needs_distant_seals(text, &changed, &published))?
+        {
+            (lines, published) = read.counting(documents, doc);
+        }
         let is_near = |(_, own): &(usize, &Own)| changed.0.iter().any(|it| own.may_touch(&it.old));
         let (near, own): (Vec<_>, Vec<_>) =
             pending.seals.iter().enumerate().filter(is_near).map(|(at, own)| (at, &own.seal)).unzip();
@@ -268,6 +275,7 @@ impl Author {
     }
 
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
+        self.published.remove(&doc);
         self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
     }
 
@@ -284,6 +292,7 @@ impl Author {
     pub fn note(&mut self, documents: &Documents, doc: DocId, change: Option<&Change>) {
         let Some(pending) = self.pending.get_mut(&doc) else { return };
         self.touched.insert(doc);
+        pending.quiet = None;
         if let Some(change) = change {
             pending.seals.iter_mut().for_each(|own| own.note_change(change));
         }
@@ -313,6 +322,16 @@ impl Author {
                 return false;
             }
             let contact = if documents.shows_old_copy(doc) { Contact::Away } else { contact(doc) };
+            let revision = documents.catalog[doc].revision;
+            let checkpoints = [documents.progress.newest().index, documents.shown(doc).index];
+            let is_as_it_was = pending.revision == Some(revision) && pending.checkpoints == checkpoints;
+            if is_as_it_was
+                && !self.has_no_stand_in
+                && pending.quiet.is_some_and(|(under, until)| under == contact && now < until)
+            {
+                return true;
+            }
+            pending.quiet = None;
             pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
             if pending.checkpoints[0] != documents.progress.newest().index {
                 pending
@@ -320,7 +339,6 @@ impl Author {
                     .iter_mut()
                     .for_each(|own| own.note_checkpoint(is_in_a_cut(documents, own.seal.edit.into())));
             }
-            let revision = documents.catalog[doc].revision;
             let may_look = documents.views.get(doc).is_some() || pending.rests_until <= now;
             if may_look && pending.revision != Some(revision) {
                 pending.catch_up(documents, doc);
@@ -332,7 +350,6 @@ impl Author {
 
             let (newest, is_cut) = (documents.progress.newest(), |ids| is_in_a_cut(documents, ids));
             let shown = documents.shown(doc);
-            let checkpoints = [newest.index, shown.index];
             let is_news = std::mem::replace(&mut pending.checkpoints, checkpoints) != checkpoints;
             let is_prompt =
                 |it: &Own| is_news && is_cut(it.seal.edit.into()) && (it.is_live() || shown.cut.contains(it.seal.edit));
@@ -369,6 +386,8 @@ impl Author {
                 companion(documents, doc).into_iter().for_each(|_| ask_for_a_review(doc, now));
             }
             publish(editor, doc, BTreeSet::new(), &late);
+            // `Own::note_contact` has more to do after a checkpoint, and renews each deadline of an only voter.
+            pending.quiet = (!is_news && contact != Contact::Certain).then(|| (contact, pending.deadline()));
             !pending.seals.is_empty()
         };
         // Only this one of the contacts differs between documents.
@@ -381,14 +400,13 @@ impl Author {
             for doc in touched {
                 if self.pending.get_mut(&doc).is_some_and(|pending| !advance(doc, pending, editor)) {
                     self.pending.remove(&doc);
-                    self.published.remove(&doc);
                 }
             }
             self.pass.next_due = self.pass.rests_until;
         } else {
             self.pending.retain(|&doc, pending| advance(doc, pending, editor));
-            // The edits of one turn share a reading, though a late seal is pending only until the next edit.
-            self.published.retain(|doc, _| is_before_an_edit || self.pending.contains_key(doc));
+            self.edited.retain(|_, at| now < *at + READING_KEPT);
+            self.published.retain(|doc, _| self.edited.contains_key(doc));
             let rests_until = now + REST_FOR_EACH_DOCUMENT * self.pending.len() as u32;
             let next_due = if situation.is_some() { self.first_due().max(rests_until) } else { now };
             self.pass = Pass { situation, at: now, rests_until, next_due };
@@ -404,6 +422,21 @@ impl Author {
             texts.into_iter().for_each(|text| pending.check_invariants(text));
         }
     }
+}
+
+/// The published seals of `doc` as they are now. Only those that `all` lacks are parsed.
+fn reading<'a>(
+    all: &'a mut BTreeMap<DocId, Published>,
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+) -> &'a Published {
+    let read = all.entry(doc).or_insert_with(|| {
+        env.counts.bump("seals read anew");
+        Published::default()
+    });
+    read.refresh(env, documents, doc);
+    read
 }
 
 /// Whether it has put more than a word in the place of other text.

@@ -250,9 +250,17 @@ pub struct Pending {
     pub rests_until: Time,
     /// Whose changes have come since, or None if some came in a way that live typing does not.
     pub typists: Option<PeerSet>,
+    /// Under this contact, none needs a look before this time, unless a change or a checkpoint comes.
+    pub quiet: Option<(Contact, Time)>,
 }
 
 impl Pending {
+    pub fn deadline(&self) -> Time {
+        let first = || self.seals.iter().map(Own::deadline).min().unwrap_or(Time::NEVER);
+        debug_assert!(self.quiet.is_none_or(|(_, until)| until == first()), "a pending seal has changed unnoticed");
+        self.quiet.map_or_else(first, |(_, until)| until)
+    }
+
     /// Nothing says how long the peer was off, so they are all late.
     pub fn load(store: &mut Store, doc: DocId, now: Time) -> Pending {
         let mut lines = Vec::<String>::new();
@@ -343,13 +351,16 @@ impl Pending {
     /// Follows others' changes, which [`Pending::catch_up`] has found.
     pub fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
         let last_key = self.seals.iter().map(|own| own.last_key).max().unwrap_or(now);
-        for own in self.seals.iter_mut().filter(|own| own.is_touched) {
-            let around = own.place.as_ref().map_or(0..0, |it| it.start.saturating_sub(1)..it.end + 1);
-            text.focus(around, |text| {
-                own.follow(text, now, last_key, is_by_crew);
-                own.find_place(text);
-            });
-        }
+        let unplaced = self.seals.iter().filter(|own| own.is_touched && own.place.is_none()).count();
+        text.for_judging(unplaced, |text| {
+            for own in self.seals.iter_mut().filter(|own| own.is_touched) {
+                let around = own.place.as_ref().map_or(0..0, |it| it.start.saturating_sub(1)..it.end + 1);
+                text.focus(around, |text| {
+                    own.follow(text, now, last_key, is_by_crew);
+                    own.find_place(text);
+                });
+            }
+        });
         // A change that has crossed a seal elsewhere says nothing of the next. But a delete may be followed by its replacement.
         let unharmed = self.seals.iter_mut().filter(|own| own.crossing < Crossing::SameText);
         unharmed.for_each(|own| own.crossing = Crossing::Unproved);

@@ -36,6 +36,8 @@ pub struct Published {
     sketches: Vec<Sketch>,
     /// Of the companion, when it was read.
     revision: Option<Revision>,
+    /// How many characters its whole lines had then.
+    len: usize,
 }
 
 impl Published {
@@ -57,23 +59,46 @@ impl Published {
             let _damaged = documents.view(env, companion);
         }
         let exists = documents.catalog[companion].exists();
-        if exists && documents::look_at(env, documents, companion, |lines| self.follow(lines)).is_ok() {
+        let follow = if self.has_only_grown(documents, companion) { Published::read_on } else { Published::follow };
+        if exists && documents::look_at(env, documents, companion, |lines| follow(self, lines)).is_ok() {
             self.revision = Some(documents.catalog[companion].revision);
         } else {
             *self = Published::default();
         }
     }
 
+    /// Whether the view's history proves that no change since the last reading has touched the lines that were read.
+    fn has_only_grown(&self, documents: &Documents, companion: DocId) -> bool {
+        let (since, now) = (self.revision.zip(documents.views.get(companion)), documents.catalog[companion].revision);
+        let shifts = since.and_then(|(since, view)| view.history.shifts_since(since, now));
+        shifts.is_some_and(|shifts| shifts.iter().all(|it| !it.displaces && it.position as usize >= self.len))
+    }
+
+    fn read_on(&mut self, companion: &Document) {
+        hidden::for_each_line_from(companion, self.len, |it, len| {
+            self.len += len;
+            self.push(it);
+        });
+    }
+
+    /// False if the line is no seal.
+    fn push(&mut self, line: &hidden::Line) -> bool {
+        let Some(seal) = line::read(&line.text) else { return false };
+        self.sketches.push(Sketch::of_seal(&seal));
+        self.seals.push((line.id, seal));
+        true
+    }
+
     /// The lines that stay nearly always keep their order, and the new ones come after them. Then no seal is moved twice.
     fn follow(&mut self, companion: &Document) {
         let known = FxHashMap::<_, usize>::from_iter(self.seals.iter().zip(0..).map(|((line, _), at)| (*line, at)));
         let (mut places, mut count) = (vec![None; self.seals.len()], 0..);
-        hidden::for_each_line(companion, |it, _| {
+        self.len = 0;
+        hidden::for_each_line(companion, |it, len| {
+            self.len += len;
             if let Some(&at) = known.get(&it.id) {
                 places[at] = count.next();
-            } else if let Some(seal) = line::read(&it.text) {
-                self.sketches.push(Sketch::of_seal(&seal));
-                self.seals.push((it.id, seal));
+            } else if self.push(it) {
                 places.push(count.next());
             }
         });
@@ -122,7 +147,11 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
     let Editor { env, documents, recovery } = editor;
     let companion = documents.intern(env, &documents.identity(doc).of_seals());
     let lines = Vec::from_iter(add.iter().map(line::write));
-    match hidden::rewrite(env, documents, recovery, companion, |line| remove.contains(&line.id), &lines) {
+    let written = match remove.is_empty() {
+        true => hidden::append(env, documents, recovery, companion, &lines),
+        false => hidden::rewrite(env, documents, recovery, companion, |line| remove.contains(&line.id), &lines),
+    };
+    match written {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
             let (first, second) = add.split_at(add.len().div_ceil(2));
             let (some, rest) = (remove.iter().take(remove.len() / 2), remove.iter().skip(remove.len() / 2));

@@ -170,6 +170,14 @@ impl Reader {
         docs.iter().map(count).sum()
     }
 
+    /// How many [`Reader::conflicts`] would list now. It works out no sides.
+    pub fn count_exactly(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> usize {
+        if self.counted.get(&doc).is_none_or(|it| it.revisions != revisions(documents, doc)) {
+            self.counted.insert(doc, Counted::of(env, documents, doc));
+        }
+        self.counted[&doc].count
+    }
+
     fn is_current(&self, documents: &Documents, doc: DocId) -> bool {
         self.found.get(&doc).and_then(|found| found.revisions) == revisions(documents, doc)
     }

@@ -96,7 +96,6 @@ impl Sealing {
     pub fn before(text: Text, changed: Changed, pending: &[&Seal], published: &[&Seal]) -> Sealing {
         // Most edits have no published seal to look for.
         let around = IdSet::of((!published.is_empty()).then(|| ids_near(text, &changed)).into_iter().flatten());
-        let may_affect = |seal: &Seal| seal.is_about_all() || seal.all_runs().any(|run| around.touches(run.ids));
         let continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
             let Verdict::Intact(range) = seal.judge(text) else {
                 return None;
@@ -117,7 +116,7 @@ impl Sealing {
         let found = others.flat_map(|it| pending[it.at].passage.found()).collect();
         let is_first_text = text.len() == 0 || continued.iter().any(|it| pending[it.at].demand == Demand::FirstText);
 
-        let near = published.iter().enumerate().filter(|(_, seal)| may_affect(seal));
+        let near = published.iter().enumerate().filter(|(_, seal)| may_affect(&around, seal));
         let near = Vec::from_iter(near.map(|(at, seal)| (at, seal.judge(text))));
         let intact =
             near.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Intact(_))).map(|&(at, _)| published[at]);
@@ -370,9 +369,24 @@ fn swap(text: Text, lines: Range<usize>, old: Vec<Run>, edit: Id, seen: Index) -
     }
 }
 
-/// [`Sealing::before`] needs no published seal whose sketch does not meet this. Only a typed key is sure to have them all near it.
+/// [`Sealing::before`] needs no published seal whose sketch does not meet this, unless [`needs_distant_seals`].
 pub fn sketch_of_edit(text: Text, changed: &Changed) -> Sketch {
-    if changed.types_a_key() { Sketch::of(ids_near(text, changed)) } else { Sketch::ALL }
+    Sketch::of(ids_near(text, changed))
+}
+
+/// Whether the edit is more than a typed key, and touches a broken one of the `near` seals. Others may join that conflict.
+pub fn needs_distant_seals(text: Text, changed: &Changed, near: &[&Seal]) -> bool {
+    if changed.types_a_key() || near.is_empty() {
+        return false;
+    }
+    let around = IdSet::of(ids_near(text, changed));
+    let mut verdicts = near.iter().filter(|seal| may_affect(&around, seal)).map(|seal| seal.judge(text));
+    verdicts.any(|it| matches!(it, Verdict::Broken(extent) if !changed.touching(&extent).is_empty()))
+}
+
+/// Whether an edit that has these characters `around` it may change the verdict on `seal`.
+fn may_affect(around: &IdSet, seal: &Seal) -> bool {
+    seal.is_about_all() || seal.all_runs().any(|run| around.touches(run.ids))
 }
 
 fn ids_near(text: Text, changed: &Changed) -> impl Iterator<Item = Span> {

@@ -190,3 +190,19 @@ fn a_burst_of_appends_at_sea_reads_the_documents_seals_once() {
     assert_eq!(fleet.text(ship).lines().count(), 102);
     assert!(fleet.counts()["seals read anew"] <= before + 1);
 }
+
+#[test]
+fn corrections_at_sea_that_are_seconds_apart_read_the_documents_seals_once() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], &"Set 45 psi.\n".repeat(50));
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship]);
+    fleet.run_for(Duration::from_secs(3600));
+    fleet.splice(ship, 4..6, "60");
+    let before = fleet.counts()["seals read anew"];
+    for line in 1..50 {
+        fleet.run_for(Duration::from_secs(5));
+        fleet.splice(ship, 12 * line + 4..12 * line + 6, "60");
+    }
+    assert_eq!(fleet.text(ship), "Set 60 psi.\n".repeat(50));
+    assert_eq!(fleet.counts()["seals read anew"], before);
+}

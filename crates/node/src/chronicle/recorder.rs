@@ -23,6 +23,13 @@ use std::time::{Duration, Instant};
 
 /// The intake is shelved when it has between this much and twice that, or an eighth of the cap.
 const BATCH_BYTES: u64 = 8 << 20;
+/// Shelving waits until no copy has been told for so long. It takes dozens of syncs, and a cleanup that went on meanwhile
+/// would queue a copy of every document in memory. See journal/history-during-cleanup.md.
+pub const CALM: Duration = Duration::from_secs(120);
+/// It waits no longer once the intake has so many batches, or an eighth of the cap.
+const MOST_BATCHES: u64 = 8;
+/// So much is written without waiting for the other notes that are queued.
+const WRITE_BYTES: usize = 512 << 10;
 /// While nothing can be written, this much waits in memory. The rest is dropped.
 const MOST_UNWRITTEN_BYTES: usize = 4 << 20;
 /// Beyond this many stamps, the documents with most keep theirs only in the files.
@@ -56,6 +63,8 @@ pub struct Recorder {
     room_for_stamps: usize,
     /// How much the intake gathers. It differs between peers, so that those which share a disk do not all shelve at once.
     batch_bytes: u64,
+    /// See [`CALM`].
+    calm_at: Instant,
     next_sync: Option<Instant>,
     /// The files still have something that is to be forgotten.
     owes_erasure: bool,
@@ -94,6 +103,7 @@ impl Recorder {
             cap_bytes,
             room_for_stamps: 0,
             batch_bytes: (BATCH_BYTES + u64::from_le_bytes(random()) % BATCH_BYTES).min(cap_bytes / 8),
+            calm_at: clock(),
             // The last run may have been killed before its sync.
             next_sync: Some(clock()),
             owes_erasure,
@@ -173,6 +183,7 @@ impl Recorder {
                     self.typing.remove(&key_of(&shown.doc));
                 }
                 self.take_shown(now_ms, *shown);
+                self.calm_at = (self.clock)() + CALM;
             }
             Note::Compacted(doc, from, to) => {
                 if (from..to).contains(&self.progress(key_of(&doc)).told.level) {
@@ -192,6 +203,9 @@ impl Recorder {
         (self.intake.complete_ms, self.owes_head) = (now_ms, true);
         if self.is_blocked() {
             self.note_loss(now_ms);
+        }
+        if self.retry.is_none() && self.intake.unwritten_bytes() > WRITE_BYTES {
+            self.write(false);
         }
     }
 
@@ -496,8 +510,13 @@ impl Recorder {
 
     /// When to call [`Recorder::write`], if no note comes before.
     pub fn deadline(&self) -> Option<Instant> {
-        let owed = [self.next_sync, self.owes_erasure.then_some(self.next_erasure)];
+        let owed = [self.next_sync, self.owes_erasure.then_some(self.next_erasure), self.shelving_at()];
         self.retry.or(owed.into_iter().flatten().min())
+    }
+
+    /// None until the intake has a batch.
+    fn shelving_at(&self) -> Option<Instant> {
+        (self.intake.new_bytes > self.batch_bytes).then_some(self.calm_at)
     }
 
     /// Writes what has come. It leaves nothing for later if this `is_last`.
@@ -528,7 +547,7 @@ impl Recorder {
     }
 
     fn try_to_write(&mut self, is_last: bool) -> io::Result<()> {
-        let (now, batch_bytes) = ((self.clock)(), self.batch_bytes);
+        let (now, most_bytes) = ((self.clock)(), (MOST_BATCHES * self.batch_bytes).min(self.cap_bytes / 8));
         // An erasure may use the reserve, since it frees more than it takes.
         let fits = || self.shelves.folder.free_bytes().is_none_or(|free| free > 2 * self.intake.new_bytes);
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
@@ -542,7 +561,7 @@ impl Recorder {
             }
             self.intake.write()?;
         }
-        if must_erase || self.intake.new_bytes > batch_bytes {
+        if must_erase || self.intake.new_bytes > most_bytes || self.shelving_at().is_some_and(|due| now >= due) {
             // After a power cut, the shelves must have nothing that the intake knows nothing of.
             self.intake.sync()?;
             self.shelves.take(&mut self.intake, |intake| intake.begin_anew(&self.documents))?;
@@ -557,7 +576,7 @@ impl Recorder {
             self.next_sync = None;
         }
         if self.owes_trim {
-            self.shelves.trim(self.cap_bytes - 2 * batch_bytes)?;
+            self.shelves.trim(self.cap_bytes - most_bytes - self.batch_bytes)?;
             self.owes_trim = false;
         }
         Ok(())

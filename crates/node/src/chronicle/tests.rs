@@ -2,7 +2,7 @@
 
 use super::frames::scan;
 use super::record::Record;
-use super::recorder::Recorder;
+use super::recorder::{CALM, Recorder};
 use super::timeline::Reading;
 use super::{Chronicle, Kind, Obstacle, Past, Point, VersionId};
 use crate::files::OnDisk;
@@ -14,6 +14,7 @@ use driftline_protocol::codec::write_change;
 use driftline_protocol::identity::PeerId;
 use driftline_text::{Document, Id, Splice};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -502,4 +503,37 @@ fn only_a_large_delete_is_written_without_waiting_for_other_notes() {
         chronicle.sink()(Note::Arrived("log".into(), arrival));
         assert_eq!(chronicle.queue().is_urgent, is_urgent, "{deleted} characters");
     }
+}
+
+#[test]
+fn a_cleanup_is_written_as_it_comes_and_shelved_once_it_is_over() {
+    let (home, clock) = (tempfile::tempdir().unwrap(), Rc::new(Cell::new(Instant::now())));
+    let (folder, its_clock) = (Rc::new(OnDisk(home.path().into())), clock.clone());
+    let started = Reading { wall_ms: 1_800_000_000_000, uptime_ms: 0 };
+    let mut recorder = Recorder::open(folder, Box::new(move || its_clock.get()), 1 << 30, started).unwrap();
+    let mut copy = Recording::default();
+    copy.start.insert(Id { stream: PeerId(1).stream(1), counter: 0 }, 0, &"ice ".repeat(1 << 16)).unwrap();
+    let mut next = copy.clone();
+    next.start.insert(Id { stream: PeerId(2).stream(1), counter: 0 }, 0, "thin ").unwrap();
+    for doc in 0..80 {
+        let shown = Shown {
+            doc: doc.to_string().into(),
+            copy: copy.clone(),
+            next: Some(next.clone()),
+            reach: Index(0),
+            erasure: Erasure::default(),
+            may_predate_orders: false,
+            is_for_an_erasure: false,
+        };
+        let now_ms = recorder.time_of(started);
+        recorder.take(now_ms, Note::Shown(shown.into()));
+    }
+    let intake_mib = || fs::metadata(home.path().join("intake")).map_or(0, |it| it.len() >> 20);
+    assert!(intake_mib() >= 19, "the texts do not gather in memory");
+    recorder.write(false);
+    assert_eq!((intake_mib(), recorder.deadline()), (20, Some(clock.get() + CALM)));
+
+    clock.set(clock.get() + CALM);
+    recorder.write(false);
+    assert_eq!((intake_mib(), recorder.deadline()), (0, None));
 }

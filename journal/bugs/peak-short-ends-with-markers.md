@@ -28,3 +28,5 @@ The newer build had the seals of 82022313, and so not the last two cuts of their
 |---|--:|--:|--:|--:|--:|--:|--:|
 | d614c6e3 | 15.4, 10.0, 18.1 | 1,119, 1,075, 1,019 | 5.15, 5.12, 5.10 | 129, 109, 134 | 4.5, 4.5, 4.4 | 4,915, 4,512, 4,540 | 3 of 3 |
 | One wait for a save, `run` and seals | 4.4, 5.0, 4.7 | 501, 476, 567 | 4.57, 4.63, 4.68 | 106, 110, 112 | 5.5, 5.4, 5.3 | 4,887, 4,958, 4,980 | **0 of 3** |
+
+**One cause since cfa235d0.** [History shelved every document's text during the cleanup](../history-during-cleanup.md), on the same disk. It now waits. The small form never ended with markers, so it cannot show that this is enough.

@@ -215,7 +215,7 @@ impl Importer<'_> {
                 let conflicts = format!("/v1/conflicts?doc={}", segment(&held.identity));
                 let conflicts = self.destination.peer.get::<Vec<Conflict>>(&conflicts).await?;
                 let passages = conflicts.iter().map(|it| it.text.trim()).filter(|it| !it.is_empty());
-let contested = Vec::from_iter(passages.map(String::from));
+                let contested = Vec::from_iter(passages.map(String::from));
                 let Reading { text, origins, doubts, overruled: lines, replaced: doubtful, versions } =
                     versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several, &contested);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);

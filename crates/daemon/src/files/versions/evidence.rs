@@ -157,7 +157,7 @@ impl Versions {
             let words = BTreeSet::from_iter(typed.iter().flat_map(word_starts));
             let rewrites = self.between(loaded, &old).iter().filter(|it| it.is_deleted).map(|it| it.died);
             let rewrites = HashSet::<_>::from_iter(rewrites);
- let is_a_gauge = rewrites.len() >= REWRITES_OF_A_GAUGE;
+            let is_a_gauge = rewrites.len() >= REWRITES_OF_A_GAUGE;
             for (line, text) in old.clone().filter_map(|line| Some((line, present(line)?))) {
                 let entry = self.entries[loaded.lines[line]];
                 let near = &typed[(line - old.start).saturating_sub(REACH).min(typed.len())..];

@@ -32,6 +32,15 @@ pub struct Day<'a> {
     _home: tempfile::TempDir,
 }
 
+/// Of a lone writer. The shares are of the saves before which a colleague writes, or `grep` reads the file.
+#[derive(Clone, Copy, Debug)]
+pub struct Habit {
+    pub reopens: bool,
+    pub colleagues_share: f64,
+    pub stray_share: f64,
+    pub is_blind: bool,
+}
+
 struct Scene {
     desk: RefCell<Desk>,
     /// What happens after so many more changes to the disk.
@@ -167,23 +176,28 @@ impl<'a> Day<'a> {
         self.check_at_rest().await
     }
 
-    /// The person loads the file anew, changes it and saves. Returns whether the document then reads otherwise, and makes
-    /// it read so.
-    pub async fn save_with_care(&mut self, colleagues_share: f64) -> Result<bool, String> {
-        if self.at_desk(|desk| desk.rng.random_bool(colleagues_share)) {
+    /// The person changes the file as it stands, and saves. Returns whether the document then reads otherwise, and whether
+    /// it does or has a conflict.
+    pub async fn save_with_care(&mut self, habit: Habit) -> Result<[bool; 2], String> {
+        if self.at_desk(|desk| desk.rng.random_bool(habit.colleagues_share)) {
             self.colleague_edits().await;
             self.settle().await?;
         }
+        if self.weather.random_bool(habit.stray_share) {
+            self.at_desk(Desk::read_astray);
+        }
         let (name, saved) = self.at_desk(|desk| {
             let name = desk.names[0].clone();
-            desk.load(0, &name);
+            if habit.reopens || desk.editors[0].as_ref().map(|it| &it.text) != desk.read(&name).as_ref() {
+                desk.load(0, &name);
+            }
             desk.edit_and_save(0, false);
             (name.clone(), desk.read(&name).unwrap())
         });
         self.settle().await?;
         let Shown { text, conflicts, .. } = self.shown(&name).await;
         if text == saved && conflicts.is_empty() {
-            return Ok(false);
+            return Ok([false; 2]);
         } else if conflicts.is_empty()
             && self.other_program.is_none()
             && !text.split_whitespace().eq(saved.split_whitespace())
@@ -197,7 +211,7 @@ impl<'a> Day<'a> {
             let _or_it_went_with_another =
                 self.peer.post::<Value>(&format!("/v1/conflicts/{id}/settle"), &json!({})).await;
         }
-        self.settle().await.map(|_| true)
+        self.settle().await.map(|_| [text != saved, true])
     }
 
     /// If no look missed it, a file that is removed and begun anew is like one that is replaced on purpose.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-668 mended, 56 partly mended, 40 open, and 10 that no program can mend.
+674 mended, 54 partly mended, 39 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -21,11 +21,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A shipmate's changes are not held to the size of one batch](shipmates-changes-have-no-bound.md) | security | open | see its file |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
-| [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `known_issue_a_running_copy_of_the_trees_root_stays_unknown_to_the_council` |
+| [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | promise | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
-| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | open | `known_issue_ones_own_wording_cannot_be_deleted_from_beside_a_colleagues` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
@@ -52,7 +51,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | partly mended | `days_that_once_went_wrong_go_well` |
-| [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | partly mended | `a_second_editor_does_not_delete_what_the_first_has_added` |
 | [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | partly mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | partly mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
@@ -64,7 +62,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | partly mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
 | [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | partly mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
-| [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
 | [A ship that came back by itself doubled what it had restored or put back](returning-ship-doubled-restored-text.md) | wrong | partly mended | `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | partly mended | `undo and redo put nothing beside %s` |
@@ -160,6 +157,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A forced write-off took text that an absent peer still had](forced-write-off-took-an-absent-peers-text.md) | lost | mended | `a_replacement_and_a_whole_document_come_back` |
 | [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
+| [Going back in time did more than was confirmed](going-back-did-more-than-was-confirmed.md) | lost | mended | `going back in time spares a line that was written after the preview, and says so` |
 | [After a write-off, a ship deleted again what it had replaced, though the new text was lost](half-of-a-replacement-was-done-again.md) | lost | mended | `half_of_a_replacement_is_not_done_again_after_a_write_off` |
 | [A ship's versions changed when it came home, and a restore deleted its voyage](history-followed-the-base.md) | lost | mended | `a_ships_version_reads_the_same_after_the_shores_edits_have_entered_its_base` |
 | [Saved lines were in no version](history-lacks-three-own-lines.md) | lost | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
@@ -183,6 +181,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A document that was damaged on the only holder of the newest cut could only be given up](only-holder-could-not-be-mended.md) | lost | mended | `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` |
 | [A crash in a flush, or after the table had shrunk, left parity that could not mend one sector](parity-was-stale-in-a-flush.md) | lost | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
 | [Another tab threw away what a paused tab typed after it woke](paused-tab-lost-its-typing.md) | lost | mended | `what a paused tab types after its draft was taken over is saved too` |
+| [Put back deleted a later warning, and was refused beside a changed word](put-back-deleted-later-work.md) | lost | mended | `a put back keeps a warning that was written later in its place` |
 | [Putting text back dropped all that a revoked laptop had ever written](put-back-dropped-a-revoked-authors-words.md) | lost | mended | `what_a_revoked_author_wrote_in_good_standing_comes_back_once` |
 | [Read errors that passed made a peer replace its table and empty its logs](read-errors-destroyed-a-sound-disk.md) | lost | mended | `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were` |
 | [After a stop between two renames, a rebuilt table no longer said that it may be old](rebuilt-table-lost-its-doubt.md) | lost | mended | `a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys` |
@@ -202,10 +201,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a write-off, a delete was both done again and named as lost, so that its retry deleted other text](retry-of-a-delete-that-was-done-again.md) | lost | mended | `a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect` |
 | [After a write-off, the retry of a lost delete takes other text, since its own was deleted again](retry-of-a-lost-rival-deletes-other-text.md) | lost | mended | `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` |
 | [A machine that was reverted with its memory used ids twice](revert-with-memory-used-ids-twice.md) | lost | mended | `a_revert_that_leaves_no_sign_keeps_both_texts` |
+| [Revoking a lost laptop took its honest log out, and the operator was not told](revoking-took-an-honest-log-out.md) | lost | mended | `what_is_brought_back_reads_as_it_did_aboard_though_holders_restart` |
 | [At a write-off, a root that had lost its segments passed for the whole base](root-without-its-segments-passed-for-a-base.md) | lost | mended | `a_root_that_has_lost_its_segments_gives_way_to_a_newer_remnant` |
 | [The same fix in a stale editor, or a cherry-pick, deleted a colleague's line](same-fix-twice-deletes-a-line.md) | lost | mended | `the_same_fix_in_a_stale_editor_deletes_no_colleagues_line` |
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
 | [The second half of a gesture acted on what the first had brought up](second-click-answered-a-question.md) | lost | mended | `typing whose line is gone is listed in every tab, until its user discards it` |
+| [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | mended | `the_same_saves_are_plain_edits_of_one_editor_and_a_conflict_of_two` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
 | [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
@@ -395,9 +396,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A line that was put back was run into a later one](put-back-ran-into-a-later-line.md) | wrong | mended | `a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it` |
 | [A correction in text that was put back has a false conflict](put-back-text-has-a-false-conflict.md) | wrong | mended | `a_correction_in_text_that_was_put_back_is_no_conflict` |
 | [Putting written-off text back undid a saved delete](put-back-undoes-a-delete.md) | wrong | mended | `one_holders_corrections_stand_whichever_puts_the_text_back` |
-| ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses` |
+| ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
+| [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
 | [After a lost disk, a saved edit's retry was refused with no word of doubt](refusal-denied-an-earlier-try.md) | wrong | mended | `a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
@@ -598,6 +600,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | mended | `a_copy_of_the_only_peer_that_is_not_metered_is_noticed` |
 | [A document that had been given up stayed damaged for good](closed-document-stayed-damaged.md) | promise | mended | `a_document_that_was_given_up_needs_no_neighbour_after_damage` |
 | [With no checkpoints, a peer read each long journal every two minutes](compactions-in-vain.md) | promise | mended | `a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again` |
+| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | mended | `either_wording_of_a_conflict_can_be_deleted_in_the_file` |
 | [On a phone, the conflict panel hid the text](conflict-panel-hid-the-text.md) | promise | mended | `on a small phone, the conflicts leave room for a linked passage, and for the text under Find` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [Under heavy typing, a council of five copies was not restored](council-of-copies-is-not-restored-under-load.md) | promise | mended | `an_order_to_restore_goes_on_from_the_last_one_only_if_it_follows_at_once` |

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: `either_wording_of_a_conflict_can_be_deleted_in_the_file` in `crates/daemon/tests/processes/mirror_loads.rs`
+- Test: `ones_own_wording_can_be_deleted_from_beside_a_colleagues` in `crates/daemon/src/files/versions/tests.rs`
 
 **How it showed.** After a merge a file had two wordings of a line. Whichever its user deleted was put back.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the random days of a mirrored folder
 - Cases: none
-- Test: `the_same_saves_are_plain_edits_of_one_editor_and_a_conflict_of_two` in `crates/daemon/tests/processes/mirror_loads.rs`
+- Test: `a_second_editors_like_entry_is_not_taken_for_a_rewording` in `crates/daemon/src/files/versions/tests.rs`
 
 **How it showed.** Two editors each added a last line, and the later save deleted the other's. `rm log; echo x >> log` left the document with one line.
 

@@ -1,10 +1,10 @@
 # In a mirrored file, the unwanted wording of a conflict came back when it was deleted
 
 - Class: promise
-- State: mended
+- State: open
 - Found by: an independent test of the clients
 - Cases: none
-- Test: `ones_own_wording_can_be_deleted_from_beside_a_colleagues` in `crates/daemon/src/files/versions/tests.rs`
+- Test: `known_issue_ones_own_wording_cannot_be_deleted_from_beside_a_colleagues` in `crates/daemon/src/files/versions/tests.rs`
 
 **How it showed.** After a merge a file had two wordings of a line. Whichever its user deleted was put back.
 
@@ -13,4 +13,4 @@
 **Tried, and undone.** A line that was typed here could go if the save kept a later wording of it from outside, right beside it, and typed nothing new.
 That was a guess, and an independent test showed its price. A stale editor ticked the box that a colleague had ticked, and so deleted a like job beside it in silence. `a_stale_tick_of_a_ticked_box_deletes_no_job_beside_it` guards against that.
 
-**Fix.** If the file was [loaded](../counting-loads.md) with both wordings, and the save only takes one away, the text reads as saved. An idle editor could have saved the same, so that wording stays on offer as a side until somebody settles.
+**Left.** Without the colleague's wording, the save is just what an editor writes that has never loaded it, as in `a_change_that_is_repeated_on_an_older_text_undoes_nothing_of_a_colleagues`. That still takes `driftline conflicts` or `edit`.

@@ -24,5 +24,19 @@
 | A change that was repeated on an older text brought a line back unmarked. | Only a line that recurs comes back unmarked. |
 | A colleague's blank line was taken for one beside it that had been typed here. | Neither goes without proof. |
 
-**The root.** One person who types two lines, saves, and deletes one, saves the same bytes as a second editor who types one of them. So the check excused whatever a lone writer could have saved.
-`mirror` now [counts loads](../counting-loads.md), and those excuses are gone. That page has the latest runs.
+**Left.** If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: seed 7000399, and `known_issue_a_line_that_two_editors_type_is_no_proof`.
+One person who types two lines, saves, and deletes one, saves the very same bytes. The random days no longer excuse that.
+
+| Seeds | What happens |
+|---|---|
+| 8008921, 8013692 | A second editor has loaded a save that was then overwritten or moved before its import. With a kill besides, its lines pass for proof of a later save, whose line goes. |
+| 8007267 | A file is removed while its import is killed. The line of that import then counts as one that a colleague has deleted, and is kept out. |
+| 8003274, 8004639 | A `---` or a blank line is taken for its twin, and goes. |
+| 8019195 | A line goes. Not traced. |
+
+Those are all that failed of the 20,000 seeds from 8000000. Their causes are from reading.
+
+Seed 7014799 fails by a fault of the check. An editor saves a line just before its file follows a rename, and again afterwards, so two documents rightly get it.
+
+**Why some excuses stay.** Each is a pair of stories with the same writes. In one, a lone writer rewrites a line twice, undoes a save or replaces a file. In the other, a second editor does the last step.
+To keep the line in the second story is to make a conflict of the first, which is daily use. Counting reads by inotify was considered and not built: after one `grep` it would take every lone writer for two.

@@ -1,7 +1,7 @@
 # A save whose lines recur was taken for a stale one
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: an independent test of the fixes to `mirror`
 - Cases: none
 - Test: `a_save_that_returns_to_an_earlier_value_goes_in` in `crates/daemon/tests/processes/habits.rs`, and `values_go_in_as_they_are_saved_and_one_that_may_be_unseen_is_a_side_of_a_conflict` and `an_entry_that_recurs_in_an_emptied_log_stays` in `crates/daemon/src/files/versions/tests.rs`
@@ -14,4 +14,5 @@ A line that was appended again to a log that a colleague had cleared was taken o
 **Fix.** A save that only gives names other values goes in as it is, unless a colleague or a logger wrote one of those lines. A value that it may not have seen is the other side of a conflict, unless that value has come and gone before.
 One old line that is added where nothing tells `echo >>` from a save goes in too, under a conflict. All 15 status files now read as they were saved.
 
-A list whose lines come and go reads as it was saved too, now that `mirror` [counts loads](../counting-loads.md). The loads also decide whether an old value is a conflict's side.
+**Left.** A list whose lines come and go still keeps a line that may be a second editor's, under a conflict: `known_issue_a_list_whose_lines_come_and_go_reads_as_it_was_saved`.
+"Out", "Out / Anna" and "Out / Boris" are also the saves of two editors that each add a name.

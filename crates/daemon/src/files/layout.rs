@@ -8,7 +8,6 @@ use super::bases::is_kept;
 use super::export::Exporter;
 use super::import::Walk;
 use super::names::{Paths, composed, document_of};
-use super::writes::peek;
 use super::{compare, note};
 use crate::http::documents::Listed;
 use crate::platform::permission_bits;
@@ -197,7 +196,7 @@ impl Exporter<'_> {
     }
 
     fn is_untouched(&self, file: &Path) -> bool {
-        peek(&self.root, file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes))
+        self.root.read(file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes))
     }
 
     /// Those above a `file` that is gone. One that was made private stays, since it would come back open to all.

@@ -19,7 +19,6 @@ mod mirror;
 mod names;
 mod origins;
 pub mod probe;
-mod replaced;
 mod saved;
 mod stamp;
 mod versions;
@@ -31,7 +30,6 @@ pub use export::{Exporter, Purpose};
 pub use import::{Destination, Importer, Options, Source};
 pub use mirror::Watch;
 pub use names::{ODDMENTS, Paths};
-pub use replaced::Report;
 pub use saved::Save;
 
 use crate::cli::words::harmless;

@@ -1,7 +1,5 @@
 //! Lets a test step in before each change that this thread makes to a folder, to kill it, fill its disk or save a file.
 
-pub use crate::platform::unnoticed;
-
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
@@ -9,10 +7,6 @@ use std::rc::Rc;
 pub trait Probe {
     /// An error takes the place of the change.
     fn before_change(&self) -> io::Result<()>;
-    /// An error takes the place of a watch on a folder.
-    fn before_watch(&self) -> io::Result<()> {
-        Ok(())
-    }
     /// Gets what would go to standard error.
     fn hear(&self, line: &str);
 }

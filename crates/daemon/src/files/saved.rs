@@ -3,8 +3,7 @@
 use super::common::{Stretch, common};
 use super::diff::hunks;
 use super::lines::{Line, Lines};
-use super::versions::Reads;
-use super::writes::{Stage, peek};
+use super::writes::Stage;
 use crate::platform::has_writer;
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
@@ -32,8 +31,6 @@ pub struct Save {
     pub(super) stage: Option<Stage>,
     /// Another program may have changed it after the save, so that no editor has had all of it.
     pub(super) may_be_several: bool,
-    /// Of the text that its base has.
-    pub(super) reads: Reads,
     /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.
     pub(super) is_new_work: bool,
     /// Its path has been empty since its base, so its writer may have begun with nothing.
@@ -44,9 +41,9 @@ pub struct Save {
 
 impl Save {
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
-        let (had_writer, bytes) = (has_writer(root, file), peek(root, file)?);
+        let (had_writer, bytes) = (has_writer(root, file), root.read(file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
-        Ok(Save { bytes, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
+        Ok(Save { bytes, is_unfinished, ..Save::default() })
     }
 }
 

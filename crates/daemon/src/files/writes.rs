@@ -1,37 +1,18 @@
-//! What other programs have done to a folder's files between two looks: how often they have loaded each, and whether its
-//! changes are one save. The bytes tell neither: `echo >>` or a second editor may have followed a save before `mirror`
-//! came to read it, and the first editor has then never had their lines.
+//! Whether a file's changes are one save. A look cannot tell that from its bytes: `echo >>` or a second editor may have
+//! followed the save before `mirror` came to read it, and the first editor has then never had their lines.
 
 use super::bases::is_a_draft;
-use super::versions::Reads;
-use super::{probe, warn};
-use crate::platform::{Notice, Notices, unnoticed};
+use crate::platform::{Notice, Notices};
 use cap_std::fs::Dir;
 use std::collections::{HashMap, HashSet};
-use std::io;
 use std::path::{Path, PathBuf};
 
+/// Where the system announces no writes, all changes count as one save.
 pub struct Writes {
     notices: Option<Notices>,
-    files: HashMap<PathBuf, Activity>,
+    /// Those that have been written to since they were last imported.
+    files: HashMap<PathBuf, Stage>,
     has_missed_some: bool,
-    /// The folders that had no watch at the last look.
-    unwatched: HashSet<PathBuf>,
-}
-
-#[derive(Default)]
-struct Activity {
-    /// Of the writes since its last import.
-    stage: Option<Stage>,
-    /// Of the text that its base has.
-    reads: Reads,
-    /// Of a newer one, if it has been written to.
-    later_reads: Option<Reads>,
-    /// Its present reader has been counted.
-    is_counted: bool,
-    /// It was opened and closed with no read. That is a load by `mmap`, or of an empty file, unless a read follows at
-    /// once: vim opens each file twice.
-    has_a_glance: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,146 +22,57 @@ pub enum Stage {
     /// In a folder that was made since the look before. A line may have been appended in that moment.
     Found,
     WrittenAgain,
-    /// No mirror was running, too much has happened at once, or the system announces nothing.
+    /// No mirror was running, or too much has happened at once.
     Unknown,
-}
-
-/// Reads a user's file so that it counts as no load.
-pub fn peek(root: &Dir, file: &Path) -> io::Result<Vec<u8>> {
-    unnoticed(file, || root.read(file))
 }
 
 impl Writes {
     pub fn new() -> Writes {
-        Writes { notices: None, files: HashMap::new(), has_missed_some: true, unwatched: HashSet::new() }
+        Writes { notices: Notices::open(), files: HashMap::new(), has_missed_some: true }
     }
 
     /// For each look, with the `folders` and the sorted `files` that it has found.
     pub fn follow(&mut self, root: &Dir, folders: &[PathBuf], files: &[PathBuf]) {
-        let (were_unwatched, mut new) = (std::mem::take(&mut self.unwatched), HashSet::new());
-        for folder in folders {
-            match self.watch(root, folder) {
-                Ok(is_new) => new.extend(is_new.then(|| folder.clone())),
-                Err(error) => {
-                    let is_a_limit = !matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::NotFound);
-                    if is_a_limit && were_unwatched.is_empty() && self.unwatched.is_empty() {
-                        warn(&format!(
-                            "cannot watch who reads and writes these files, so more saves will make a conflict: {error}; \
-                             raise fs.inotify.max_user_instances and fs.inotify.max_user_watches"
-                        ));
-                    }
-                    self.unwatched.insert(folder.clone());
-                }
-            }
+        self.files.retain(|file, _| files.binary_search(file).is_ok());
+        let notices = self.notices.as_mut().map(|notices| {
+            let new =
+                HashSet::<&Path>::from_iter(folders.iter().map(PathBuf::as_path).filter(|it| notices.watch(root, it)));
+            let found = files.iter().filter(|file| file.parent().is_some_and(|folder| new.contains(folder)));
+            self.files.extend(found.map(|file| (file.clone(), Stage::Found)));
+            notices.take()
+        });
+        notices.into_iter().flatten().for_each(|notice| self.hear(notice));
+        if std::mem::take(&mut self.has_missed_some) {
+            self.files.extend(files.iter().map(|file| (file.clone(), Stage::Unknown)));
         }
-        let inside = |folders: &HashSet<PathBuf>, file: &Path| file.parent().is_some_and(|it| folders.contains(it));
-        files.iter().filter(|file| inside(&new, file)).for_each(|file| self.of(file.clone()).miss(Stage::Found));
-        for notice in self.notices.as_mut().map(Notices::take).unwrap_or_default() {
-            self.hear(notice);
-        }
-        let has_missed_some = std::mem::take(&mut self.has_missed_some);
-        for file in files {
-            if has_missed_some || inside(&were_unwatched, file) || inside(&self.unwatched, file) {
-                self.of(file.clone()).miss(Stage::Unknown);
-            }
-        }
-        self.files.values_mut().for_each(Activity::count_a_glance);
-        self.files.retain(|file, _| files.binary_search(file).is_ok() || root.exists(file));
-    }
-
-    fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
-        probe::attached().map_or(Ok(()), |probe| probe.before_watch()).inspect_err(|_| self.notices = None)?;
-        match &mut self.notices {
-            Some(notices) => notices,
-            none => none.insert(Notices::open()?),
-        }
-        .watch(root, folder)
-    }
-
-    fn of(&mut self, file: PathBuf) -> &mut Activity {
-        self.files.entry(file).or_default()
     }
 
     fn hear(&mut self, notice: Notice) {
         match notice {
-            Notice::Opened(file) => self.of(file).is_counted = false,
-            Notice::Read(file) => {
-                let it = self.of(file);
-                if !std::mem::replace(&mut it.is_counted, true) {
-                    it.has_a_glance = true;
-                    it.count_a_glance();
+            Notice::Written(file) => {
+                let stage = self.files.entry(file).or_insert(Stage::Writing);
+                if matches!(stage, Stage::Saved | Stage::Found) {
+                    *stage = Stage::WrittenAgain;
                 }
             }
-            Notice::Released(file) => {
-                let it = self.of(file);
-                it.count_a_glance();
-                it.has_a_glance = !std::mem::take(&mut it.is_counted);
-            }
-            Notice::Written(file) => {
-                let it = self.of(file);
-                it.write(match it.stage {
-                    Some(Stage::Saved | Stage::Found) => Stage::WrittenAgain,
-                    stage => stage.unwrap_or(Stage::Writing),
-                });
-            }
             Notice::Closed(file) => {
-                if let Some(stage @ Stage::Writing) = &mut self.of(file).stage {
+                if let Some(stage @ Stage::Writing) = self.files.get_mut(&file) {
                     *stage = Stage::Saved;
                 }
             }
-            Notice::Moved { from: Some(from), to } if is_a_draft(&from) => {
-                // These reads were of the old text, and have come too late for its base.
-                let it = self.of(to);
-                it.count_a_glance();
-                it.reads.some_are_unseen |= it.reads.count > 0;
-            }
+            Notice::Moved { from: Some(from), .. } if is_a_draft(&from) => {}
             Notice::Moved { to, .. } => {
-                let it = self.of(to);
-                it.write(it.stage.map_or(Stage::Saved, |_| Stage::WrittenAgain));
+                self.files.entry(to).and_modify(|stage| *stage = Stage::WrittenAgain).or_insert(Stage::Saved);
             }
             Notice::SomeAreLost => self.has_missed_some = true,
         }
     }
 
     pub fn stage_of(&self, file: &Path) -> Option<Stage> {
-        self.files.get(file)?.stage
-    }
-
-    /// Those that its base does not know of.
-    pub fn reads_of(&self, file: &Path) -> Reads {
-        self.files.get(file).map(|it| it.reads).unwrap_or_default()
-    }
-
-    /// It has got a new base, which knows of the [reads](Writes::reads_of) of the old one.
-    pub fn has_a_new_base(&mut self, file: &Path) {
-        if let Some(it) = self.files.get_mut(file) {
-            it.reads = it.later_reads.take().unwrap_or_default();
-        }
+        self.files.get(file).copied()
     }
 
     pub fn forget(&mut self, is_imported: impl Fn(&Path) -> bool) {
-        for (_, it) in self.files.iter_mut().filter(|(file, it)| it.stage.is_some() && is_imported(file)) {
-            // If any are left, the writes have changed nothing.
-            (it.stage, it.reads) = (None, it.reads.and(it.later_reads.take().unwrap_or_default()));
-        }
-    }
-}
-
-impl Activity {
-    fn count_a_glance(&mut self) {
-        let reads = self.later_reads.as_mut().unwrap_or(&mut self.reads);
-        reads.count = reads.count.saturating_add(std::mem::take(&mut self.has_a_glance).into());
-    }
-
-    fn write(&mut self, stage: Stage) {
-        self.count_a_glance();
-        // Whoever has read it between two writes may lack any of their lines.
-        self.reads = self.reads.and(*self.later_reads.get_or_insert_default());
-        (self.stage, self.is_counted) = (Some(stage), false);
-    }
-
-    fn miss(&mut self, stage: Stage) {
-        self.later_reads.get_or_insert_default().some_are_unseen = true;
-        self.write(stage);
+        self.files.retain(|file, _| !is_imported(file));
     }
 }

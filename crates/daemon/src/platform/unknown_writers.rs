@@ -38,19 +38,15 @@ impl Tripwire {
 pub enum Notices {}
 
 impl Notices {
-    pub fn open() -> std::io::Result<Notices> {
-        Err(std::io::ErrorKind::Unsupported.into())
+    pub fn open() -> Option<Notices> {
+        None
     }
 
-    pub fn watch(&mut self, _: &Dir, _: &Path) -> std::io::Result<bool> {
+    pub fn watch(&mut self, _: &Dir, _: &Path) -> bool {
         match *self {}
     }
 
     pub fn take(&mut self) -> Vec<super::Notice> {
         match *self {}
     }
-}
-
-pub fn unnoticed<T>(_: &Path, call: impl FnOnce() -> T) -> T {
-    call()
 }

@@ -1,30 +1,20 @@
 //! What Linux tells of the other programs that write to a file.
 
-use super::notices::{is_left_open, unnoticed};
 use cap_std::fs::{Dir, MetadataExt};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-/// Whether any program has `file` open for writing. None if the system does not tell. Of another user's file it tells
-/// only that a write has not been followed by a close.
-pub fn has_writer(root: &Dir, file: &Path) -> Option<bool> {
-    unnoticed(file, || refuses_a_lease(root, file)).or_else(|| is_left_open(file).then_some(true))
-}
-
-/// NFS or SMB.
-pub(super) fn is_on_a_network(volume: &rustix::fs::StatFs) -> bool {
-    [0x6969, 0xff53_4d42, 0xfe53_4d42].contains(&(volume.f_type as u32))
-}
-
+/// Whether any program has `file` open for writing. None if the system does not tell, as for another user's file.
 #[allow(unsafe_code, reason = "the standard library lacks these calls")]
-fn refuses_a_lease(root: &Dir, file: &Path) -> Option<bool> {
+pub fn has_writer(root: &Dir, file: &Path) -> Option<bool> {
     const F_SETSIG: libc::c_int = 10;
+    /// NFS and SMB grant a lease only while their server has given them one.
+    const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
     let file = root.open(file).ok()?;
-    // Those grant a lease only while their server has given them one.
-    (!is_on_a_network(&rustix::fs::fstatfs(&file).ok()?)).then_some(())?;
+    (!NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&file).ok()?.f_type as u32))).then_some(())?;
     // A lease is refused while there is a writer, and ends when `file` is closed. If one comes in between, this process
     // gets a signal, so that is made one which is ignored.
     // SAFETY: both calls take only numbers, and the descriptor is open.
@@ -43,7 +33,6 @@ fn refuses_a_lease(root: &Dir, file: &Path) -> Option<bool> {
 ///
 /// It is a private copy of the file's first page, with a mark in it. The kernel drops such copies when a file is emptied.
 pub struct Tripwire {
-    path: PathBuf,
     address: usize,
     inode: u64,
     mark: [u8; 16],
@@ -53,24 +42,15 @@ pub struct Tripwire {
 impl Tripwire {
     /// None for an empty file, and for one on another volume than `root`, which could then not be unmounted.
     pub fn lay(root: &Dir, file: &Path) -> Option<Tripwire> {
-        let wire = unnoticed(file, || Tripwire::map(root, file))?;
-        own_memory().and_then(|memory| memory.write_all_at(&wire.mark, wire.address as u64)).ok().map(|()| wire)
-    }
-
-    fn map(root: &Dir, path: &Path) -> Option<Tripwire> {
-        let (file, mark) = (root.open(path).ok()?, driftline_node::random::<16>());
+        let (file, mark) = (root.open(file).ok()?, driftline_node::random::<16>());
         let it = file.metadata().ok()?;
         (it.dev() == root.dir_metadata().ok()?.dev()).then_some(())?;
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the kernel picks a free address, and no reference to it is ever made.
         let page =
             unsafe { libc::mmap(std::ptr::null_mut(), mark.len(), access, libc::MAP_PRIVATE, file.as_raw_fd(), 0) };
-        (page != libc::MAP_FAILED).then(|| Tripwire {
-            path: path.into(),
-            address: page as usize,
-            inode: it.ino(),
-            mark,
-        })
+        let wire = (page != libc::MAP_FAILED).then(|| Tripwire { address: page as usize, inode: it.ino(), mark })?;
+        own_memory().and_then(|memory| memory.write_all_at(&mark, wire.address as u64)).ok().map(|()| wire)
     }
 
     pub fn file_number(&self) -> u64 {
@@ -90,7 +70,7 @@ impl Tripwire {
 impl Drop for Tripwire {
     fn drop(&mut self) {
         // SAFETY: it is this value's own mapping, and nothing refers to it.
-        unnoticed(&self.path, || unsafe { libc::munmap(self.address as *mut libc::c_void, self.mark.len()) });
+        unsafe { libc::munmap(self.address as *mut libc::c_void, self.mark.len()) };
     }
 }
 

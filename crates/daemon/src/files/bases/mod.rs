@@ -9,7 +9,6 @@ pub use replacing::{Replaced, has_a_kept_name, is_a_draft, is_kept};
 
 use super::base::Base;
 use super::names::composed;
-use super::replaced::Report;
 use crate::files::probe::change;
 use crate::platform::{creating, file_number, permission_bits, rename_to_new, sync_folder};
 use cap_std::fs::{Dir, File, OpenOptions};
@@ -26,8 +25,6 @@ pub const BASES: &str = ".driftline-bases";
 const KINDS: [&str; 3] = ["exported", "next", "base"];
 /// The entry of a path whose file has been moved or removed.
 const VACATED: &str = "vacated";
-/// The entry with the [`Report`]s of a path.
-const REPORTS: &str = "reports";
 const DRAFT: &str = "draft";
 /// Otherwise `git stash` would put older bases back, and `git clean` remove them.
 const GITIGNORE: &str = ".gitignore";
@@ -241,26 +238,6 @@ impl Bases {
     /// What [`Bases::vacate`] has noted, if no other file has had a base there since. It has no text.
     pub fn vacated(&self, file: &Path) -> Option<Base> {
         self.read(&key(file, VACATED)).ok()?
-    }
-
-    pub fn reports(&self) -> io::Result<Vec<Report>> {
-        Ok(self.entries()?.iter().filter(|name| name.ends_with(REPORTS)).flat_map(|it| self.read_reports(it)).collect())
-    }
-
-    pub fn reports_of(&self, file: &Path) -> Vec<Report> {
-        self.read_reports(&key(file, REPORTS))
-    }
-
-    fn read_reports(&self, key: &str) -> Vec<Report> {
-        serde_json::from_slice(&self.dir.read(key).unwrap_or_default()).unwrap_or_default()
-    }
-
-    pub fn set_reports(&self, file: &Path, reports: &[Report]) -> io::Result<()> {
-        let (mut draft, bytes) = (self.create(DRAFT, false)?, serde_json::to_vec(reports)?);
-        change(|| draft.write_all(&bytes))?;
-        draft.sync_all()?;
-        change(|| self.dir.rename(DRAFT, &self.dir, key(file, REPORTS)))?;
-        self.sync()
     }
 
     /// Whether other users can read its base only if they can read `file`.

@@ -3,16 +3,13 @@
 use super::kinship::has_most_of;
 use super::{Destination, Options, warnings};
 use crate::cli::{create, give_up_if_hopeless};
-use crate::client::segment;
 use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
-use crate::files::replaced::Report;
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
 use crate::files::{Outcome, compare, note, warn};
-use crate::http::conflicts::Conflict;
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::problem::{Code, Problem};
@@ -174,8 +171,6 @@ impl Importer<'_> {
             return Ok(Outcome::Unchanged);
         }
         let mut contents = self.as_meant(bytes, Some(&base), &base.text)?;
-        base.versions = base.all_versions();
-        base.versions.iter_mut().for_each(|versions| versions.note(save.reads));
         if contents.text == base.text {
             let base = Base { digest: contents.digest, ..base };
             return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
@@ -184,8 +179,9 @@ impl Importer<'_> {
         if !self.options.is_edit && self.part_from_a_stale_base(&base, &held, &contents.text)? {
             return self.add(save, None).await;
         }
-        let (mut whole, mut overruled, mut replaced) = (None, Vec::new(), Vec::new());
+        let (mut whole, mut overruled) = (None, Vec::new());
         let mut known = if base.is_mirrored { Known::Nothing } else { Known::Exported };
+        base.versions = base.all_versions();
         let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
         let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
             Some(added) if base.text.is_empty() => save.is_unfinished && !versions.has_lost_any_of(added),
@@ -212,14 +208,10 @@ impl Importer<'_> {
                 let was_gone = save.was_gone || self.bases.is_some_and(|bases| bases.vacated(self.file).is_some());
                 let is_begun_anew = known != Known::Rotated && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
-                let conflicts = format!("/v1/conflicts?doc={}", segment(&held.identity));
-                let conflicts = self.destination.peer.get::<Vec<Conflict>>(&conflicts).await?;
-                let passages = conflicts.iter().map(|it| it.text.trim()).filter(|it| !it.is_empty());
-                let contested = Vec::from_iter(passages.map(String::from));
-                let Reading { text, origins, doubts, overruled: lines, replaced: doubtful, versions } =
-                    versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several, &contested);
+                let Reading { text, origins, doubts, overruled: lines, versions } =
+                    versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
-                (contents.doubts, contents.versions, overruled, replaced) = (doubts, Some(versions), lines, doubtful);
+                (contents.doubts, contents.versions, overruled) = (doubts, Some(versions), lines);
             }
             None => {}
         }
@@ -237,13 +229,6 @@ impl Importer<'_> {
         self.require_edits(&held)?;
         self.require_writable()?;
         warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
-        for replaced in replaced {
-            self.with_bases(|bases| {
-                let report = Report::file(bases, self.file, &held.identity, replaced)?;
-                warn(&warnings::replaced(&report, self.options.folder.as_deref()));
-                Ok(())
-            })?;
-        }
         // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
         let missed =
             Edition { ids: if held.discarded { base.edition.ids.clone() } else { held.lacks.clone() }, ..base.edition };

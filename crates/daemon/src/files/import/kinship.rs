@@ -4,7 +4,7 @@ use super::{Importer, Walk};
 use crate::files::base::Base;
 use crate::files::bases::{has_a_kept_name, is_kept};
 use crate::files::names::{composed, document_of};
-use crate::files::writes::{Stage, peek};
+use crate::files::writes::Stage;
 use crate::files::{Save, warn};
 use crate::http::documents::Compared;
 use crate::platform::file_number;
@@ -53,7 +53,7 @@ impl Importer<'_> {
             (save.is_unfinished && save.stage != Some(Stage::Saved)
                 || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
                 && !has_a_kept_name(file)
-                && peek(&bases.root, file).is_ok_and(|bytes| base.is_start_of(&bytes))
+                && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
                 && bases.get(file).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
         };
         Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default().files.iter().any(has_the_old)

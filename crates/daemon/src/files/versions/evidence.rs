@@ -1,17 +1,12 @@
 //! Which lines a save may delete.
 //!
-//! A line goes if every [load](super::loads) that the save could come from had it. If one had not, a line that was typed
-//! in this folder still goes, but is kept as the side of a conflict, or in a report.
-//!
 //! That a save follows an earlier one does not show that its editor had all of that one: a cherry-pick, or the same fix
 //! made twice, repeats a change on an older text. So a line that no editor here has typed goes only if the save also has
 //! a **trace** of it: a correction of it, or a line that no copy of the file could have got without it.
 
-use super::loads::Kind;
 use super::reading::Comparison;
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch};
-use crate::files::diff::hunks;
 use crate::files::lines::{Line, Lines};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -20,72 +15,7 @@ const REACH: usize = 16;
 /// Of a line such as "wind: 10 kn NW". A longer one is somebody's sentence.
 const MAX_WORDS_OF_A_VALUE: usize = 3;
 
-/// A save comes from no load that lacked its lines from so many different versions. Fewer may be chance, or a cherry-pick.
-const VERSIONS_OF_A_COINCIDENCE: usize = 2;
-/// Up to so many, such a load is still cause for a report.
-const VERSIONS_OF_A_PROOF: usize = 8;
-/// A stretch that so many saves have rewritten is a gauge, or is being typed. A rewording there is cause only for a report.
-const REWRITES_OF_A_GAUGE: usize = 8;
-
-/// What becomes of a line that a save lacks.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Fate {
-    Goes,
-    /// It goes, and this laptop's user is told.
-    Reported,
-    /// It goes, and every reader is offered it as a side of a conflict.
-    Offered,
-    /// It stays, under a conflict.
-    Stays,
-}
-
-/// For each of a save's lines, the first version that had it. Newest first, and each once.
-struct Arrivals(Vec<u32>);
-
-impl Arrivals {
-    /// The oldest version that lacked fewer than so `many` of them.
-    fn oldest(&self, many: usize) -> u32 {
-        self.0.get(many - 1).copied().unwrap_or(0)
-    }
-}
-
 impl Versions {
-    fn first_births(&self) -> HashMap<u64, u32> {
-        let mut births = HashMap::<u64, u32>::new();
-        for it in &self.entries {
-            births.entry(it.hash).and_modify(|born| *born = it.born.min(*born)).or_insert(it.born);
-        }
-        births
-    }
-
-    fn arrivals(&self, file: &Lines) -> Arrivals {
-        let births = self.first_births();
-        let known = file.all.iter().filter(|it| it.says_something()).filter_map(|it| births.get(&hash(it)));
-        Arrivals(BTreeSet::from_iter(known).into_iter().rev().copied().collect())
-    }
-
-    /// The oldest version whose load could have been saved as `file`, and the oldest for which that takes no coincidence.
-    pub(super) fn sources(&self, file: &Lines) -> (u32, u32) {
-        let arrivals = self.arrivals(file);
-        (arrivals.oldest(VERSIONS_OF_A_COINCIDENCE), arrivals.oldest(1))
-    }
-
-    /// Whether the file has been read as it stands, and the save only takes rival wordings from lines that are `contested`.
-    /// An idle editor that has just one of the wordings would save the same, so that is no proof.
-    pub(super) fn is_a_choice(&self, old: &Lines, new: &Lines, contested: &[String]) -> bool {
-        let is_contested = |line: &Line| contested.iter().any(|it| it.contains(line.words) || line.words.contains(it));
-        let drops_a_wording = |hunk: &Stretch| {
-            let (gone, left) = (&old.all[hunk.old.clone()], &new.all[hunk.new.clone()]);
-            let near = &new.all[hunk.new.start.saturating_sub(1)..new.count().min(hunk.new.end + 1)];
-            let has_a_rival = |line: &Line| near.iter().any(|it| it.says_something() && is_correction(it, line));
-            left.iter().all(|it| gone.iter().any(|line| line.words.contains(it.words)))
-                && gone.iter().all(|line| is_contested(line) && has_a_rival(line))
-        };
-        !contested.is_empty()
-            && self.loads.last_read() == Some(self.last)
-            && hunks(&old.all, &new.all).iter().all(drops_a_wording)
-    }
-
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
     pub(super) fn surely_had(&self, loaded: &Comparison, file: &Lines) -> u32 {
         let kept = loaded.pairs.iter().filter(|&&(_, line)| file.all[line].says_something());
@@ -126,124 +56,129 @@ impl Versions {
     }
 
     /// For each line of the `loaded` version. `present` gives those of them that the file still had.
-    pub(super) fn fates<'a>(
+    pub(super) fn may_be_deleted<'a>(
         &self,
         loaded: &Comparison,
         surely_had: u32,
         is_exported: bool,
         present: impl Fn(usize) -> Option<Line<'a>>,
         file: &Lines,
-    ) -> Vec<Fate> {
+    ) -> Vec<bool> {
         let entries = || loaded.lines.iter().map(|&at| self.entries[at]);
-        let plain = |is_sure: bool| if is_sure { Fate::Goes } else { Fate::Stays };
-        let had_by_all = |it: &Entry| self.loads.among(0..it.born).is_none() && self.loads.among(0..u32::MAX).is_some();
-        let mut all = Vec::from_iter(entries().map(|it| plain(it.born <= surely_had || had_by_all(&it))));
+        let mut all = Vec::from_iter(entries().map(|it| it.born <= surely_had));
         let saved = HashSet::<_>::from_iter(hashes(file));
         // A save that only deleted has no line of its own by which a later one could show that it follows.
         let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
+        let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
+        let is_replaced_whole = loaded.pairs.is_empty()
+            && loaded.version == self.last
+            && entries().all(|it| it.is_typed() || it.born <= surely_had);
         // As `tail` leaves it: several rows, and no line that an editor could have had without them.
         let is_a_row = |&(line, _): &Pair| self.entries[loaded.lines[line]].source == Source::Appended;
         let is_the_end_of_a_log =
             saved.len() > 1 && loaded.pairs.len() == file.count() && loaded.pairs.iter().all(is_a_row);
-        // `cp` and `>` save without a load.
-        let is_from_a_load = 2 * loaded.pairs.len() >= file.count().max(1);
+        let only_moved = self.only_moved_since(surely_had);
+        let has_a_colleagues_twin = |line: usize| {
+            let near = loaded.lines[line.saturating_sub(1)..].iter().take(3).map(|&at| self.entries[at]);
+            near.filter(Entry::is_a_colleagues)
+                .any(|it| it.born > surely_had && it.hash == self.entries[loaded.lines[line]].hash)
+        };
+        let stand_ins = self.stand_ins(&saved, surely_had);
         let (has_a_companion, corrected) =
             (self.with_a_companion(loaded, file), self.corrected(loaded, &present, file));
-        let (arrivals, moved) = (self.arrivals(file), self.only_moved());
-        let is_a_coincidence = self.loads.among(arrivals.oldest(1)..u32::MAX).is_none();
         for Stretch { old, new } in loaded.hunks() {
-            let typed = &file.all[new.clone()];
-            let words = BTreeSet::from_iter(typed.iter().flat_map(word_starts));
-            let rewrites = self.between(loaded, &old).iter().filter(|it| it.is_deleted).map(|it| it.died);
-            let rewrites = HashSet::<_>::from_iter(rewrites);
-            let is_a_gauge = rewrites.len() >= REWRITES_OF_A_GAUGE;
-            for (line, text) in old.clone().filter_map(|line| Some((line, present(line)?))) {
+            let words = BTreeSet::from_iter(
+                file.all[new.clone()].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts),
+            );
+            let is_replaced_again = !new.is_empty()
+                && !file.all[new.clone()]
+                    .iter()
+                    .any(|it| old.len() < new.len() && it.says_something() && known.contains(&hash(it)))
+                && !old.clone().any(|line| corrected.contains(&line) && stand_ins.contains(&loaded.lines[line]))
+                && (old.len() <= new.len() || old.clone().all(|line| stand_ins.contains(&loaded.lines[line])));
+            for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
                 let entry = self.entries[loaded.lines[line]];
-                let near = &typed[(line - old.start).saturating_sub(REACH).min(typed.len())..];
-                let near = || near.iter().take(2 * REACH);
-                let is_reworded = match text.says_something() {
+                let is_reworded = || match text.says_something() {
                     // Or its words have been spread over other lines.
-                    true => {
-                        corrected.contains(&line)
-                            || count_among(&text, &words) == word_starts(&text).count()
-                            || near().any(|it| is_another_value(&text, it))
-                    }
-                    false => !text.is_blank() && near().any(|it| it.words.contains(text.words.trim())),
+                    true => corrected.contains(&line) || count_among(&text, &words) == word_starts(&text).count(),
+                    false => file.all[new.clone()].iter().any(|it| it.words.contains(text.words.trim())),
                 };
-                // Two editors have each added a line here. This only chooses which side of the conflict the text shows.
-                let is_likely_unseen = || {
-                    let is_added = || !rewrites.contains(&Some(entry.born));
-                    let is_another_entry = !is_reworded && !typed.is_empty() && !loaded.pairs.is_empty();
-                    is_a_coincidence || is_another_entry && self.loads.last_read() < Some(entry.born) && is_added()
-                };
-                let by_loads = || {
-                    let born = moved.get(&entry.hash).copied().unwrap_or(entry.born);
-                    let lacking = |many| self.loads.among(arrivals.oldest(many)..born);
-                    let stands = saved.contains(&entry.hash) && corrected.contains(&line);
-                    match lacking(VERSIONS_OF_A_COINCIDENCE) {
-                        _ if stands || near().any(|it| goes_on_from(&text, it)) => Fate::Goes,
-                        None if is_a_coincidence => Fate::Stays,
-                        None if lacking(VERSIONS_OF_A_PROOF).is_none() => Fate::Goes,
-                        None | Some(Kind::Absent) => Fate::Reported,
-                        Some(kind) if is_reworded && (kind == Kind::Unseen || is_a_gauge) => Fate::Reported,
-                        Some(_) if is_likely_unseen() => Fate::Stays,
-                        Some(_) => Fate::Offered,
-                    }
-                };
-                let is_sure = entry.born <= surely_had;
-                let was_saved = is_sure || Some(entry.born) < last_shared_delete;
+                let was_saved = all[line] || Some(entry.born) < last_shared_delete;
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
-                    Source::Typed | Source::TypedFirst => by_loads(),
-                    Source::TypedOrAppended if is_sure && has_a_companion[line] || is_reworded => by_loads(),
-                    Source::TypedOrAppended => Fate::Stays,
-                    Source::Moved => {
-                        plain(is_sure && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line))
+                    Source::Typed | Source::TypedFirst => {
+                        let is_taken_back =
+                            loaded.is_undo || is_replaced_whole || text.is_blank() && !has_a_colleagues_twin(line);
+                        let has_another_value =
+                            || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
+                        let is_replaced =
+                            stand_ins.contains(&loaded.lines[line]) && (is_replaced_again || has_another_value());
+                        all[line] || only_moved.contains(&entry.hash) || is_taken_back || is_replaced || is_reworded()
                     }
-                    _ if entry.born == 0 || had_by_all(&entry) && is_from_a_load => Fate::Goes,
-                    _ if is_exported && corrected.contains(&line) => Fate::Goes,
-                    _ if is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)) => Fate::Goes,
-                    _ => Fate::Stays,
+                    Source::TypedOrAppended => all[line] && has_a_companion[line] || is_reworded(),
+                    Source::Moved => {
+                        all[line] && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line)
+                    }
+                    _ if entry.born == 0 => all[line],
+                    _ if is_exported && corrected.contains(&line) => true,
+                    _ => is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)),
                 };
             }
         }
         // A line is not gone if its twin is there, among the neighbours that the editor may never have had.
-        let is_old = |line: usize| {
-            let entry = &self.entries[loaded.lines[line]];
-            entry.born <= surely_had || had_by_all(entry)
-        };
-        let is_own = |line: usize| is_old(line) || self.entries[loaded.lines[line]].is_typed();
+        let is_old = |line: usize| self.entries[loaded.lines[line]].born <= surely_had;
         let is_kept = |line: &usize| loaded.pairs.binary_search_by_key(line, |it| it.0).is_ok();
         let hash_of = |line: usize| self.entries[loaded.lines[line]].hash;
-        for Stretch { old, .. } in loaded.hunks().into_iter().filter(|it| it.old.clone().any(is_own)) {
+        for Stretch { old, .. } in loaded.hunks().into_iter().filter(|it| it.old.clone().any(is_old)) {
             let (above, below) = ((0..old.start).rev(), old.end..all.len());
             let near = above.take_while(|&it| !is_old(it)).chain(below.take_while(|&it| !is_old(it)));
             let mut twins = HashSet::<_>::from_iter(near.filter(is_kept).map(hash_of));
-            old.filter(|&line| is_own(line) && twins.remove(&hash_of(line))).for_each(|line| all[line] = Fate::Stays);
+            old.filter(|&line| is_old(line) && twins.remove(&hash_of(line))).for_each(|line| all[line] = false);
         }
         // What a logger added just after a save was taken for part of that.
         if self.entries.iter().any(|it| it.source == Source::Appended && it.born > loaded.version) {
             let last_lines = entries().rev().take_while(Entry::is_typed).count();
-            all[loaded.lines.len() - last_lines..].fill(Fate::Stays);
+            all[loaded.lines.len() - last_lines..].fill(false);
         }
         all
     }
 
-    /// The lines to which saves have done nothing but give another place, each with the version that first had it.
-    fn only_moved(&self) -> HashMap<u64, u32> {
+    /// The lines that the editor has surely had, and to which later saves have done nothing but give another place.
+    fn only_moved_since(&self, surely_had: u32) -> HashSet<u64> {
         let moved = HashSet::<_>::from_iter(self.entries.iter().filter(|it| it.is_deleted).map(|it| it.hash));
         let mut places = Vec::from_iter(self.entries.iter().filter(|it| moved.contains(&it.hash)));
         places.sort_unstable_by_key(|it| (it.hash, it.born));
-        let is_one_line =
-            |places: &&[&Entry]| places.is_sorted_by(|old, new| old.is_deleted && old.died == Some(new.born));
-        places.chunk_by(|a, b| a.hash == b.hash).filter(is_one_line).map(|it| (it[0].hash, it[0].born)).collect()
+        let is_one_line = |places: &&[&Entry]| {
+            places[0].born <= surely_had && places.is_sorted_by(|old, new| old.is_deleted && old.died == Some(new.born))
+        };
+        places.chunk_by(|a, b| a.hash == b.hash).filter(is_one_line).map(|places| places[0].hash).collect()
+    }
+
+    /// The places of the lines that a save typed in the stead of others, which are not among the `saved` either. Whatever
+    /// its editor had there, this save has replaced it.
+    fn stand_ins(&self, saved: &HashSet<u64>, surely_had: u32) -> HashSet<usize> {
+        let (mut all, mut replacing_saves) = (HashSet::new(), BTreeSet::new());
+        for (at, entry) in self.entries.iter().enumerate() {
+            // A line that a save has left alone ends that save's hunk.
+            replacing_saves.retain(|&save| entry.born == save || !entry.is_in(save));
+            all.extend(replacing_saves.contains(&entry.born).then_some(at));
+            let had_its_place =
+                entry.born <= surely_had || all.contains(&at) || entry.is_typed() && !self.saves.contains(&entry.born);
+            replacing_saves
+                .extend(entry.died.filter(|_| had_its_place && entry.is_deleted && !saved.contains(&entry.hash)));
+            replacing_saves.retain(|save| self.saves.contains(save));
+        }
+        all
     }
 
     /// For each line of the `loaded` version, whether the save keeps a line that came in the same update, or a neighbour
     /// that came later. No patch can carry either of those to a text that lacks it.
     fn with_a_companion(&self, loaded: &Comparison, file: &Lines) -> Vec<bool> {
-        let first_births = self.first_births();
+        let mut first_births = HashMap::<u64, u32>::new();
+        for it in &self.entries {
+            first_births.entry(it.hash).and_modify(|born| *born = it.born.min(*born)).or_insert(it.born);
+        }
         let entry = |line: usize| self.entries[loaded.lines[line]];
         let arrival = |line: usize| {
             Some(entry(line)).filter(|it| !it.is_typed() && first_births[&it.hash] == it.born).map(|it| it.born)
@@ -304,17 +239,6 @@ fn is_correction(old: &Line, new: &Line) -> bool {
     let [old_rest, new_rest] = [old, new].map(|line| line.words.as_bytes()[head..].iter().rev());
     let tail = old_rest.zip(new_rest).take_while(|(a, b)| a == b).count();
     4 * (head + tail) >= 3 * old.words.len() || 3 * shared >= 2 * all || 2 * shared >= all && first == other
-}
-
-/// All of the `old` line still stands at the start of the `new`, as while it is being typed. No number has grown.
-fn goes_on_from(old: &Line, new: &Line) -> bool {
-    let is_of_a_number = |c: char| c.is_numeric() || ".,".contains(c);
-    old.says_something()
-        && new.words.strip_prefix(old.words).is_some_and(|rest| {
-            let has_grown = old.words.ends_with(is_of_a_number)
-                && rest.trim_start_matches(['.', ',']).starts_with(char::is_numeric);
-            !rest.is_empty() && !has_grown
-        })
 }
 
 fn first_word<'a>(line: &Line<'a>) -> Option<&'a str> {

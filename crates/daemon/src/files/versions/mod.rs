@@ -5,13 +5,11 @@
 
 mod evidence;
 mod format_4;
-mod loads;
 mod reading;
 #[cfg(test)]
 mod tests;
 
 pub use format_4::Unseen;
-pub use loads::Reads;
 pub use reading::{Doubts, Known, Reading};
 
 use super::base::digest;
@@ -35,9 +33,6 @@ pub struct Versions {
     entries: Vec<Entry>,
     /// The latest of the versions that editors have saved, in order.
     saves: Vec<u32>,
-    /// A base stores these behind the rest, since format 5 has none.
-    #[serde(skip)]
-    pub(super) loads: loads::Loads,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -97,21 +92,6 @@ impl Versions {
         Versions { entries: hashes(&lines).into_iter().map(entry).collect(), ..Versions::default() }
     }
 
-    /// These are all since the last call.
-    pub fn note(&mut self, reads: Reads) {
-        self.loads.note(reads, self.last);
-    }
-
-    /// For a path that has lost its file.
-    fn vacated(mut self) -> Versions {
-        if self.has_had_lines() {
-            self.note(Reads::UNSEEN);
-        }
-        let mut versions = self.ending_with("");
-        versions.loads.note_absence(versions.last);
-        versions
-    }
-
     /// With `text` as the last version, unless it is that already.
     pub fn ending_with(self, text: &str) -> Versions {
         self.changed_to(text, Source::Document)
@@ -155,16 +135,14 @@ impl Versions {
 
     /// For a path that is given the `text` of another document, or of its first.
     pub fn followed_by_new(self, text: &str) -> Versions {
-        self.vacated().ending_with(text)
+        self.ending_with("").ending_with(text)
     }
 
     /// For a path that a file with the `later` versions is moved to. Whoever has its first lines has them from that file.
-    pub fn followed_by(self, mut later: Versions) -> Versions {
-        let mut all = self.vacated();
+    pub fn followed_by(self, later: Versions) -> Versions {
+        let mut all = self.ending_with("");
         let (first, known) = (all.last + 1, HashSet::<_>::from_iter(all.entries.iter().map(|it| it.hash)));
         let counts = later.counts();
-        later.note(Reads::UNSEEN);
-        all.loads.append(later.loads, first);
         (all.last, all.saves) = (first + later.last, later.saves.iter().map(|save| first + save).collect());
         all.entries.extend(later.entries.into_iter().map(|it| {
             let source = match it.source {

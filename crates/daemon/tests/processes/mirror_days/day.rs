@@ -7,7 +7,7 @@ use crate::files::{write, write_and_close};
 use crate::station::Station;
 use driftline::Client;
 use driftline::client::{document_path, segment};
-use driftline::files::{Report, Watch, probe};
+use driftline::files::{Watch, probe};
 use driftline::http::documents::{Document, Listed};
 use futures_util::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -25,20 +25,9 @@ pub struct Day<'a> {
     peer: Client,
     scene: Rc<Scene>,
     watch: Option<Watch>,
-    /// Draws stray readers, rotations and a full inotify. It is apart from the desk's, so that old seeds keep their stories.
-    weather: SmallRng,
     /// In the place of that, the `mirror` of the program that `MIRROR` names.
     other_program: Option<Running>,
     _home: tempfile::TempDir,
-}
-
-/// Of a lone writer. The shares are of the saves before which a colleague writes, or `grep` reads the file.
-#[derive(Clone, Copy, Debug)]
-pub struct Habit {
-    pub reopens: bool,
-    pub colleagues_share: f64,
-    pub stray_share: f64,
-    pub is_blind: bool,
 }
 
 struct Scene {
@@ -46,8 +35,6 @@ struct Scene {
     /// What happens after so many more changes to the disk.
     surprise: Cell<Option<(u32, Surprise)>>,
     told: RefCell<String>,
-    /// The system has no watch to spare.
-    is_blind: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,10 +58,6 @@ impl probe::Probe for Scene {
         Ok(())
     }
 
-    fn before_watch(&self) -> io::Result<()> {
-        if self.is_blind.get() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
-    }
-
     fn hear(&self, line: &str) {
         self.told.borrow_mut().push_str(line);
         self.desk.borrow_mut().story.push(format!("    {}", &line[..line.floor_char_boundary(170)]));
@@ -88,7 +71,7 @@ impl<'a> Day<'a> {
             peer.delete::<Value>(&document_path(&identity)).await.unwrap();
         }
         let mut rng = SmallRng::seed_from_u64(seed);
-        let desk = Desk {
+        let mut desk = Desk {
             editors: vec![None; rng.random_range(1..3)],
             rng,
             folder: home.path().join("work"),
@@ -100,23 +83,11 @@ impl<'a> Day<'a> {
             commit: None,
             last_change: None,
         };
+        desk.judge.has_two_writers = desk.editors.len() > 1;
         let name = desk.names[0].clone();
-        let scene = Rc::new(Scene {
-            desk: desk.into(),
-            surprise: None.into(),
-            told: RefCell::default(),
-            is_blind: false.into(),
-        });
+        let scene = Rc::new(Scene { desk: desk.into(), surprise: None.into(), told: RefCell::default() });
         probe::attach(scene.clone());
-        let mut day = Day {
-            station,
-            peer,
-            scene,
-            watch: None,
-            weather: SmallRng::seed_from_u64(!seed),
-            other_program: None,
-            _home: home,
-        };
+        let mut day = Day { station, peer, scene, watch: None, other_program: None, _home: home };
         day.begin_document(&name, 6).await;
         day.read_documents(false).await.unwrap();
         day.settle().await.unwrap();
@@ -140,22 +111,9 @@ impl<'a> Day<'a> {
         self.at_desk(|desk| desk.story.push(event));
     }
 
-    pub fn set_blind(&self, is_blind: bool) {
-        self.scene.is_blind.set(is_blind);
-        self.record(format!("inotify is full: {is_blind}"));
-        self.at_desk(|desk| desk.judge.has_unseen_loads |= is_blind);
-    }
-
     pub async fn live(&mut self) -> Result<(), String> {
         let has_faults = self.draw(2) == 0;
-        let [strays, blinks] = [[0.0, 0.1, 0.8], [0.0, 0.0, 0.15]].map(|it| it[self.weather.random_range(0..3)]);
         for _ in 0..4 + self.draw(28) {
-            if self.weather.random_bool(strays) {
-                self.at_desk(Desk::read_astray);
-            }
-            if self.weather.random_bool(blinks) {
-                self.set_blind(!self.scene.is_blind.get());
-            }
             match self.draw(10) {
                 0..7 => self.at_desk(Desk::act),
                 7..9 => self.colleague_edits().await,
@@ -176,28 +134,23 @@ impl<'a> Day<'a> {
         self.check_at_rest().await
     }
 
-    /// The person changes the file as it stands, and saves. Returns whether the document then reads otherwise, and whether
-    /// it does or has a conflict.
-    pub async fn save_with_care(&mut self, habit: Habit) -> Result<[bool; 2], String> {
-        if self.at_desk(|desk| desk.rng.random_bool(habit.colleagues_share)) {
+    /// The person loads the file anew, changes it and saves. Returns whether the document then reads otherwise, and makes
+    /// it read so.
+    pub async fn save_with_care(&mut self, colleagues_share: f64) -> Result<bool, String> {
+        if self.at_desk(|desk| desk.rng.random_bool(colleagues_share)) {
             self.colleague_edits().await;
             self.settle().await?;
         }
-        if self.weather.random_bool(habit.stray_share) {
-            self.at_desk(Desk::read_astray);
-        }
         let (name, saved) = self.at_desk(|desk| {
             let name = desk.names[0].clone();
-            if habit.reopens || desk.editors[0].as_ref().map(|it| &it.text) != desk.read(&name).as_ref() {
-                desk.load(0, &name);
-            }
+            desk.load(0, &name);
             desk.edit_and_save(0, false);
             (name.clone(), desk.read(&name).unwrap())
         });
         self.settle().await?;
         let Shown { text, conflicts, .. } = self.shown(&name).await;
         if text == saved && conflicts.is_empty() {
-            return Ok([false; 2]);
+            return Ok(false);
         } else if conflicts.is_empty()
             && self.other_program.is_none()
             && !text.split_whitespace().eq(saved.split_whitespace())
@@ -211,7 +164,7 @@ impl<'a> Day<'a> {
             let _or_it_went_with_another =
                 self.peer.post::<Value>(&format!("/v1/conflicts/{id}/settle"), &json!({})).await;
         }
-        self.settle().await.map(|_| [text != saved, true])
+        self.settle().await.map(|_| true)
     }
 
     /// If no look missed it, a file that is removed and begun anew is like one that is replaced on purpose.
@@ -279,7 +232,6 @@ impl<'a> Day<'a> {
         };
         if answer.is_ok() {
             self.record(format!("a colleague {what} {name}"));
-            self.at_desk(|desk| desk.judge.has_unseen_loads = true);
             // Their editor may save them under the old name, before their file is imported under the new.
             self.at_desk(|Desk { judge, .. }| judge.revived.extend(judge.awaited.iter().cloned()));
             self.read_documents(false).await.unwrap();
@@ -303,14 +255,8 @@ impl<'a> Day<'a> {
                 continue;
             }
             let now = self.shown(&identity).await;
-            let marked = Vec::from_iter(
-                now.conflicts.iter().map(|it| (&it.text, Vec::from_iter(it.sides.iter().map(|it| &it.text)))),
-            );
+            let marked = Vec::from_iter(now.conflicts.iter().map(|it| &it.text));
             self.record(format!("    => {}: {:?}, marked {marked:?}", name.as_deref().unwrap_or("trash"), now.text));
-            self.at_desk(|desk| {
-                let reports = Report::all_in(&desk.folder).unwrap_or_default();
-                desk.judge.reported = reports.into_iter().flat_map(|it| it.replaced.lines).collect();
-            });
             self.at_desk(|desk| if is_judged { desk.judge.check(&identity, &now) } else { Ok(()) })?;
             self.at_desk(|desk| desk.judge.accept(&identity, now));
             has_changed = true;
@@ -342,10 +288,7 @@ impl<'a> Day<'a> {
                 looked.unwrap_or_else(|error| self.record(format!("    it fails: {error:#}")));
                 self.watch = Some(watch);
             }
-            Err(kill) if kill.is::<Surprise>() => {
-                self.record("    killed".into());
-                self.at_desk(|desk| desk.judge.has_unseen_loads = true)
-            }
+            Err(kill) if kill.is::<Surprise>() => self.record("    killed".into()),
             Err(_) => return Err("the mirror has panicked".into()),
         }
         self.scene.surprise.set(None);

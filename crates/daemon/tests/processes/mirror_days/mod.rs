@@ -6,7 +6,7 @@ mod desk;
 mod judge;
 
 use crate::station::fleet;
-use day::{Day, Habit};
+use day::Day;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -82,28 +82,19 @@ async fn known_issue_a_save_that_was_never_imported_misleads_no_later_one() {
 /// Nobody's buffer is ever stale here, so every conflict is needless.
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {
-    let alone = Habit { reopens: false, colleagues_share: 0.0, stray_share: 0.0, is_blind: false };
-    for (habit, most_percent) in [
-        (alone, [0, 0]),
-        (Habit { stray_share: 0.1, ..alone }, [5, 10]),
-        (Habit { stray_share: 1.0, ..alone }, [5, 15]),
-        (Habit { reopens: true, ..alone }, [5, 15]),
-        (Habit { reopens: true, colleagues_share: 0.3, ..alone }, [15, 20]),
-        (Habit { is_blind: true, ..alone }, [10, 20]),
-    ] {
-        let counts = [(); 3].map(|()| AtomicU64::new(0));
+    for (colleagues_share, most_percent) in [(0.0, 5), (0.3, 15)] {
+        let (saves, conflicts) = (AtomicU64::new(0), AtomicU64::new(0));
         for_each_seed(20, async |day| {
-            day.set_blind(habit.is_blind);
             for _ in 0..12 {
-                let [differs, is_marked] = day.save_with_care(habit).await?;
-                for (count, is_so) in counts.iter().zip([true, differs, is_marked]) {
-                    count.fetch_add(is_so.into(), Ordering::Relaxed);
-                }
+                conflicts.fetch_add(u64::from(day.save_with_care(colleagues_share).await?), Ordering::Relaxed);
+                saves.fetch_add(1, Ordering::Relaxed);
             }
             Ok(())
         });
-        let [saves, overruled, conflicts] = counts.map(AtomicU64::into_inner);
-        println!("{habit:?}: of {saves} saves, {overruled} were overruled, and {conflicts} were no plain edit");
-        assert!(overruled * 100 <= saves * most_percent[0] && conflicts * 100 <= saves * most_percent[1]);
+        let (saves, conflicts) = (saves.into_inner(), conflicts.into_inner());
+        println!(
+            "A colleague writes before {colleagues_share} of {saves} saves: {conflicts} did not go in as they were"
+        );
+        assert!(conflicts * 100 <= saves * most_percent);
     }
 }

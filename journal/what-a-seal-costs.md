@@ -95,3 +95,20 @@ Seals were 15 to 75% at the start. Three costs then grew.
 The cures were not timed apart. Their price is that shipmates who are out of contact see each other's fuller wordings later, and that a busy author's answer can take a minute.
 
 **Wrong guess:** that one cost grew with markers or segments. Making segments is a steady few percent.
+
+## Passes through every seal
+
+**Problem.** After 10,000 corrections at sea, an edit took 13 ms, since each parsed all of its document's seals again. The list of documents worked out every side, only to count conflicts.
+
+These four changes alter no seal and no byte on a link. They were not timed apart.
+
+- Parsed seals stay for 30 s after an edit. A new line is appended, and read, without a pass through the others.
+- Sketches pick the seals near any edit, and not only a key's, unless it touches a broken one.
+- A poll skips a document's pending seals until a change, a checkpoint, a deadline or another contact comes.
+- The list counts conflicts without their sides.
+
+**Tried, and dropped:** putting an edit in doubt, where it is now late, when no checkpoint has it after two minutes in contact. Simulated `thin-surge-quick` went from 12.61 bytes an edit to 10.83,
+and from 74 s of processor to 71, in one run each on a busy machine. `overload-quick` stayed at 4.97. By reasoning it gives wrong answers: a colleague who has seen the edit and corrects it
+breaks a seal that they could not remove, and a real conflict shows only once its author has the rival's edit. A change would have to say what its author had seen.
+
+**Left.** An edit still compares one sketch for each seal. To remove a seal reads every line. To list a document's conflicts with their sides takes their square.

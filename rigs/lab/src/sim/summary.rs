@@ -12,7 +12,8 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The count in which a peer adds up the bytes of ledger updates that it sends to other sites.
+/// The count in which a peer adds up the bytes of ledger updates and routed messages, such as rows and votes, that it sends
+/// to other sites. It includes [`SIGNATURE_BYTES`].
 const STABILITY_BYTES: &str = "stability-bytes";
 const SIGNATURE_BYTES: &str = "signature-bytes";
 
@@ -94,12 +95,9 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     figures.set_bytes_per_edit(sent, sites.len());
     let under_load = sites.iter().map(|site| site.bytes_under_load);
     figures.set_site_bytes(&world.timeline.layout, under_load, world.scenario.duration.as_secs_f64());
-    // Rows, votes and all else that the council sends or is sent.
-    let routed = by_purpose.get("routed").copied().unwrap_or_default();
     let stability = counts.get(STABILITY_BYTES).filter(|_| links > 0.0);
     let signatures = counts.get(SIGNATURE_BYTES).copied().unwrap_or_default() as f64;
-    figures.stability_bytes_per_s =
-        stability.map(|&bytes| ((bytes + routed) as f64 - signatures) / links / run_seconds);
+    figures.stability_bytes_per_s = stability.map(|&bytes| (bytes as f64 - signatures) / links / run_seconds);
     figures.signature_bytes_per_s = stability.map(|_| signatures / links / run_seconds);
     report.note("packets_that_met_a_full_queue", overflows);
     report.note("packets_between_sites", packets);

@@ -243,6 +243,21 @@ fn a_hub_on_its_backup_is_found_slow_and_then_fast_again() {
 
 /// Three of the five voters are behind links that carry half of the surge. It ends, and then a hub loses power.
 #[test]
+fn a_restart_at_the_end_of_a_run_takes_nothing_off_its_stability_bytes() {
+    let [steady, restarted] = ["", r#"{ at = "595s", do = "restart", who = ["camp"], for = "2s" }"#].map(|event| {
+        let fleet = r#"
+            duration = "10m"
+            settle = "3m"
+            sites = [{ name = "camp", count = 3, peers = 1 }]
+            documents = { count = 5 }
+            load = { rate = 0.5 }
+        "#;
+        run(&format!("{fleet}events = [{event}]"), 2).figures.stability_bytes_per_s.unwrap()
+    });
+    assert!(steady > 0.0 && restarted > 0.9 * steady, "{restarted} against {steady}");
+}
+
+#[test]
 fn a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work() {
     let scenario = r#"
         duration = "150s"

@@ -26,3 +26,23 @@ The last is what we kept. It caught up two minutes after the load, and was then 
 - **That patience could be counted in reviews.** A starved peer's turns take seconds, so it reviews seldom.
 - **That a link's own warning of a backlog would do.** In the third run the root was saturated for a minute before it said so, and its word then took up to 30 s to arrive. Bytes that are unacknowledged for two seconds now count as being behind.
 - **That the lab could take it.** Its user stopped reading while a send was blocked, and peers closed its socket. It now reads while it sends.
+
+## The second rule
+
+The first rule took one member's three seconds of arrears for the whole fleet's overload. Real `peak-short` had 40,000 to 56,000 edits refused. Now a member must be in arrears for 15 s more, and a quarter of those in contact must be.
+
+105 real peers with the target's documents, where one of two hubs fails in a surge and the other is left with 93 children. One run each on a shared machine, whose load was higher during the second:
+
+| | 1018d544 | The second rule, a hub's tick of 20 ms, and cached folder look-ups |
+|---|--:|--:|
+| Edits rejected | 28,309 | 0 |
+| `save_p99` | 922 ms | 133 ms |
+| `delay_p99` | 2.4 s | 3.8 s |
+| Largest peer | 164 MiB | 161 MiB |
+
+The three changes were not timed apart. That run has 30 s to settle. The second ended with markers left, and with peers lacking ids that no client had saved, which we take for seals on their way but did not trace.
+
+**A longer queue was a wrong guess.** To slow before refusing, we first let a socket have ten seconds' worth waiting, and at least 100 edits. At the least rate those take 50 s. Real `peak-short` had a `save_p99` of 42 s, and still 2,561 rejected.
+So the wait is now bounded by time: two seconds. The price is that a program which sends ahead can make 50 edits a second on each socket in an overload's first minute, and 5 after it.
+
+Putting off compaction, history and the search for conflicts before slowing anyone is not built.

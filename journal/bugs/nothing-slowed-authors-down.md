@@ -12,6 +12,6 @@
 
 **Fix.** A peer that falls behind with its processor full says so along the tree, and all in contact [slow their clients down](../back-pressure.md).
 
-**Cost.** One overloaded member slows everyone's saves. A program that sends ahead on a socket can get `busy`. There is one more message on the wire.
+**Cost.** While a quarter of the members are overloaded, everyone's saves take up to two seconds longer. A program that sends ahead on a socket can get `busy`. There is one more message on the wire.
 
 **Left.** That scenario now keeps its multiple under 2, but delays still reach two minutes, and one run of two had not finished cleaning up at the end. Edits are counted and not weighed, so a few huge ones each second are not slowed. `headroom` on 600 peers has not been run again.

@@ -1,7 +1,7 @@
 //! Slows this peer's clients down while the fleet is overloaded, so that its backlog has a bound.
 //!
-//! Edits then wait their turn in one queue. A client that waits for each answer is only slowed. So is one that sends ahead,
-//! until ten seconds' worth wait. Then it is refused with `busy`. Nothing overtakes an earlier request that it could depend on.
+//! Edits then wait their turn in one queue, for two seconds at most. A client that waits for each answer is only slowed. One
+//! that sends far ahead is refused with `busy`. Nothing overtakes an earlier request that it could depend on.
 
 use super::handle::Command;
 use super::subscribers::SubscriberId;
@@ -22,9 +22,13 @@ const CALM: Duration = Duration::from_secs(40);
 /// In edits a second, the least that the members in contact may make together, and that each may make.
 const LEAST_FLEET_RATE: f64 = 200.0;
 const LEAST_RATE: f64 = 2.0;
-/// The queue holds so many seconds of edits, and at least so many.
-const QUEUE_SECONDS: f64 = 10.0;
-const LEAST_QUEUE: usize = 100;
+/// An edit that has waited so long goes, whatever the rate is.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// How many edits a socket may have waiting, however low the rate is. People typing through a surge stay under the first.
+/// The second holds once the fleet has been overloaded for [`LONGEST_SURGE`], and is what slows a program that sends ahead.
+const LEAST_QUEUE_IN_A_SURGE: usize = 100;
+const LEAST_QUEUE: usize = 10;
+const LONGEST_SURGE: Duration = Duration::from_secs(60);
 /// Turns that nobody took can be made up for this long.
 const LONGEST_BURST: Duration = Duration::from_secs(1);
 
@@ -33,6 +37,7 @@ struct Limit {
     /// When the next edit may go.
     next_at: Instant,
     calm_for: Duration,
+    overloaded_for: Duration,
     /// How many were in contact when it began. It ends once most of those have gone.
     members: usize,
 }
@@ -42,7 +47,8 @@ pub struct Pacing {
     limit: Option<Limit>,
     /// How many edits have gone since the last review.
     edits: u32,
-    queue: VecDeque<Command>,
+    /// Each with the end of its [`LONGEST_HOLD`].
+    queue: VecDeque<(Instant, Command)>,
     /// The first edit that each socket was refused in each document. Its later ones may rest on that, so they are refused
     /// too, until it sends that one again or asks for the text.
     refused: FxHashMap<(SubscriberId, Arc<str>), String>,
@@ -86,8 +92,10 @@ impl Pacing {
                 edits_per_second: taken,
                 next_at: now,
                 calm_for: Duration::ZERO,
+                overloaded_for: Duration::ZERO,
                 members,
             });
+            limit.overloaded_for += period;
             let least = LEAST_RATE.max(LEAST_FLEET_RATE / members.max(1) as f64);
             (limit.edits_per_second, limit.calm_for) =
                 (least.max(limit.edits_per_second.min(taken) * SLOWER.powf(seconds)), Duration::ZERO);
@@ -111,29 +119,32 @@ impl Pacing {
         if may_go {
             return Admission::Now(command);
         }
-        self.queue.push_back(command);
+        self.queue.push_back((now + LONGEST_HOLD, command));
         Admission::Queued
     }
 
     /// The next of those that were queued, if its time has come.
     pub fn next(&mut self, now: Instant) -> Option<Command> {
-        if !is_edit(self.queue.front()?) || self.take_turn(now) { self.queue.pop_front() } else { None }
+        let (held_until, command) = self.queue.front()?;
+        let (is_overdue, is_edit) = (*held_until <= now, is_edit(command));
+        if !is_edit || self.take_turn(now) || is_overdue { Some(self.queue.pop_front()?.1) } else { None }
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        self.queue.front().map(|_| self.limit.as_ref().map_or(now, |limit| limit.next_at))
+        self.queue.front().map(|&(until, _)| self.limit.as_ref().map_or(now, |limit| limit.next_at.min(until)))
     }
 
     pub fn keep_sockets(&mut self, is_open: impl Fn(SubscriberId) -> bool) {
         self.refused.retain(|&(socket, _), _| is_open(socket));
-        self.queue.retain(|command| !matches!(command, Command::Live(socket, ..) if !is_open(*socket)));
+        self.queue.retain(|(_, command)| !matches!(command, Command::Live(socket, ..) if !is_open(*socket)));
     }
 
     /// Over HTTP a connection asks one thing at a time, so only sockets need a bound.
     fn is_full_for(&self, socket: SubscriberId) -> bool {
         self.limit.as_ref().is_some_and(|limit| {
-            let own = self.queue.iter().filter(|it| matches!(it, Command::Live(from, ..) if *from == socket));
-            own.count() >= LEAST_QUEUE.max((limit.edits_per_second * QUEUE_SECONDS) as usize)
+            let own = self.queue.iter().filter(|(_, it)| matches!(it, Command::Live(from, ..) if *from == socket));
+            let least = if limit.overloaded_for < LONGEST_SURGE { LEAST_QUEUE_IN_A_SURGE } else { LEAST_QUEUE };
+            own.count() >= least.max((limit.edits_per_second * LONGEST_HOLD.as_secs_f64()) as usize)
         })
     }
 
@@ -171,9 +182,10 @@ impl Pacing {
         match command {
             Command::Request(request, _) => is_recall(request) && !self.queue.is_empty(),
             Command::Live(_, _, LiveRequest::Recall { .. }, _) => !self.queue.is_empty(),
-            Command::Live(socket, doc, LiveRequest::Watch { .. } | LiveRequest::Unwatch, _) => {
-                self.queue.iter().any(|it| matches!(it, Command::Live(from, to, ..) if from == socket && to == doc))
-            }
+            Command::Live(socket, doc, LiveRequest::Watch { .. } | LiveRequest::Unwatch, _) => self
+                .queue
+                .iter()
+                .any(|(_, it)| matches!(it, Command::Live(from, to, ..) if from == socket && to == doc)),
             _ => false,
         }
     }
@@ -206,10 +218,24 @@ mod tests {
         let mut pacing = overloaded(start);
         let first = (0..200).find(|&it| matches!(pacing.admit(start, append(it)), Admission::Refused(..))).unwrap();
         let mut released = |seconds| std::iter::from_fn(|| pacing.next(start + SECOND * seconds)).count();
-        assert_eq!((released(1), (2..60).map(released).sum::<usize>()), (2, first - 3));
-        let later = start + SECOND * 70;
+        assert_eq!((released(1), (2..20).map(released).sum::<usize>()), (2, first - 3));
+        let later = start + SECOND * 30;
         assert!(matches!(pacing.admit(later, append(first + 1)), Admission::Refused(..)));
         assert!([first, first + 1].iter().all(|&it| matches!(pacing.admit(later, append(it)), Admission::Now(_))));
+    }
+
+    #[test]
+    fn a_surge_holds_no_save_for_long_and_only_a_lasting_overload_refuses_any() {
+        let start = Instant::now();
+        let mut pacing = Pacing::default();
+        let first_refusal = (0..120).find(|&second| {
+            let now = start + SECOND * second;
+            pacing.review(now, SECOND, true, 600);
+            while pacing.next(now).is_some() {}
+            assert!(pacing.queue.len() <= 30, "only the last second's edits still wait");
+            (0..30).any(|it| matches!(pacing.admit(now, append(it)), Admission::Refused(..)))
+        });
+        assert_eq!(first_refusal, Some(59));
     }
 
     #[test]

@@ -266,7 +266,7 @@ test("a new entry leaves a line for the one above it, if that is still empty", a
   await second.keyboard.type("Generator is off");
   await comesToSay(first, "Generator is off");
   await first.keyboard.type("Wind rising");
-  await expect.poll(() => peer.text("log.md")).toMatch(/\n\nWind rising\n\n## .*\n\nGenerator is off$/);
+  await expect.poll(() => peer.text("log.md")).toMatch(/\n\nWind rising\n\n## .*\n\nGenerator is off\n$/);
 });
 
 test("nor does it begin where a colleague has begun a new paragraph", async () => {

@@ -17,8 +17,8 @@ export function addLogEntry(view: EditorView, name: string): void {
   const gap = doc.length === 0 ? "" : ending.endsWith("\n") && !isEntryEmpty ? "\n" : "\n\n";
   const insert = gap + heading;
   view.dispatch({
-    // A first entry has no gap before it, so it ends its own line. A colleague may be writing another, unseen.
-    changes: { from: doc.length, insert: doc.length === 0 ? `${insert}\n` : insert },
+    // The entry is typed in front of its own line break, so one that a colleague adds unseen cannot come into it.
+    changes: { from: doc.length, insert: doc.length === 0 || ending.endsWith("\n") ? `${insert}\n` : insert },
     selection: { anchor: doc.length + insert.length },
     annotations: isolateHistory.of("full"),
     scrollIntoView: true,

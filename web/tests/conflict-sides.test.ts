@@ -68,6 +68,7 @@ test("Keep and Use this, chosen apart, are a new conflict", async () => {
   await apart(async () => {
     await ashore.getByRole("button", { name: "Keep it as it reads" }).click();
     await aboard.getByRole("button", { name: "Use this wording, bo’s" }).click();
+    await aboard.getByRole("button", { name: "Apply" }).click();
     for (const peer of [station, ship]) await expect.poll(() => sides(peer)).toEqual([]);
   });
   await expect.poll(() => sides(station)).toEqual([["55", "58"]]);
@@ -81,6 +82,7 @@ test("a correction by hand leaves both wordings in the panel", async () => {
   await station.comesToShow(DOC, "Set 52 psi.");
   await expect.poll(() => page.locator(".conflict mark").textContent()).toBe("52");
   await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
+  await page.getByRole("button", { name: "Apply" }).click();
   await comesToShow(page, "Set 48 psi.");
 });
 

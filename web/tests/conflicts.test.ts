@@ -58,6 +58,7 @@ test("a conflict shows in the list and the editor, and a click or an edit settle
   await comesToShow(page, manual("58", "15"));
   await page.getByRole("button", { name: "line 3" }).waitFor();
   await page.getByRole("button", { name: "Use this wording, bo’s" }).click();
+  await page.getByRole("button", { name: "Apply" }).click();
   await ship.comesToShow(DOC, manual("55", "15"));
   await page.locator(".conflict-panel, [data-conflict]").first().waitFor({ state: "detached" });
   await expect.poll(() => wordings(ship)).toEqual([]);
@@ -70,6 +71,7 @@ test("all conflicts have a page, which fits a phone in the dark", async () => {
   await comesToSay(page, "1<b>4");
   await isUsable(page);
   await page.getByRole("button", { name: "Use this wording, ada’s" }).last().dblclick();
+  await page.getByRole("button", { name: "Apply" }).click();
   await expect.poll(() => page.locator(".conflict").count()).toBe(1);
   await page.getByRole("button", { name: "Keep it as it reads" }).click();
   await comesToSay(page, "No conflicts");
@@ -161,6 +163,7 @@ test.each(["ada", "bo"])("undo after settling with the wording of %s adds no dig
   link.isCut = false;
   await expect.poll(() => wordings(station)).toEqual([["ada 55", "bo 48"]]);
   await page.getByRole("button", { name: `Use this wording, ${author}’s` }).click();
+  await page.getByRole("button", { name: "Apply" }).click();
   const settled = manual(author === "ada" ? "55" : "48", "12");
   await comesToShow(page, settled);
   for (const key of ["ControlOrMeta+z", "ControlOrMeta+z", "ControlOrMeta+End", "!"])

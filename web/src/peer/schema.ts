@@ -268,6 +268,7 @@ export interface Conflict {
 
 export interface Side {
   author: string;
+  had: string;
   partial: boolean;
   text: string;
 }
@@ -627,6 +628,12 @@ export interface RevokedEdits {
   holder: string;
   id: string;
   inserted: number;
+}
+
+export interface Rewording {
+  deleted: string;
+  inserted: string;
+  kept: string;
 }
 
 export interface Sample {

@@ -144,6 +144,7 @@ impl Traces {
         reports.forget_deleted_text(env, documents, doc);
         reports.forget_dropped(&mut env.store, |of| *of == **documents.identity(doc));
         forget_deleted_excerpts(env, documents, doc);
+        seals.reader.settlements.forget_all(doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
         // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.
         let _damaged = seals::forget_deleted_text(editor, doc, |documents, line, author, seen| match seen {

@@ -5,6 +5,7 @@
 //! with any edit that takes a conflict off a word that nobody wrote, and leaves that word.
 
 use super::changed::{Changed, Stretch};
+use super::choices::reworded;
 use super::conflicts::{self, Clash};
 use super::kept::UNCUT;
 use super::passage::Origins;
@@ -112,7 +113,7 @@ impl Touched {
             let replaces =
                 |it: &Stretch| it.new.len() > 1 && !it.old.is_empty() && it.old.start < end && start < it.old.end;
             let parties = Vec::from_iter(clash.seals.iter().map(|&at| seals[at]));
-            let sides = clash.sides(text, seals);
+            let sides = clash.choices(text, seals).carried();
             let is_deleted =
                 start < end && changed.touching(&clash.extent).iter().any(|it| covers(&it.old, &clash.extent));
             let is_garbled = sides.iter().all(|side| side.text != text.slice(start..end));
@@ -191,7 +192,7 @@ impl Touched {
             let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
             let is_a_word = !now.is_empty() && ![&merged, &now].iter().any(|it| it.contains(ends_word));
             if is_within && is_a_word && !left.is_empty() && !left.iter().any(has_all_sides) {
-                return Some((seals, Some(dispute(text, new, sides, edit, seen))));
+                return Some((seals, Some(reworded(dispute(text, new, sides, edit, seen)))));
             }
             let is_bare =
                 |(place, word): &(_, _)| garbled.contains(word) && !left.iter().any(|it| covers(&it.extent, place));
@@ -219,6 +220,7 @@ impl Touched {
             }
         };
         let [start, end] = [bytes.start, bytes.end].map(|at| new.start + now[..at].chars().count());
-        Some((seals, Some(dispute(text, start..end, sides, edit, seen))))
+        let dispute = dispute(text, start..end, sides, edit, seen);
+        Some((seals, Some(if now.contains(&merged) { dispute } else { reworded(dispute) })))
     }
 }

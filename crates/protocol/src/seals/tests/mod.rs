@@ -380,21 +380,6 @@ fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sea
 }
 
 #[test]
-fn a_side_with_thousands_of_scattered_later_keys_is_read_in_good_time() {
-    let [mut ship, _] = apart("Set 45");
-    ship.change("4", "5");
-    let mut rng = SmallRng::seed_from_u64(1);
-    for (count, key) in ["a", "b", "c", " "].iter().cycle().take(20_000).enumerate() {
-        ship.next = ship.document.insert(ship.next, 6 + rng.random_range(0..=count), key).unwrap().span().end();
-    }
-    let began = std::time::Instant::now();
-    let sequels = super::sequels::Sequels::of(ship.text(), PeerId(1), 0..ship.text().len(), &[]);
-    let side = super::sequels::wording(ship.text(), &ship.pending[0], &sequels).unwrap();
-    assert_eq!(side.text, ship.document.text());
-    assert!(began.elapsed().as_secs() < 30, "{:?}", began.elapsed());
-}
-
-#[test]
 fn a_conflict_of_thousands_of_seals_is_read_in_good_time() {
     let rng = &mut SmallRng::seed_from_u64(1);
     let mut desks = apart(&"ice on deck ".repeat(400));

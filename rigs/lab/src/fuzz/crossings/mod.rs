@@ -4,7 +4,7 @@
 //! 2. With no conflict, the text is just what the one change and then the other would give.
 //! 3. A line that neither author had lies under a conflict.
 //! 4. Changes with whole lines between them, and entries that both append, raise none.
-//! 5. A whole side is a text that its author had, and choosing it loses no word of that text.
+//! 5. A whole side is a text that its author had, and choosing it loses no word of its author's, and no line that anyone added.
 //! 6. Two changes by hand within one line give two whole sides.
 //! 7. Settling gives exactly the wording. Equal choices made apart leave one copy and no conflict, and others a conflict.
 //! 8. No word goes that every choice has.
@@ -104,7 +104,7 @@ fn run_with(seed: u64, besides: Besides, trace: bool) -> (Vec<String>, BTreeMap<
             .conflicts(READER)
             .into_iter()
             .flatten()
-            .map(|it| (it.text, Vec::from_iter(it.sides.into_iter().map(|it| it.text))));
+            .map(|it| (it.text, Vec::from_iter(it.sides.into_iter().map(|it| it.text)), it.choices));
         let shown = Vec::from_iter(shown);
         format!(
             "{failure}: {absence:?} {deeds:?} and then {sequels:?} on {base:?} gave {:?} with {shown:?}",
@@ -230,20 +230,48 @@ impl Crossing {
         Ok(())
     }
 
+    /// Each author's, after each of its changes.
+    fn texts(&self) -> Vec<String> {
+        let deeds = std::iter::zip(&self.deeds, &self.sequels).map(|(first, rest)| [first].into_iter().chain(rest));
+        let done = |text: &mut String, deed: &Deed| {
+            *text = deed.done_to(text);
+            Some(text.clone())
+        };
+        deeds.flat_map(|all| all.scan(self.base.clone(), done)).collect()
+    }
+
+    /// The words of the whole lines that were added in the place of nothing.
+    fn added_lines(&self) -> impl Iterator<Item = &str> {
+        let deeds = self.deeds.iter().chain(self.sequels.iter().flatten());
+        deeds.filter(|it| it.old.is_empty() && it.new.ends_with('\n')).flat_map(|it| it.new.split_whitespace())
+    }
+
     fn judge_sides(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
         let had = &self.had;
-        let whole = Vec::from_iter(conflict.sides.iter().filter(|side| !side.is_partial));
-        for side in &whole {
-            let after = settled(text, conflict, &side.text);
-            let mut authors = had.iter().filter(|had| had.contains(&side.text)).peekable();
-            require(authors.peek().is_some(), "nobody had a whole side")?;
+        let whole = Vec::from_iter(conflict.choices.iter().flatten());
+        for (side, choice) in conflict.sides.iter().zip(&conflict.choices) {
+            require(
+                side.is_partial || self.texts().iter().any(|it| it.contains(&side.text)),
+                "nobody had a whole side",
+            )?;
+            let Some(choice) = choice else { continue };
+            let after = settled(text, conflict, choice);
+            let mut authors = had
+                .iter()
+                .zip(AUTHORS)
+                .filter(|&(_, peer)| side.author.is_none_or(|it| usize::from(it.0) == peer))
+                .map(|it| it.0);
+            require(
+                self.added_lines().all(|word| after.contains(word) || !text.contains(word)),
+                "a choice deletes a line that only one side added",
+            )?;
             let lost = Vec::from_iter(text.split_whitespace().filter(|word| word.len() == 5 && !after.contains(word)));
             require(
                 authors.any(|had| !lost.iter().any(|word| had.contains(word))),
-                "a whole side lacks a word of its author's",
+                "a choice lacks a word of its author's",
             )?;
             let is_known = |word| [text, &had[0], &had[1]].iter().any(|it| it.split_whitespace().any(|it| it == word));
-            require(after.split_whitespace().all(is_known), "a whole side makes a new word")?;
+            require(after.split_whitespace().all(is_known), "a choice makes a new word")?;
         }
         let is_within_a_line =
             |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');
@@ -256,7 +284,7 @@ impl Crossing {
 
     /// One author settles it, or both do while they are apart.
     fn settle(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
-        let sides = conflict.sides.iter().filter(|side| !side.is_partial).map(|side| Some(side.text.as_str()));
+        let sides = conflict.choices.iter().flatten().map(|it| Some(it.as_str()));
         let choices = Vec::from_iter(sides.chain([None, Some("5"), Some("55")]));
         let (mut choice, mut due) = (None, Vec::new());
         self.fleet.isolate(&[SHIP]);

@@ -20,6 +20,7 @@ mod names;
 mod origins;
 pub mod probe;
 mod replaced;
+mod rotation;
 mod saved;
 mod stamp;
 mod versions;

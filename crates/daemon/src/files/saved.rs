@@ -1,5 +1,6 @@
 //! What an editor or a crash does to a file, as against what its user meant.
 
+use super::base::{Base, digest};
 use super::common::{Stretch, common};
 use super::diff::hunks;
 use super::lines::{Line, Lines};
@@ -9,6 +10,7 @@ use crate::platform::has_writer;
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 /// A write to a full disk stops at the end of one.
@@ -22,6 +24,8 @@ const LINES_OF_AN_ENDING: usize = 3;
 #[derive(Default)]
 pub struct Save {
     pub(super) bytes: Vec<u8>,
+    /// When it was written, since 1970.
+    pub(super) time: Option<Duration>,
     /// Its writer may have more to write.
     pub(super) is_unfinished: bool,
     /// It has not been written anew since its base, as an editor would have done.
@@ -46,7 +50,16 @@ impl Save {
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
         let (had_writer, bytes) = (has_writer(root, file), peek(root, file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
-        Ok(Save { bytes, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
+        let time = root.metadata(file)?.modified().ok().and_then(|it| it.into_std().duration_since(UNIX_EPOCH).ok());
+        Ok(Save { bytes, time, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
+    }
+
+    /// For its edit. A backup of this save has the same, and another save of the same text has not. None where times have
+    /// only whole seconds, in which two people may well save.
+    pub(super) fn id(&self, base: &Base) -> Option<String> {
+        let time = self.time.filter(|it| it.subsec_nanos() > 0)?;
+        let facts = (&base.identity, base.digest, &base.origins, digest(&self.bytes), time);
+        Some(format!("import-{}", driftline_node::hex(&digest(postcard::to_allocvec(&facts).ok()?)[..12])))
     }
 }
 
@@ -114,11 +127,15 @@ pub fn require_whole([base, at_stake]: [&str; 2], file: &str, save: &Save) -> Re
     let is_shorter = lacked > added || lacked > 0 && new.is_open() && (is_in_an_old_line || !base.is_open());
     // As when a logger begins a file whose document a colleague has begun too.
     let is_begun_anew = deleted == 0 && added == new.count() && !new.closed().is_empty();
+    // The piece of a line that is left may equal a later one.
+    let rest = base.text.strip_prefix(file).filter(|rest| new.is_open() && !rest.starts_with(['\r', '\n']));
+    let is_cut = rest.is_some_and(|rest| rest.lines().filter(|it| !it.trim().is_empty()).count() > 2);
     if is_shorter && save.is_unfinished && !is_begun_anew {
         bail!("it ends at line {}, and a program is still writing to it", new.count());
     } else if is_blank(file) && !is_blank(base.text) {
         bail!("it is empty, as after a save on a full disk");
-    } else if is_shorter && ends_a_block || is_in_an_old_line && lacked > 1 || is_in_a_new_line && deleted > 1 {
+    } else if is_cut || is_shorter && ends_a_block || is_in_an_old_line && lacked > 1 || is_in_a_new_line && deleted > 1
+    {
         bail!("it breaks off at line {}, as after a save on a full disk", new.count());
     }
     Ok(())

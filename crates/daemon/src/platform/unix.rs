@@ -150,9 +150,32 @@ pub fn has_other_names(file: &Metadata) -> bool {
     file.nlink() > 1
 }
 
-/// Gives `file` the mode of the `old`, and its group and owner as far as this user may.
-pub fn make_like(file: &cap_std::fs::File, old: &Metadata) -> io::Result<()> {
-    let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(old.uid()), Some(old.gid()))
-        .or_else(|_| std::os::unix::fs::fchown(file, None, Some(old.gid())));
-    file.set_permissions(old.permissions())
+/// Gives `file` the mode and the access list of the `old`, and its group, owner and other attributes as far as this user may.
+pub fn make_like(file: &cap_std::fs::File, root: &Dir, old: &Path) -> io::Result<()> {
+    let it = root.metadata(old)?;
+    let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(it.uid()), Some(it.gid()))
+        .or_else(|_| std::os::unix::fs::fchown(file, None, Some(it.gid())));
+    if it.is_file() {
+        super::unnoticed(old, || root.open(old).map_or(Ok(()), |old| copy_attributes(&old, file)))?;
+    }
+    file.set_permissions(it.permissions())
+}
+
+fn copy_attributes(old: &cap_std::fs::File, new: &cap_std::fs::File) -> io::Result<()> {
+    use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
+    const ACCESS_LIST: &[u8] = b"system.posix_acl_access";
+    /// Of all names, and of one value, on Linux.
+    const MAX_BYTES: usize = 64 << 10;
+    let _unless_its_folder_gave_it_none = fremovexattr(new, ACCESS_LIST);
+    let (mut names, mut value) = (vec![0u8; MAX_BYTES], vec![0u8; MAX_BYTES]);
+    let len = flistxattr(old, &mut names[..]).unwrap_or(0);
+    for name in names[..len].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+        let copied = fgetxattr(old, name, &mut value[..])
+            .and_then(|len| fsetxattr(new, name, &value[..len], XattrFlags::empty()));
+        // Without the list, the mode would give its mask to the whole group.
+        if name == ACCESS_LIST {
+            copied?;
+        }
+    }
+    Ok(())
 }

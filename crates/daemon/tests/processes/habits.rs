@@ -277,15 +277,15 @@ async fn the_same_fix_in_a_stale_editor_deletes_no_colleagues_line() {
     assert!(text.contains("FUEL LEAK"), "the colleague's line is deleted");
 }
 
-fn logger(station: &Station) -> fs::File {
+pub fn logger(station: &Station) -> fs::File {
     fs::File::options().create(true).append(true).open(station.path("work/log")).unwrap()
 }
 
 /// A mirror that looks only when it is told to, and has no patience with an open file.
-struct Stepped(Station, Watch);
+pub struct Stepped(pub Station, pub Watch);
 
 impl Stepped {
-    async fn of(text: &str) -> Stepped {
+    pub async fn of(text: &str) -> Stepped {
         let [ada] = fleet(["ada"], text).await;
         let mut watch = Watch::open(&ada.folder, &ada.path("work"), Default::default()).unwrap();
         watch.patience = std::time::Duration::ZERO;
@@ -294,7 +294,7 @@ impl Stepped {
         it
     }
 
-    async fn look(&mut self) {
+    pub async fn look(&mut self) {
         for _ in 0..4 {
             self.1.look(&self.0.client()).await.unwrap();
         }
@@ -305,7 +305,7 @@ impl Stepped {
         all.find(|it| it.to_string_lossy().contains("saved-during-export")).unwrap()
     }
 
-    async fn shows(&mut self, text: &str) {
+    pub async fn shows(&mut self, text: &str) {
         self.look().await;
         assert_eq!(self.0.read("log").await.unwrap().text, text);
         assert!(self.0.says("conflicts").contains("no conflicts"));
@@ -408,7 +408,7 @@ async fn a_new_file_from_the_template_of_a_renamed_one_is_edited_with_no_conflic
 }
 
 #[tokio::test]
-async fn lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict() {
+async fn lines_that_come_again_from_a_backup_of_the_folder_stand_once_or_are_a_conflict() {
     let [ada] = fleet(["ada"], "Fuel\n").await;
     let copy = |from: &str, to: &str| {
         assert!(
@@ -420,6 +420,11 @@ async fn lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict() {
     copy("work", "backup");
     ada.says("import work");
     copy("backup/.", "work");
+    ada.says("import work");
+    assert_documents(&ada, &[("log", "Fuel\nTook 1 drum.\n")]).await;
+    // With another time it may be another person's entry.
+    copy("backup/.", "work");
+    put_file(&ada, "work/log", "Fuel\nTook 1 drum.\n");
     ada.says("import work");
     assert!(ada.says("conflicts").contains("Took 1 drum."));
 }

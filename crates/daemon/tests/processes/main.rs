@@ -26,6 +26,8 @@ mod hostile;
 mod import_conflicts;
 mod losses;
 mod mirror_days;
+mod mirror_loads;
+mod mirror_logs;
 mod mistakes;
 mod names;
 mod orders;

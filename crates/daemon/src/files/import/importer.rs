@@ -7,7 +7,8 @@ use crate::client::segment;
 use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
-use crate::files::replaced::Report;
+use crate::files::replaced::{Replaced, Report};
+use crate::files::rotation::{self, Rotation};
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
@@ -38,6 +39,8 @@ pub(super) struct Contents {
     pub text: String,
     pub digest: [u8; blake3::OUT_LEN],
     pub is_utf8: bool,
+    /// Of its edit, if every copy of this save gets the same.
+    pub id: Option<String>,
     /// What it must not undo.
     pub doubts: Doubts,
     /// With this as the last.
@@ -49,7 +52,7 @@ impl Contents {
         let is_utf8 = str::from_utf8(bytes).is_ok_and(|raw| {
             raw.chars().rfind(|c| !c.is_ascii()).is_some_and(|c| text.chars().rfind(|c| !c.is_ascii()) == Some(c))
         });
-        Contents { text, digest: digest(bytes), is_utf8, doubts: Doubts::default(), versions: None }
+        Contents { text, digest: digest(bytes), is_utf8, id: None, doubts: Doubts::default(), versions: None }
     }
 }
 
@@ -173,7 +176,14 @@ impl Importer<'_> {
         if base.is_of(bytes) {
             return Ok(Outcome::Unchanged);
         }
-        let mut contents = self.as_meant(bytes, Some(&base), &base.text)?;
+        let rotation =
+            |text: &str| rotation::of(self.bases.filter(|_| base.is_mirrored)?, self.file, &base, text, save);
+        let mut contents = self.as_meant(bytes, Some(&base), &base.text).or_else(|error| {
+            let is_expected =
+                |it: &Contents| base.is_mirrored && base.is_start_of(bytes) || rotation(&it.text).is_some();
+            self.past_a_hole(bytes, Some(&base)).filter(is_expected).ok_or(error)
+        })?;
+        let rotation = rotation(&contents.text);
         base.versions = base.all_versions();
         base.versions.iter_mut().for_each(|versions| versions.note(save.reads));
         if contents.text == base.text {
@@ -184,11 +194,27 @@ impl Importer<'_> {
         if !self.options.is_edit && self.part_from_a_stale_base(&base, &held, &contents.text)? {
             return self.add(save, None).await;
         }
+        let own_id = save.id(&base);
+        match self.receipt(&base, own_id.as_deref()).await? {
+            None => contents.id = own_id,
+            // An empty edit may have used the id up. And two exports may be saved within one tick of the clock.
+            Some(ids) if ids.0.len == 1 || !self.bases.is_some_and(|bases| bases.is_a_copy(self.file)) => {}
+            Some(ids) => {
+                base.edition.ids.push(ids);
+                let base = Base { text: contents.text, digest: contents.digest, origins: Default::default(), ..base };
+                note(&format!("this save of {} has been imported before, from a copy", self.file.display()));
+                return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
+            }
+        }
         let (mut whole, mut overruled, mut replaced) = (None, Vec::new(), Vec::new());
         let mut known = if base.is_mirrored { Known::Nothing } else { Known::Exported };
         let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
         let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
-            Some(added) if base.text.is_empty() => save.is_unfinished && !versions.has_lost_any_of(added),
+            // A rotated log's entries may recur.
+            Some(added) if base.text.is_empty() => {
+                versions.was_emptied_here() && (save.is_unfinished || !versions.has_lost_most_of(added))
+                    || save.is_unfinished && !versions.has_lost_any_of(added)
+            }
             Some(_) if save.is_appended => true,
             Some(added) => {
                 may_be_appended && (save.is_unfinished && versions.is_of_a_log() || !versions.has_lost_any_of(added))
@@ -200,7 +226,7 @@ impl Importer<'_> {
                 contents.versions = Some(versions.after_append(&contents.text));
             }
             Some(versions) => {
-                if versions.is_of_a_log() && self.is_rotated(&base, &contents.text, save) {
+                if rotation.is_some() {
                     known = Known::Rotated;
                 } else if known == Known::Nothing
                     && (base.text.is_empty() || may_be_appended)
@@ -237,6 +263,8 @@ impl Importer<'_> {
         self.require_edits(&held)?;
         self.require_writable()?;
         warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
+        let lines = || base.text.lines().map(String::from).collect();
+        replaced.extend((rotation == Some(Rotation::Unchecked)).then(|| Replaced { lines: lines(), by: None }));
         for replaced in replaced {
             self.with_bases(|bases| {
                 let report = Report::file(bases, self.file, &held.identity, replaced)?;
@@ -268,7 +296,13 @@ impl Importer<'_> {
         let found = self.find(name).await?;
         // As in `edit`. If another site has begun that document too, the two first texts are a conflict.
         let is_first_text = save.is_new_work && found.as_ref().is_none_or(|held| held.text.is_empty());
-        let mut contents = self.as_meant(bytes, other_fleets.as_ref(), found.as_ref().map_or("", |held| &held.text))?;
+        let mut contents = self
+            .as_meant(bytes, other_fleets.as_ref(), found.as_ref().map_or("", |held| &held.text))
+            .or_else(|error| {
+                self.past_a_hole(bytes, None)
+                    .filter(|_| save.is_new_work && rotation::is_an_archive(self.file))
+                    .ok_or(error)
+            })?;
         ensure!(
             !self.bases.is_some_and(Bases::is_salvage) || found.as_ref().is_none_or(|held| held.text == contents.text),
             "the document {name} differs from this salvaged file, and what it lacks may have been deleted on purpose; \
@@ -342,6 +376,10 @@ impl Importer<'_> {
             note(&format!("{} keeps its own line ends, and not its file's; --replace would change them", self.name))
         });
         Ok(Contents::of(converted.unwrap_or(text), bytes))
+    }
+
+    fn past_a_hole(&self, bytes: &[u8], base: Option<&Base>) -> Option<Contents> {
+        Some(Contents::of(self.decode(rotation::past_the_hole(bytes), base).ok()?, bytes))
     }
 
     /// For a file that has no base. What it adds is just what a copy of the document from elsewhere would have.

@@ -67,6 +67,7 @@ impl Importer<'_> {
             let (is_last, is_change) = (text == file.text, !patches.is_empty() || !passages.is_empty());
             let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
             edition.ids.extend(&held.edition.ids);
+            let own_id = file.id.clone().filter(|_| is_last && parts.is_empty());
             let mut next = Base {
                 fleet: self.destination.fleet.id.clone(),
                 peer: self.destination.key.clone(),
@@ -81,7 +82,7 @@ impl Importer<'_> {
                 origins,
                 edition,
                 sent: is_change.then(|| Sent {
-                    id: unused_id.take().unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
+                    id: unused_id.take().or(own_id).unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
                     run: Some(self.destination.run.get()),
                     inserted: patches.iter().map(|Patch(_, _, inserted)| inserted.chars().count() as u64).sum(),
                     unix_seconds: since_1970().as_secs(),
@@ -203,6 +204,16 @@ impl Importer<'_> {
             fate => return Ok(fate),
         };
         Ok(if ids.0.len == 1 && inserted > 1 { Fate::Forestalled } else { Fate::Saved(ids) })
+    }
+
+    /// The ids of the edit that has this `id`, if this peer has saved one in the last day.
+    pub(super) async fn receipt(&self, base: &Base, id: Option<&str>) -> Result<Option<Ids>> {
+        let Some(id) = id else { return Ok(None) };
+        let question = format!("{}/edits?id={id}", document_path(&base.document(self.name)));
+        match self.destination.peer.get::<Saved>(&question).await {
+            Err(error) if error.is::<Problem>() => Ok(None),
+            answer => Ok(Some(answer?.ids)),
+        }
     }
 
     async fn ask_after(&self, proposed: &Base, sent: &Sent, id: &str) -> Result<Fate> {

@@ -3,6 +3,7 @@
 use super::litter::is_litter;
 use crate::files::bases::{BASES, Bases};
 use crate::files::names::ODDMENTS;
+use crate::files::rotation::{is_an_archive, is_packed};
 use cap_std::fs::Dir;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -43,7 +44,8 @@ impl Walk {
             let (name, kind) = (entry.file_name(), entry.file_type()?);
             let path = folder.join(&name);
             let size = |name: &str| root.metadata(path.join(name)).ok().filter(|it| it.is_file()).map(|it| it.len());
-            let is_litter = is_litter(&name.to_string_lossy(), kind.is_dir());
+            let is_litter = is_litter(&name.to_string_lossy(), kind.is_dir())
+                || kind.is_file() && is_packed(&path) && is_an_archive(&path);
             if name.as_encoded_bytes().starts_with(b".") {
             } else if kind.is_file() && (!is_litter || has_base(&path)) {
                 self.files.push(path);

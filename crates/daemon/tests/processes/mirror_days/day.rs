@@ -148,10 +148,14 @@ impl<'a> Day<'a> {
 
     pub async fn live(&mut self) -> Result<(), String> {
         let has_faults = self.draw(2) == 0;
-        let [strays, blinks] = [[0.0, 0.1, 0.8], [0.0, 0.0, 0.15]].map(|it| it[self.weather.random_range(0..3)]);
+        let [strays, blinks, rotations] =
+            [[0.0, 0.1, 0.8], [0.0, 0.0, 0.15], [0.0, 0.0, 0.1]].map(|it| it[self.weather.random_range(0..3)]);
         for _ in 0..4 + self.draw(28) {
             if self.weather.random_bool(strays) {
                 self.at_desk(Desk::read_astray);
+            }
+            if self.weather.random_bool(rotations) {
+                self.rotate().await?;
             }
             if self.weather.random_bool(blinks) {
                 self.set_blind(!self.scene.is_blind.get());
@@ -223,6 +227,14 @@ impl<'a> Day<'a> {
         if self.draw(2) == 0 {
             self.at_desk(|desk| desk.append(&name));
         }
+        self.settle().await.map(drop)
+    }
+
+    async fn rotate(&mut self) -> Result<(), String> {
+        self.at_desk(Desk::finish_save);
+        self.settle().await?;
+        let way = self.weather.random();
+        self.at_desk(|desk| desk.rotate(&desk.names[0].clone(), way));
         self.settle().await.map(drop)
     }
 

@@ -225,6 +225,25 @@ impl Desk {
         self.add_line(&file, "the logger writes");
     }
 
+    /// As `logrotate` does it, with or without `copytruncate`, `create` and `compress`.
+    pub fn rotate(&mut self, name: &str, [copies, creates, packs]: [bool; 3]) {
+        let Some(text) = self.read(name).filter(|it| !is_cut(it)) else { return };
+        self.story.push(format!("{name} is rotated: copied {copies}, made anew {creates}, packed {packs}"));
+        let (log, old) = (self.folder.join(name), self.folder.join(format!("{name}.{}", self.story.len())));
+        self.judge.rotated(&text);
+        self.judge.has_unseen_loads = true;
+        if copies { fs::copy(&log, &old).map(drop) } else { fs::rename(&log, &old) }.unwrap();
+        self.logger.take_if(|_| !copies);
+        if copies || creates {
+            write_and_close(&log, "");
+        }
+        if packs {
+            self.judge.awaited.retain(|line| count(&text, line) == 0);
+            fs::write(old.with_added_extension("zst"), zstd::encode_all(text.as_bytes(), 0).unwrap()).unwrap();
+            fs::remove_file(old).unwrap();
+        }
+    }
+
     fn check_out(&mut self) {
         let Some((name, text)) = self.commit.clone() else { return };
         self.story.push(format!("git checks {name} out: {text:?}"));

@@ -62,7 +62,11 @@ fn stretches(old: &str, new: &str) -> Vec<(Vec<String>, Vec<String>)> {
 impl Shown {
     /// How many copies of a line the sides of conflicts have.
     fn offered(&self, line: &str) -> usize {
-        self.conflicts.iter().filter_map(|it| it.sides.iter().map(|side| count(&side.text, line)).max()).sum()
+        // A side may begin in mid-line.
+        let copies = |side: &str| {
+            if line.is_empty() { count(&side.replace('…', ""), line) } else { side.matches(line).count() }
+        };
+        self.conflicts.iter().filter_map(|it| it.sides.iter().map(|side| copies(&side.text)).max()).sum()
     }
 
     /// How many copies of a line are in a conflict.
@@ -104,6 +108,11 @@ impl Judge {
     pub fn typed(&mut self, line: &str) {
         self.typed.insert(line.into());
         *self.added.entry(line.into()).or_default() += 1;
+    }
+
+    /// Another file has this `text` now.
+    pub fn rotated(&mut self, text: &str) {
+        text.lines().for_each(|line| *self.deleted.entry(line.into()).or_default() += 1);
     }
 
     pub fn editor_saved(&mut self, old: &str, new: &str) {

@@ -62,21 +62,11 @@ async fn days_that_once_went_wrong_go_well() {
     for seed in [
         1010284, 1025381, 2000624, 2001238, 2007757, 2011626, 2015437, 3000433, 5001524, 5001680, 5008036, 5008570,
         5010271, 5010355, 5011197, 5011648, 5011952, 5014776, 5016868, 6006218, 6011598, 6021645, 6023368, 6024717,
-        6030578, 6033735, 7001680, 7009679, 7010290, 7012200, 7015367,
+        6030578, 6033735, 7001680, 7009679, 7010290, 7012200, 7015367, 8007267, 8008921, 8013692, 785829589,
     ] {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live().await, Ok(()), "seed {seed}:\n{}", day.story());
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "these days went wrong")]
-async fn known_issue_a_save_that_was_never_imported_misleads_no_later_one() {
-    let ([ada], mut faults) = (fleet(["ada"], "-").await, Vec::new());
-    for seed in [8007267, 8008921, 8013692] {
-        faults.extend(Day::begin(&ada, seed).await.live().await.err());
-    }
-    assert!(faults.is_empty(), "these days went wrong: {faults:?}");
 }
 
 /// Nobody's buffer is ever stale here, so every conflict is needless.

@@ -210,10 +210,10 @@ impl Importer<'_> {
         let mut known = if base.is_mirrored { Known::Nothing } else { Known::Exported };
         let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
         let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
-            // A rotated log's entries may recur.
+            // A rotated log may begin with its heading again.
             Some(added) if base.text.is_empty() => {
-                versions.was_emptied_here() && (save.is_unfinished || !versions.has_lost_most_of(added))
-                    || save.is_unfinished && !versions.has_lost_any_of(added)
+                let rows = added.split_once('\n').map_or("", |it| it.1);
+                save.is_unfinished && !versions.has_lost_any_of(if versions.was_emptied_here() { rows } else { added })
             }
             Some(_) if save.is_appended => true,
             Some(added) => {

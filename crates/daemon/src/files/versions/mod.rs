@@ -136,13 +136,6 @@ impl Versions {
         self.saves.last() == Some(&self.last)
     }
 
-    /// Whether `text` has most of the different lines that the last save deleted, as an editor's buffer would.
-    pub fn has_lost_most_of(&self, text: &str) -> bool {
-        let lines = HashSet::<_>::from_iter(hashes(&Lines::of([text])[0]));
-        let lost = HashSet::from_iter(self.entries.iter().filter(|it| it.died == Some(self.last)).map(|it| it.hash));
-        2 * lines.intersection(&lost).count() > lost.len()
-    }
-
     /// Whether an earlier version had a line of this `text`, which has gone since.
     pub fn has_lost_any_of(&self, text: &str) -> bool {
         let lines = HashSet::<_>::from_iter(hashes(&Lines::of([text])[0]));

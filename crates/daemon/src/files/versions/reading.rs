@@ -193,12 +193,13 @@ impl Versions {
         now.iter().for_each(|&hash| *surplus.entry(hash).or_default() -= 1);
         surplus.remove(&hash(&Line { words: "", end: "" }));
         let may_be_stale = |it: &&Entry| {
-            let is_back = known == Known::Nothing && it.is_deleted && surplus.get(&it.hash) > Some(&0);
+            let is_back = known != Known::Exported && it.is_deleted && surplus.get(&it.hash) > Some(&0);
             is_back && it.died.is_some_and(|died| versions.loads.among(oldest.max(it.born)..died).is_some())
         };
         let marked = Vec::from_iter(versions.entries.iter().filter(may_be_stale).map(|it| it.hash));
         deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
-        versions.add_save(&loaded, &new, may_be_several);
+        // A rotation comes from no buffer, so it must use no load up.
+        versions.add_save(&loaded, &new, may_be_several || known == Known::Rotated);
         let (text, origins) = joined(&lines, (&old, base.1), &new);
         let doubts = Doubts {
             anywhere: overruled.iter().map(hash).chain(marked).collect(),

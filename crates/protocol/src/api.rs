@@ -9,11 +9,12 @@
 mod filing;
 mod forks;
 mod revoked;
+mod saved;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
-pub(crate) use forks::OneAuthor;
 pub use forks::{AbandonedCopy, Brought};
 pub use revoked::RevokedEdits;
+pub(crate) use saved::{Filed, Mark, SavedChanges, SavedEdit, SavedInsert};
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};

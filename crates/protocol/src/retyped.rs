@@ -8,7 +8,12 @@
 //! set SET STREAM COUNTER LENGTH            a part of a set of old ids, which many documents may share
 //! done DOCUMENT SET                        none of that set is to be typed in the document with this hash
 //! void DOCUMENT SET                        and whichever of that set arrives there by syncing is to be deleted
+//! held DOCUMENT SET                        that set is left for a person to compare, so nobody is to wait for it
 //! ```
+
+mod typist;
+
+pub use typist::{Typist, slice};
 
 use crate::api::{AbandonedCopy, Rejection};
 use crate::change::DocId;
@@ -33,6 +38,7 @@ pub struct Retyped {
     arrivals: BTreeMap<Id, Span>,
     sets: BTreeMap<u64, Vec<Span>>,
     done: Vec<u64>,
+    held: Vec<u64>,
     /// Of all documents, each with a set.
     void: Vec<(u64, u64)>,
     unsaved: Vec<String>,
@@ -46,7 +52,8 @@ impl Retyped {
     /// `notes` is the hidden document.
     pub fn read(env: &mut Env, documents: &mut Documents, notes: DocId, identity: &str) -> Result<Retyped, Rejection> {
         let (doc_hash, (arrivals, sets, done, unsaved)) = (hash_of(identity.as_bytes()), Default::default());
-        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, void: Vec::new(), unsaved };
+        let mut retyped =
+            Retyped { notes, doc_hash, arrivals, sets, done, held: Vec::new(), void: Vec::new(), unsaved };
         hidden::lines(env, documents, notes)?.iter().for_each(|line| _ = retyped.take_in(&line.text));
         Ok(retyped)
     }
@@ -61,6 +68,7 @@ impl Retyped {
                 self.sets.entry(set).or_default().push(span(stream, counter, len)?)
             }
             ("done ", &[doc, set]) if doc == self.doc_hash => self.done.push(set),
+            ("held ", &[doc, set]) if doc == self.doc_hash => self.held.push(set),
             ("void ", &[doc, set]) => self.void.push((doc, set)),
             _ => {}
         }
@@ -126,6 +134,19 @@ impl Retyped {
         }
         let set = self.note_set(ids);
         self.add(format!("done {} {set}", self.doc_hash));
+    }
+
+    /// The old ids that were not typed because of a doubt. Some may have come since.
+    pub fn held(&self) -> Version {
+        Vec::from_iter(self.held.iter().filter_map(|set| self.sets.get(set)).flatten().copied()).into()
+    }
+
+    pub fn note_held(&mut self, ids: &Version) {
+        let new = ids.without(&self.held());
+        if !new.is_empty() {
+            let set = self.note_set(&new);
+            self.add(format!("held {} {set}", self.doc_hash));
+        }
     }
 
     /// The fleet lacks these ids, and none of them is to stand in the document if it comes.

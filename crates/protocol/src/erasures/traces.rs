@@ -4,7 +4,7 @@
 //! for what the ships have brought home meanwhile.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, Reorderings, Visible, with_visible};
+use crate::documents::{Documents, OwnChanges, Reorderings, Visible, with_visible};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::names::rescue::Rescuer;
@@ -106,6 +106,7 @@ impl Traces {
         let judged = BTreeSet::from_iter(self.quoted.extract_if(.., is_judged));
         if !judged.is_empty()
             && (reports.forget_all_text(env, documents, &judged)
+                | OwnChanges::forget(&mut env.store, |of| judged.contains(of))
                 | reports.forget_dropped(&mut env.store, |of| judged.contains(of))
                 | Reorderings::forget_excerpts(&mut env.store, |of, _| judged.contains(of)))
         {
@@ -142,6 +143,7 @@ impl Traces {
         let (is_first, cut) = (cut.is_none(), cut.unwrap_or(work.cut));
         let (Editor { env, documents, .. }, predates) = (&mut *editor, |seen| seen < cut);
         reports.forget_deleted_text(env, documents, doc);
+        OwnChanges::forget(&mut env.store, |of| *of == **documents.identity(doc));
         reports.forget_dropped(&mut env.store, |of| *of == **documents.identity(doc));
         forget_deleted_excerpts(env, documents, doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);

@@ -9,7 +9,7 @@ use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
-use crate::documents::{Documents, Fetch, Loading, check_base, check_segment, folders};
+use crate::documents::{Documents, Fetch, Loading, OwnChanges, check_base, check_segment, folders};
 use crate::env::Env;
 use crate::erasures::Eraser;
 use crate::identity::PeerId;
@@ -62,6 +62,7 @@ impl Replica {
             }
         }
         DroppedList::mend(&mut env.store);
+        OwnChanges::mend(&mut env.store);
         let (seals, names, sweeper, eraser) = Default::default();
         Replica {
             cleanup: Cleanup::new(env.now, &documents),

@@ -83,10 +83,12 @@ impl Intake {
     }
 
     /// Fails if too much has gathered behind a fetch. The next link goes on with that.
+    /// The largest message does not count: an old fleet's ledger can exceed the limit by itself, on every link.
     pub fn push_message(&mut self, channel: Channel, bytes: Vec<u8>) -> Result<(), Garbage> {
         self.unheard_bytes += bytes.len();
         self.unheard.push_back((channel, bytes));
-        if self.fetch.is_some() && self.unheard_bytes > MAX_UNHEARD_BYTES { Err(Garbage) } else { Ok(()) }
+        let others_fit = |(_, message): &(_, Vec<u8>)| self.unheard_bytes - message.len() <= MAX_UNHEARD_BYTES;
+        if self.fetch.is_none() || self.unheard.iter().any(others_fit) { Ok(()) } else { Err(Garbage) }
     }
 
     pub fn can_resume(&self) -> bool {

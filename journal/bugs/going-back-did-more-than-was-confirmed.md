@@ -10,3 +10,5 @@
 **Cause.** The second request planned anew, and the confirming button was the form's default.
 
 **Fix.** Each previewed change has an id, and no other is made. The button inherits neither the focus nor Enter. A restore in the trash is refused, and replies give the present names.
+
+The test of typing in an emptied document also passes at 1018d544, so that part of the fix is unproven.

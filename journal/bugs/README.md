@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-672 mended, 56 partly mended, 40 open, and 10 that no program can mend.
+671 mended, 56 partly mended, 40 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -449,7 +449,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Space deleted a search hit for everyone](space-deleted-a-search-hit.md) | wrong | mended | `no key replaces a search hit: Space scrolls, until %s begins editing` |
 | [Space typed into a document after a key had scrolled a search hit](space-typed-into-a-search-hit.md) | wrong | mended | `Space types nothing after %s has scrolled a search hit` |
 | [A volume that turned read-only at a failed sync could show the commit that had failed](stand-in-shows-a-commit-that-failed.md) | wrong | mended | `a_stand_in_shows_no_commit_that_could_be_neither_synced_nor_taken_back` |
-| [Status, Link and Fleet made false statements](status-and-fleet-made-false-statements.md) | wrong | mended | `a_base_with_every_voter_knows_that_its_edits_have_left_while_a_ship_is_away` |
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |

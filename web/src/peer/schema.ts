@@ -476,7 +476,6 @@ export interface Invite {
 
 export interface Invited {
   expires: number;
-  provisional: boolean;
   ticket: string;
 }
 
@@ -781,7 +780,6 @@ export interface Trashed {
 export interface Usage {
   budget: number | null;
   days: Period[];
-  in_use: boolean;
   metered: boolean;
   month: number;
   months: Period[];

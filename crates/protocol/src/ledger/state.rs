@@ -260,15 +260,9 @@ impl Ledger {
     ///
     /// A majority of the voters held each edit when it was cut, but those need not be the present ones.
     pub(crate) fn is_cut_beyond(&self, site: &str) -> bool {
+        let elsewhere = self.roster.members().filter(|member| member.profile.site != site && member.holds_all());
         let doubtful = self.head.cut_at_one_site.min(self.voters_index());
-        let needed = if site_with_majority(self) == Some(site) { self.news() } else { doubtful };
-        self.is_acknowledged_beyond(site, needed)
-    }
-
-    /// Whether a member with every folder, at another site than this, has acknowledged that checkpoint or a later one.
-    pub(crate) fn is_acknowledged_beyond(&self, site: &str, checkpoint: Index) -> bool {
-        let mut elsewhere = self.roster.members().filter(|member| member.profile.site != site && member.holds_all());
-        elsewhere.any(|member| self.row(member.id) >= checkpoint)
+        site_with_majority(self) != Some(site) && elsewhere.map(|member| self.row(member.id)).any(|row| row >= doubtful)
     }
 
     /// Every peer's row, by number.

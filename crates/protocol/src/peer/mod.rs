@@ -96,7 +96,6 @@ pub struct Peer {
     network: Network,
     links: Replication,
     filling: Filling,
-    departures: holders::Departures,
     submissions: Submissions,
     own_profile: OwnProfile,
     own_tickets: OwnTickets,

@@ -4,7 +4,7 @@
 use super::event::LinkId;
 use super::offer::FolderHashes;
 use super::overlay::{Advice, News, NewsHeard, NewsSent};
-use super::overload::Overload;
+use super::overload_count::Overload;
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::traffic::Traffic;

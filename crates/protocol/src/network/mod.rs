@@ -25,6 +25,7 @@ mod neighbours;
 mod offer;
 mod overlay;
 mod overload;
+mod overload_count;
 mod queued;
 mod routing;
 mod session;

@@ -7,9 +7,9 @@ use super::LinkId;
 use super::links::Link;
 use super::neighbours::Neighbours;
 use super::overlay::News;
+use super::overload_count::Overload;
 use crate::identity::PeerId;
 use crate::time::Time;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// While the word stands, it is repeated so that no link is quiet for so long.
@@ -19,14 +19,6 @@ const REPEAT_EVERY: Duration = Duration::from_secs(3);
 const RECOUNT_EVERY: Duration = Duration::from_secs(1);
 /// A peer that feeds so many other sites counts for all the members beneath it, since they fall behind with it.
 const SITES_OF_A_HUB: usize = 8;
-
-/// The members that are behind for want of processor time.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overload {
-    /// One whose processor is full, for `status` to name.
-    example: PeerId,
-    members: u16,
-}
 
 fn heard(now: Time, link: &Link) -> Option<Overload> {
     link.overloaded.filter(|_| link.peer.is_some() && now - link.session.heard_at() < LAPSES_IN + link.session.lag())

@@ -7,7 +7,7 @@
 use super::{Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
 use crate::network::offer::{CrewRank, Lineage, Tree};
-use crate::network::overload::Overload;
+use crate::network::overload_count::Overload;
 use crate::network::session::Session;
 use crate::time::Time;
 use serde::{Deserialize, Serialize};

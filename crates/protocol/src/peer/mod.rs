@@ -37,6 +37,7 @@ mod revoked;
 mod safekeeping;
 mod sleep;
 mod space;
+mod strain;
 mod submissions;
 mod submit;
 #[cfg(test)]
@@ -116,7 +117,7 @@ pub struct Peer {
     recent_reads: recent_reads::RecentReads,
     last_poll: LastPoll,
     links_deadline: Time,
-    strain: overload::Strain,
+    strain: strain::Strain,
     /// What waits for the disk.
     pub gate: Gate,
     observation_sink: Option<ObservationSink>,

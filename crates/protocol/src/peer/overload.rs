@@ -7,24 +7,6 @@ use crate::replication::review_arrears;
 use crate::time::Time;
 use std::time::Duration;
 
-/// For so long a peer must have been in arrears before it counts as overloaded. A burst of work, such as adopting a failed
-/// hub's children, ends sooner by itself, and to slow authors for it would only delay their edits further.
-const PATIENCE: Duration = Duration::from_secs(15);
-/// Arrears are forgotten so many times as slowly as they grow, so that an overload which returns is known at once.
-const FORGETTING: u32 = 8;
-
-/// For how long this peer has lately been behind with its processor full.
-#[derive(Default)]
-pub(super) struct Strain(Duration);
-
-impl Strain {
-    /// Ends a `period`, and returns whether the peer is overloaded.
-    fn review(&mut self, period: Duration, is_in_arrears: bool) -> bool {
-        self.0 = if is_in_arrears { PATIENCE.min(self.0 + period) } else { self.0.saturating_sub(period / FORGETTING) };
-        self.0 == PATIENCE
-    }
-}
-
 /// What a driver paces its clients' edits by.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FleetLoad {
@@ -40,23 +22,4 @@ pub fn review_load(peer: &mut Peer, now: Time, period: Duration, was_saturated: 
         peer.links.iter_mut().fold(false, |any, link| any | review_arrears(link, &peer.network, period, was_saturated));
     let overloaded = share_overload(&mut peer.network, now, peer.strain.review(period, is_in_arrears));
     FleetLoad { overloaded, members: peer.network.contact().len() }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_burst_of_work_is_no_overload_and_a_lasting_one_is_soon_known_again() {
-        let mut strain = Strain::default();
-        let mut seconds_overloaded = |seconds, is_in_arrears| {
-            (0..seconds).filter(|_| strain.review(Duration::from_secs(1), is_in_arrears)).count()
-        };
-        for _ in 0..10 {
-            assert_eq!(seconds_overloaded(12, true) + seconds_overloaded(120, false), 0);
-        }
-        assert!(seconds_overloaded(60, true) >= 40);
-        assert_eq!(seconds_overloaded(16, false), 0);
-        assert!(seconds_overloaded(3, true) > 0);
-    }
 }

@@ -122,6 +122,7 @@ test-simulated: programs
 
 test-processes: programs
 	@rigs/install-if-missing vim vim --version
+	@rigs/install-if-missing logrotate /usr/sbin/logrotate --version
 	$(TIMED) cargo test --workspace --locked --test processes --config 'target."cfg(unix)".runner=["$(CURDIR)/rigs/each-alone"]'
 
 test-python: programs $(PYTHON)/installed

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-671 mended, 56 partly mended, 40 open, and 10 that no program can mend.
+673 mended, 56 partly mended, 40 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -171,6 +171,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A replaced line came back if the other side added its replacement beside it](import-typed-a-replaced-line-again.md) | lost | mended | `a_line_that_one_side_has_replaced_stays_gone_if_the_other_adds_its_replacement_too` |
 | [A link in a mirrored file's place replaced its document](link-in-a-files-place.md) | lost | mended | `a_link_in_a_files_place_is_named_and_not_read` |
 | [A listener that edited or threw made a bound editor lose typing, while it said saved](listeners-put-a-bound-editor-out-of-step.md) | lost | mended | `a bound editor goes on saving after an onUnsaved that %s` |
+| [`mirror` assumed too much of inotify, leases and renames](mirror-assumed-too-much-of-the-system.md) | lost | mended | `without_inotify_a_line_that_follows_a_save_stays` |
 | [Under `mirror`, a stale save deleted a colleague's lines](mirror-guessed-what-an-editor-had.md) | lost | mended | `no_line_of_a_colleagues_shows_that_an_editor_had_their_others` |
 | [A leader that had joined again without a document pieced it together from a base that was too old](old-base-passed-for-a-missing-one.md) | lost | mended | `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` |
 | [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | mended | `copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
@@ -429,6 +430,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
 | [The rows of a rotated log came back into the new file](rotated-log-came-back.md) | wrong | mended | `a_rotated_log_begins_anew` |
+| [A rotated log got its old lines back, or stopped crossing](rotated-logs-came-back.md) | wrong | mended | `a_log_has_only_its_new_rows_after_each_kind_of_rotation` |
 | [Importing a salvage published documents again that had been deleted or renamed](salvage-brought-back-deleted-documents.md) | wrong | mended | `a_salvage_brings_back_no_document_that_was_deleted_or_renamed` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |

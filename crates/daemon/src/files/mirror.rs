@@ -8,6 +8,7 @@ use super::decoding::Decoding;
 use super::export::{Exporter, Purpose};
 use super::import::{Destination, Importer, Options, Source, Walk};
 use super::names::document_of;
+use super::rotation::begin_anew_if_moved;
 use super::saved::{Save, end_of_whole_lines};
 use super::stamp::{PAUSE, Stamp};
 use super::writes::{Stage, Writes};
@@ -161,7 +162,12 @@ impl Watch {
         let bases = Bases::open_to_read(&self.root)?;
         self.announcement = bases.announce_a_mirror().ok();
         bases.bring_back_kept_files();
-        let walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
+        let mut walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
+        let gone = self.files.iter().filter(|(path, it)| it.stamp.is_some() && walk.files.binary_search(path).is_err());
+        // One that cannot be begun is put back.
+        if gone.filter(|(path, _)| begin_anew_if_moved(&bases, &walk, path).unwrap_or(false)).count() > 0 {
+            walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
+        }
         let notes = HashSet::from_iter(walk.notes());
         notes.difference(&self.notes).for_each(|note| tell(note));
         self.notes = notes;

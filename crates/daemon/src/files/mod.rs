@@ -19,6 +19,7 @@ mod mirror;
 mod names;
 mod origins;
 pub mod probe;
+mod rotation;
 mod saved;
 mod stamp;
 mod versions;

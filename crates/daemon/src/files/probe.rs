@@ -7,6 +7,14 @@ use std::rc::Rc;
 pub trait Probe {
     /// An error takes the place of the change.
     fn before_change(&self) -> io::Result<()>;
+    /// An error takes the place of a watch on a folder.
+    fn before_watch(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// NFS cannot.
+    fn can_swap(&self) -> bool {
+        true
+    }
     /// Gets what would go to standard error.
     fn hear(&self, line: &str);
 }
@@ -27,4 +35,10 @@ pub(super) fn attached() -> Option<Rc<dyn Probe>> {
 pub(super) fn change<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     attached().map_or(Ok(()), |probe| probe.before_change())?;
     call()
+}
+
+/// The same for a call that swaps two files. The inner error is its own.
+pub(super) fn swap(call: impl FnOnce() -> io::Result<()>) -> io::Result<io::Result<()>> {
+    let can_swap = attached().is_none_or(|probe| probe.can_swap());
+    change(|| Ok(if can_swap { call() } else { Err(io::ErrorKind::Unsupported.into()) }))
 }

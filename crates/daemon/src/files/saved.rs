@@ -111,11 +111,15 @@ pub fn require_whole([base, at_stake]: [&str; 2], file: &str, save: &Save) -> Re
     let is_shorter = lacked > added || lacked > 0 && new.is_open() && (is_in_an_old_line || !base.is_open());
     // As when a logger begins a file whose document a colleague has begun too.
     let is_begun_anew = deleted == 0 && added == new.count() && !new.closed().is_empty();
+    // The piece of a line that is left may equal a later one.
+    let rest = base.text.strip_prefix(file).filter(|rest| new.is_open() && !rest.starts_with(['\r', '\n']));
+    let is_cut = rest.is_some_and(|rest| rest.lines().filter(|it| !it.trim().is_empty()).count() > 2);
     if is_shorter && save.is_unfinished && !is_begun_anew {
         bail!("it ends at line {}, and a program is still writing to it", new.count());
     } else if is_blank(file) && !is_blank(base.text) {
         bail!("it is empty, as after a save on a full disk");
-    } else if is_shorter && ends_a_block || is_in_an_old_line && lacked > 1 || is_in_a_new_line && deleted > 1 {
+    } else if is_cut || is_shorter && ends_a_block || is_in_an_old_line && lacked > 1 || is_in_a_new_line && deleted > 1
+    {
         bail!("it breaks off at line {}, as after a save on a full disk", new.count());
     }
     Ok(())
@@ -164,6 +168,11 @@ mod tests {
         let line_end = file.find("\nStep 90:").unwrap();
         assert!([line_end, line_end + 1, file.len() - 3].iter().all(|&bytes| is_accepted(&base, &file[..bytes])));
         assert!(is_accepted(&base, "All new") && is_accepted("a\nb\nc", "a\nz"));
+    }
+
+    #[test]
+    fn so_is_one_whose_last_piece_equals_a_later_line() {
+        assert!(!is_accepted("Jobs\nDig snow\nCook\nWash\nDig\n", "Jobs\nDig"));
     }
 
     #[test]

@@ -19,6 +19,6 @@ impl Stamp {
     /// None if there is no such file.
     pub fn of(root: &Dir, file: &Path) -> Option<Stamp> {
         let it = root.symlink_metadata(file).ok().filter(|it| it.is_file())?;
-        Some(Stamp { bytes: it.len(), mark: save_mark(&it) })
+        Some(Stamp { bytes: it.len(), mark: save_mark(root, file, &it) })
     }
 }

@@ -2,17 +2,20 @@
 //! followed the save before `mirror` came to read it, and the first editor has then never had their lines.
 
 use super::bases::is_a_draft;
+use super::{probe, warn};
 use crate::platform::{Notice, Notices};
 use cap_std::fs::Dir;
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::path::{Path, PathBuf};
 
-/// Where the system announces no writes, all changes count as one save.
 pub struct Writes {
     notices: Option<Notices>,
     /// Those that have been written to since they were last imported.
     files: HashMap<PathBuf, Stage>,
     has_missed_some: bool,
+    /// The folders that had no watch at the last look.
+    unwatched: HashSet<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -22,29 +25,54 @@ pub enum Stage {
     /// In a folder that was made since the look before. A line may have been appended in that moment.
     Found,
     WrittenAgain,
-    /// No mirror was running, or too much has happened at once.
+    /// No mirror was running, too much has happened at once, or the system announces nothing.
     Unknown,
 }
 
 impl Writes {
     pub fn new() -> Writes {
-        Writes { notices: Notices::open(), files: HashMap::new(), has_missed_some: true }
+        Writes { notices: None, files: HashMap::new(), has_missed_some: true, unwatched: HashSet::new() }
     }
 
     /// For each look, with the `folders` and the sorted `files` that it has found.
     pub fn follow(&mut self, root: &Dir, folders: &[PathBuf], files: &[PathBuf]) {
         self.files.retain(|file, _| files.binary_search(file).is_ok());
-        let notices = self.notices.as_mut().map(|notices| {
-            let new =
-                HashSet::<&Path>::from_iter(folders.iter().map(PathBuf::as_path).filter(|it| notices.watch(root, it)));
-            let found = files.iter().filter(|file| file.parent().is_some_and(|folder| new.contains(folder)));
-            self.files.extend(found.map(|file| (file.clone(), Stage::Found)));
-            notices.take()
-        });
-        notices.into_iter().flatten().for_each(|notice| self.hear(notice));
-        if std::mem::take(&mut self.has_missed_some) {
-            self.files.extend(files.iter().map(|file| (file.clone(), Stage::Unknown)));
+        let (were_unwatched, mut new) = (std::mem::take(&mut self.unwatched), HashSet::new());
+        for folder in folders {
+            match self.watch(root, folder) {
+                Ok(is_new) => new.extend(is_new.then(|| folder.clone())),
+                Err(error) => {
+                    let is_a_limit = !matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::NotFound);
+                    if is_a_limit && were_unwatched.is_empty() && self.unwatched.is_empty() {
+                        warn(&format!(
+                            "cannot watch who reads and writes these files, so more saves will make a conflict: {error}; \
+                             raise fs.inotify.max_user_instances and fs.inotify.max_user_watches"
+                        ));
+                    }
+                    self.unwatched.insert(folder.clone());
+                }
+            }
         }
+        let inside = |folders: &HashSet<PathBuf>, file: &Path| file.parent().is_some_and(|it| folders.contains(it));
+        self.files.extend(files.iter().filter(|file| inside(&new, file)).map(|file| (file.clone(), Stage::Found)));
+        for notice in self.notices.as_mut().map(Notices::take).unwrap_or_default() {
+            self.hear(notice);
+        }
+        let has_missed_some = std::mem::take(&mut self.has_missed_some);
+        for file in files {
+            if has_missed_some || inside(&were_unwatched, file) || inside(&self.unwatched, file) {
+                self.files.insert(file.clone(), Stage::Unknown);
+            }
+        }
+    }
+
+    fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
+        probe::attached().map_or(Ok(()), |probe| probe.before_watch()).inspect_err(|_| self.notices = None)?;
+        match &mut self.notices {
+            Some(notices) => notices,
+            none => none.insert(Notices::open()?),
+        }
+        .watch(root, folder)
     }
 
     fn hear(&mut self, notice: Notice) {

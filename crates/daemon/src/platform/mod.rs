@@ -40,14 +40,6 @@ fn chosen_editor() -> Option<String> {
     ["VISUAL", "EDITOR"].into_iter().filter_map(|name| std::env::var(name).ok()).find(|it| !it.is_empty())
 }
 
-/// For a file system that cannot look and rename in one step.
-fn rename_if_free(root: &cap_std::fs::Dir, from: &std::path::Path, to: &std::path::Path) -> std::io::Result<()> {
-    match root.symlink_metadata(to) {
-        Ok(_) => Err(std::io::ErrorKind::AlreadyExists.into()),
-        Err(_) => root.rename(from, root, to),
-    }
-}
-
 /// Some network shares and FUSE mounts cannot sync a folder. Nothing more can be done there, so that is no failure.
 fn unless_unsupported(synced: std::io::Result<()>) -> std::io::Result<()> {
     use std::io::ErrorKind::{InvalidInput, Unsupported};

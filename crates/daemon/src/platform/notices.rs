@@ -1,53 +1,113 @@
 //! The writes to a folder's files, as Linux announces them.
 
 use super::Notice;
+use super::writers::is_on_a_network;
 use cap_std::fs::Dir;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
+use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::rc::{Rc, Weak};
 
-pub struct Notices {
-    queue: OwnedFd,
+pub struct Notices(Rc<RefCell<Queue>>);
+
+struct Queue {
+    inotify: OwnedFd,
     folders: HashMap<i32, PathBuf>,
+    /// Fetched from the kernel, and not taken yet.
+    backlog: Vec<Notice>,
+    /// Written to, and not closed since.
+    open: HashSet<PathBuf>,
+}
+
+thread_local! {
+    /// Those of the mirror that runs on this thread.
+    static CURRENT: RefCell<Weak<RefCell<Queue>>> = const { RefCell::new(Weak::new()) };
 }
 
 impl Notices {
-    /// None if the system has no more queues to give.
-    pub fn open() -> Option<Notices> {
-        let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
-        Some(Notices { queue, folders: HashMap::new() })
+    /// Fails if the system has no more queues to give.
+    pub fn open() -> io::Result<Notices> {
+        let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        let (folders, backlog, open) = Default::default();
+        let queue = Rc::new(RefCell::new(Queue { inotify, folders, backlog, open }));
+        CURRENT.set(Rc::downgrade(&queue));
+        Ok(Notices(queue))
     }
 
-    /// The files right inside `folder`, if the system has a watch to spare. Returns whether that is new.
-    pub fn watch(&mut self, root: &Dir, folder: &Path) -> bool {
+    /// The files right inside `folder`. Returns whether that is new. Fails if the system has no watch to spare.
+    pub fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
         let path = Path::new("/proc/self/fd").join(root.as_raw_fd().to_string()).join(folder);
-        let kinds = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVE | WatchFlags::DONT_FOLLOW;
-        inotify::add_watch(&self.queue, path, kinds)
-            .is_ok_and(|watch| self.folders.insert(watch, folder.into()).is_none())
+        if is_on_a_network(&rustix::fs::statfs(&path)?) {
+            // What other machines do there is not announced.
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let kinds = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVE;
+        let mut queue = self.0.borrow_mut();
+        let watch = inotify::add_watch(&queue.inotify, path, kinds | WatchFlags::DONT_FOLLOW)?;
+        Ok(queue.folders.insert(watch, folder.into()).is_none_or(|old| old != folder))
     }
 
     /// All since the last call, in order.
     pub fn take(&mut self) -> Vec<Notice> {
+        let mut queue = self.0.borrow_mut();
+        queue.fetch();
+        std::mem::take(&mut queue.backlog)
+    }
+}
+
+/// Whether a write to `file` has been announced, and no close since.
+pub(super) fn is_left_open(file: &Path) -> bool {
+    CURRENT.with_borrow(Weak::upgrade).is_some_and(|queue| {
+        let mut queue = queue.borrow_mut();
+        queue.fetch();
+        queue.open.contains(file)
+    })
+}
+
+impl Queue {
+    fn fetch(&mut self) {
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let (mut events, mut all, mut left) = (inotify::Reader::new(&self.queue, &mut buffer), Vec::new(), None);
+        let (mut events, mut left, mut displaced) = (inotify::Reader::new(&self.inotify, &mut buffer), None, None);
         while let Ok(event) = events.next() {
             let (kind, name) = (event.events(), event.file_name().map(|name| OsStr::from_bytes(name.to_bytes())));
-            match self.folders.get(&event.wd()).zip(name).map(|(folder, name)| folder.join(name)) {
-                Some(file) if kind.contains(ReadFlags::MODIFY) => all.push(Notice::Written(file)),
-                Some(file) if kind.contains(ReadFlags::CLOSE_WRITE) => all.push(Notice::Closed(file)),
-                Some(file) if kind.contains(ReadFlags::MOVED_FROM) => left = Some((event.cookie(), file)),
-                Some(to) => {
-                    all.push(Notice::Moved { from: left.take().filter(|it| it.0 == event.cookie()).map(|it| it.1), to })
+            let Some(file) = self.folders.get(&event.wd()).zip(name).map(|(folder, name)| folder.join(name)) else {
+                if kind.contains(ReadFlags::QUEUE_OVERFLOW) {
+                    self.open.clear();
+                    self.backlog.push(Notice::SomeAreLost);
+                } else if kind.contains(ReadFlags::IGNORED) {
+                    self.folders.remove(&event.wd());
                 }
-                None if kind.contains(ReadFlags::QUEUE_OVERFLOW) => all.push(Notice::SomeAreLost),
-                None if kind.contains(ReadFlags::IGNORED) => drop(self.folders.remove(&event.wd())),
-                None => {}
+                continue;
+            };
+            match kind {
+                ReadFlags::MODIFY => {
+                    self.open.insert(file.clone());
+                    self.backlog.push(Notice::Written(file));
+                }
+                ReadFlags::CLOSE_WRITE => {
+                    self.open.remove(&file);
+                    self.backlog.push(Notice::Closed(file));
+                }
+                ReadFlags::MOVED_FROM => {
+                    // A swap is announced as two moves, of which the second is of the file that the first has displaced.
+                    let is_open = self.open.remove(&file) | (displaced.take().as_ref() == Some(&file));
+                    left = Some((event.cookie(), file, is_open));
+                }
+                ReadFlags::MOVED_TO => {
+                    let (from, is_open) =
+                        left.take().filter(|it| it.0 == event.cookie()).map(|it| (it.1, it.2)).unzip();
+                    displaced = self.open.take(&file);
+                    self.open.extend((is_open == Some(true)).then(|| file.clone()));
+                    self.backlog.push(Notice::Moved { from, to: file });
+                }
+                _ => {}
             }
         }
-        all
     }
 }

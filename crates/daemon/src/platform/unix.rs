@@ -103,7 +103,7 @@ pub fn file_number(root: &Dir, file: &Path) -> Option<u64> {
 }
 
 /// Changes with every save, whether that is by truncation or by rename.
-pub fn save_mark(file: &Metadata) -> [i64; 3] {
+pub fn save_mark(_: &Dir, _: &Path, file: &Metadata) -> [i64; 3] {
     [file.ino() as i64, file.ctime(), file.ctime_nsec()]
 }
 
@@ -137,7 +137,12 @@ pub fn exchange(root: &Dir, file: &Path, other: &Path) -> io::Result<()> {
 
 /// Fails if `to` is taken.
 pub fn rename_to_new(root: &Dir, from: &Path, to: &Path) -> io::Result<()> {
-    rename_with(root, from, to, RenameFlags::NOREPLACE).or_else(|_| super::rename_if_free(root, from, to))
+    rename_with(root, from, to, RenameFlags::NOREPLACE).or_else(|_| match root.hard_link(from, root, to) {
+        // As on NFS, where only a link fails if its name is taken.
+        Ok(()) => root.remove_file(from),
+        Err(_) if root.symlink_metadata(to).is_ok() => Err(io::ErrorKind::AlreadyExists.into()),
+        Err(_) => root.rename(from, root, to),
+    })
 }
 
 fn rename_with(root: &Dir, from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
@@ -150,9 +155,32 @@ pub fn has_other_names(file: &Metadata) -> bool {
     file.nlink() > 1
 }
 
-/// Gives `file` the mode of the `old`, and its group and owner as far as this user may.
-pub fn make_like(file: &cap_std::fs::File, old: &Metadata) -> io::Result<()> {
-    let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(old.uid()), Some(old.gid()))
-        .or_else(|_| std::os::unix::fs::fchown(file, None, Some(old.gid())));
-    file.set_permissions(old.permissions())
+/// Gives `file` the mode and the access list of the `old`, and its group, owner and other attributes as far as this user may.
+pub fn make_like(file: &cap_std::fs::File, root: &Dir, old: &Path) -> io::Result<()> {
+    let it = root.metadata(old)?;
+    let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(it.uid()), Some(it.gid()))
+        .or_else(|_| std::os::unix::fs::fchown(file, None, Some(it.gid())));
+    if it.is_file() {
+        root.open(old).map_or(Ok(()), |old| copy_attributes(&old, file))?;
+    }
+    file.set_permissions(it.permissions())
+}
+
+fn copy_attributes(old: &cap_std::fs::File, new: &cap_std::fs::File) -> io::Result<()> {
+    use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
+    const ACCESS_LIST: &[u8] = b"system.posix_acl_access";
+    /// Of all names, and of one value, on Linux.
+    const MAX_BYTES: usize = 64 << 10;
+    let _unless_its_folder_gave_it_none = fremovexattr(new, ACCESS_LIST);
+    let (mut names, mut value) = (vec![0u8; MAX_BYTES], vec![0u8; MAX_BYTES]);
+    let len = flistxattr(old, &mut names[..]).unwrap_or(0);
+    for name in names[..len].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+        let copied = fgetxattr(old, name, &mut value[..])
+            .and_then(|len| fsetxattr(new, name, &value[..len], XattrFlags::empty()));
+        // Without the list, the mode would give its mask to the whole group.
+        if name == ACCESS_LIST {
+            copied?;
+        }
+    }
+    Ok(())
 }

@@ -38,11 +38,11 @@ impl Tripwire {
 pub enum Notices {}
 
 impl Notices {
-    pub fn open() -> Option<Notices> {
-        None
+    pub fn open() -> std::io::Result<Notices> {
+        Err(std::io::ErrorKind::Unsupported.into())
     }
 
-    pub fn watch(&mut self, _: &Dir, _: &Path) -> bool {
+    pub fn watch(&mut self, _: &Dir, _: &Path) -> std::io::Result<bool> {
         match *self {}
     }
 

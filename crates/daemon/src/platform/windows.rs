@@ -3,16 +3,21 @@
 use crate::cli::service::Manager;
 use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
 use driftline_node::Folder;
+use driftline_node::platform::change_time;
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
+use std::os::windows::ffi::OsStrExt;
 use std::os::windows::io::AsRawHandle;
 use std::os::windows::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close, ctrl_shutdown};
 use windows_sys::Win32::Foundation::{HANDLE_FLAG_INHERIT, SetHandleInformation};
-use windows_sys::Win32::Storage::FileSystem::FILE_FLAG_BACKUP_SEMANTICS;
+use windows_sys::Win32::Security::{DACL_SECURITY_INFORMATION, GetFileSecurityW, SetFileSecurityW};
+use windows_sys::Win32::Storage::FileSystem::{
+    FILE_FLAG_BACKUP_SEMANTICS, FILE_READ_ATTRIBUTES, GetFinalPathNameByHandleW, MoveFileExW,
+};
 use windows_sys::Win32::System::Threading::{CREATE_NEW_PROCESS_GROUP, CREATE_NO_WINDOW};
 
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + use<>> {
@@ -97,8 +102,11 @@ pub fn file_number(root: &Dir, file: &Path) -> Option<u64> {
     root.symlink_metadata(file).ok().map(|_| hasher.finish())
 }
 
-pub fn save_mark(file: &Metadata) -> [i64; 3] {
-    [file.creation_time() as i64, file.last_write_time() as i64, 0]
+/// A tool can keep a file's size and its time of writing, but not its time of change.
+pub fn save_mark(root: &Dir, path: &Path, file: &Metadata) -> [i64; 3] {
+    let opened = root.open_with(path, OpenOptions::new().read(true).access_mode(FILE_READ_ATTRIBUTES));
+    let (seconds, nanoseconds) = opened.and_then(|it| change_time(&it.into_std())).unwrap_or_default();
+    [(file.creation_time() ^ file.last_write_time().rotate_left(32)) as i64, seconds, nanoseconds]
 }
 
 /// Files take after their folder, so all those of one export count as equally readable.
@@ -118,17 +126,42 @@ pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
     super::unless_unsupported(folder.sync_all())
 }
 
-/// In three steps, of which none leaves `other` without a file. It fails while an editor holds `other` open.
-pub fn exchange(root: &Dir, file: &Path, other: &Path) -> io::Result<()> {
-    let displaced = file.with_extension("displaced");
-    let _or_it_is_not_there = root.remove_file(&displaced);
-    root.hard_link(other, root, &displaced)?;
-    root.rename(file, root, other).inspect_err(|_| drop(root.remove_file(&displaced)))?;
-    root.rename(&displaced, root, file)
+/// Windows has no such call.
+pub fn exchange(_: &Dir, _: &Path, _: &Path) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
+#[allow(unsafe_code, reason = "the standard library lacks this call")]
 pub fn rename_to_new(root: &Dir, from: &Path, to: &Path) -> io::Result<()> {
-    super::rename_if_free(root, from, to)
+    let (from, to) = (full_name(root, from)?, full_name(root, to)?);
+    // SAFETY: both names end in a zero.
+    checked(unsafe { MoveFileExW(from.as_ptr(), to.as_ptr(), 0) })
+}
+
+/// As the system's calls take it. `file` need not exist.
+fn full_name(root: &Dir, file: &Path) -> io::Result<Vec<u16>> {
+    let mut name = name_of(&root.open_dir(Path::new(".").join(file.parent().unwrap_or(file)))?)?;
+    name.pop_if(|last| *last == u16::from(b'\\'));
+    name.push(b'\\'.into());
+    name.extend(file.file_name().unwrap_or_default().encode_wide().chain([0]));
+    Ok(name)
+}
+
+/// With no zero at its end.
+#[allow(unsafe_code, reason = "the standard library lacks this call")]
+fn name_of(file: &impl AsRawHandle) -> io::Result<Vec<u16>> {
+    /// No name is longer.
+    const MAX_UNITS: u32 = 1 << 15;
+    let mut name = vec![0; MAX_UNITS as usize];
+    // SAFETY: the handle is open, and the buffer is as long as is said.
+    let len = unsafe { GetFinalPathNameByHandleW(file.as_raw_handle(), name.as_mut_ptr(), MAX_UNITS, 0) };
+    checked(len as i32)?;
+    name.truncate(len as usize);
+    Ok(name)
+}
+
+fn checked(answer: i32) -> io::Result<()> {
+    if answer == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 /// The standard library does not tell.
@@ -140,6 +173,19 @@ pub fn create_private_folder(root: &Dir, folder: &Path) -> io::Result<()> {
     root.create_dir(folder)
 }
 
-pub fn make_like(file: &cap_std::fs::File, old: &Metadata) -> io::Result<()> {
-    file.set_permissions(old.permissions())
+#[allow(unsafe_code, reason = "the standard library lacks these calls")]
+pub fn make_like(file: &cap_std::fs::File, root: &Dir, old: &Path) -> io::Result<()> {
+    let (old_name, name) = (full_name(root, old)?, [name_of(file)?, vec![0]].concat());
+    // Words, for their alignment. No access list is longer than 64 KiB.
+    let (mut descriptor, mut needed) = (vec![0u64; 9 << 10], 0);
+    let (len, descriptor) = (size_of_val(&*descriptor) as u32, descriptor.as_mut_ptr().cast());
+    // SAFETY: both names end in a zero, and the buffer is as long as `len` says.
+    let copied = unsafe {
+        checked(GetFileSecurityW(old_name.as_ptr(), DACL_SECURITY_INFORMATION, descriptor, len, &raw mut needed))
+            .and_then(|()| checked(SetFileSecurityW(name.as_ptr(), DACL_SECURITY_INFORMATION, descriptor)))
+    };
+    // A share may let this user write files, and not their lists.
+    super::unless_unsupported(copied)
+        .or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Ok(()) } else { Err(it) })?;
+    file.set_permissions(root.metadata(old)?.permissions())
 }

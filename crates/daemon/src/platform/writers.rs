@@ -1,5 +1,6 @@
 //! What Linux tells of the other programs that write to a file.
 
+use super::notices::is_left_open;
 use cap_std::fs::{Dir, MetadataExt};
 use std::fs::File;
 use std::io;
@@ -7,14 +8,23 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-/// Whether any program has `file` open for writing. None if the system does not tell, as for another user's file.
-#[allow(unsafe_code, reason = "the standard library lacks these calls")]
+/// Whether any program has `file` open for writing. None if the system does not tell. Of another user's file it tells
+/// only that a write has not been followed by a close.
 pub fn has_writer(root: &Dir, file: &Path) -> Option<bool> {
+    refuses_a_lease(root, file).or_else(|| is_left_open(file).then_some(true))
+}
+
+/// NFS or SMB.
+pub(super) fn is_on_a_network(volume: &rustix::fs::StatFs) -> bool {
+    [0x6969, 0xff53_4d42, 0xfe53_4d42].contains(&(volume.f_type as u32))
+}
+
+#[allow(unsafe_code, reason = "the standard library lacks these calls")]
+fn refuses_a_lease(root: &Dir, file: &Path) -> Option<bool> {
     const F_SETSIG: libc::c_int = 10;
-    /// NFS and SMB grant a lease only while their server has given them one.
-    const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
     let file = root.open(file).ok()?;
-    (!NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&file).ok()?.f_type as u32))).then_some(())?;
+    // Those grant a lease only while their server has given them one.
+    (!is_on_a_network(&rustix::fs::fstatfs(&file).ok()?)).then_some(())?;
     // A lease is refused while there is a writer, and ends when `file` is closed. If one comes in between, this process
     // gets a signal, so that is made one which is ignored.
     // SAFETY: both calls take only numbers, and the descriptor is open.
@@ -42,15 +52,19 @@ pub struct Tripwire {
 impl Tripwire {
     /// None for an empty file, and for one on another volume than `root`, which could then not be unmounted.
     pub fn lay(root: &Dir, file: &Path) -> Option<Tripwire> {
-        let (file, mark) = (root.open(file).ok()?, driftline_node::random::<16>());
+        let wire = Tripwire::map(root, file)?;
+        own_memory().and_then(|memory| memory.write_all_at(&wire.mark, wire.address as u64)).ok().map(|()| wire)
+    }
+
+    fn map(root: &Dir, path: &Path) -> Option<Tripwire> {
+        let (file, mark) = (root.open(path).ok()?, driftline_node::random::<16>());
         let it = file.metadata().ok()?;
         (it.dev() == root.dir_metadata().ok()?.dev()).then_some(())?;
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the kernel picks a free address, and no reference to it is ever made.
         let page =
             unsafe { libc::mmap(std::ptr::null_mut(), mark.len(), access, libc::MAP_PRIVATE, file.as_raw_fd(), 0) };
-        let wire = (page != libc::MAP_FAILED).then(|| Tripwire { address: page as usize, inode: it.ino(), mark })?;
-        own_memory().and_then(|memory| memory.write_all_at(&mark, wire.address as u64)).ok().map(|()| wire)
+        (page != libc::MAP_FAILED).then(|| Tripwire { address: page as usize, inode: it.ino(), mark })
     }
 
     pub fn file_number(&self) -> u64 {

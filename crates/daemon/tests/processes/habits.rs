@@ -277,15 +277,15 @@ async fn the_same_fix_in_a_stale_editor_deletes_no_colleagues_line() {
     assert!(text.contains("FUEL LEAK"), "the colleague's line is deleted");
 }
 
-fn logger(station: &Station) -> fs::File {
+pub fn logger(station: &Station) -> fs::File {
     fs::File::options().create(true).append(true).open(station.path("work/log")).unwrap()
 }
 
 /// A mirror that looks only when it is told to, and has no patience with an open file.
-struct Stepped(Station, Watch);
+pub struct Stepped(pub Station, pub Watch);
 
 impl Stepped {
-    async fn of(text: &str) -> Stepped {
+    pub async fn of(text: &str) -> Stepped {
         let [ada] = fleet(["ada"], text).await;
         let mut watch = Watch::open(&ada.folder, &ada.path("work"), Default::default()).unwrap();
         watch.patience = std::time::Duration::ZERO;
@@ -294,7 +294,7 @@ impl Stepped {
         it
     }
 
-    async fn look(&mut self) {
+    pub async fn look(&mut self) {
         for _ in 0..4 {
             self.1.look(&self.0.client()).await.unwrap();
         }
@@ -305,7 +305,7 @@ impl Stepped {
         all.find(|it| it.to_string_lossy().contains("saved-during-export")).unwrap()
     }
 
-    async fn shows(&mut self, text: &str) {
+    pub async fn shows(&mut self, text: &str) {
         self.look().await;
         assert_eq!(self.0.read("log").await.unwrap().text, text);
         assert!(self.0.says("conflicts").contains("no conflicts"));

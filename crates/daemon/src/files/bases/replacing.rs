@@ -5,7 +5,7 @@
 
 use super::{Bases, DRAFT, folder_of, key};
 use crate::files::base::{Base, digest};
-use crate::files::probe::change;
+use crate::files::probe::{change, swap};
 use crate::files::saved::end_of_whole_lines;
 use crate::platform::{
     create_private_folder, creating, exchange, file_number, has_other_names, has_writer, rename_to_new, sync_folder,
@@ -129,12 +129,17 @@ impl Bases {
             || is_recent && base.is_mirrored && has_other_names(&it)
     }
 
+    /// An empty `file`, which the same people can use as the `old`, if there is one.
+    pub fn create_like(&self, file: &Path, old: &Path) -> io::Result<cap_std::fs::File> {
+        let has_a_model = self.root.exists(old);
+        let new = change(|| self.root.open_with(file, &creating(!has_a_model)))?;
+        if has_a_model { crate::platform::make_like(&new, &self.root, old).map(|()| new) } else { Ok(new) }
+    }
+
     fn prepare(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<()> {
-        let old = self.root.metadata(file).ok();
         change(|| self.root.create_dir_all(folder_of(file)))?;
         let _or_it_is_not_there = change(|| self.root.remove_file(draft_of(file)));
-        let mut draft = change(|| self.root.open_with(draft_of(file), &creating(old.is_none())))?;
-        old.map_or(Ok(()), |old| crate::platform::make_like(&draft, &old))?;
+        let mut draft = self.create_like(&draft_of(file), file)?;
         change(|| draft.write_all(base.text.as_bytes()))?;
         draft.sync_all()?;
         sync_folder(&self.root, &folder_of(file))?;
@@ -157,18 +162,34 @@ impl Bases {
     /// Afterwards the old file has the draft's name, if the file system can swap two files.
     fn swap_in(&self, file: &Path, is_unreadable: bool) -> io::Result<Replaced> {
         let (folder, draft, mut replaced) = (folder_of(file), draft_of(file), Replaced::Yes);
-        if self.root.symlink_metadata(file).is_err() {
+        let exists = self.root.symlink_metadata(file).is_ok();
+        if exists && is_unreadable {
+            change(|| self.root.rename(&draft, &self.root, file))?;
+        } else if !exists || swap(|| exchange(&self.root, &draft, file))?.is_err() {
+            // As on NFS and Windows. A rename over the file would destroy a save of this moment, so it steps aside first.
+            if exists {
+                self.vacate(file)?;
+            }
+            let old = self.read(&self.key(file, "base")).ok().flatten();
+            let hashes = self.dir.read(self.key(file, "exported"))?;
+            let old = old.filter(|old| hashes.starts_with(&old.digest));
+            let kept = exists.then(|| self.keep(file, file, old.as_ref())).transpose()?;
             match change(|| rename_to_new(&self.root, &draft, file)) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(Replaced::No),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => replaced = Replaced::No,
                 renamed => renamed?,
             }
-        } else if is_unreadable || change(|| exchange(&self.root, &draft, file)).is_err() {
-            if let Some(old) = self.read(&self.key(file, "base")).ok().flatten()
-                && self.may_be_written_to(file, &old)
-            {
-                replaced = Replaced::AndKept(self.keep(file, file, Some(&old))?);
+            if let Some(kept) = kept {
+                if self.is_spare(&kept, file, old.as_ref())? {
+                    change(|| self.root.remove_file(&kept))?;
+                    self.forget(&self.key(&kept, ""))?;
+                } else if replaced == Replaced::Yes {
+                    replaced = Replaced::AndKept(kept);
+                }
+                if replaced == Replaced::No {
+                    // `echo >>` may have begun that file, which must not pass for a save that has deleted all the rest.
+                    self.detach(file)?;
+                }
             }
-            change(|| self.root.rename(&draft, &self.root, file))?;
         }
         sync_folder(&self.root, &folder).map(|()| replaced)
     }
@@ -199,6 +220,12 @@ impl Bases {
         // Up to format 4, a base had no place, and its draft lay among the bases.
         let file = base.place.as_deref().map(Path::new);
         let draft = file.map_or_else(|| Path::new(super::BASES).join(DRAFT), draft_of);
+        // A move by way of a link has been stopped.
+        if file
+            .is_some_and(|it| file_number(&self.root, it).is_some_and(|it| Some(it) == file_number(&self.root, &draft)))
+        {
+            change(|| self.root.remove_file(&draft))?;
+        }
         let displaced = match self.root.read(&draft) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             bytes => Some(bytes?),
@@ -231,10 +258,15 @@ impl Bases {
         self.remove(new)
     }
 
+    /// Whether the `displaced` file has nothing but what its replacement was meant for, and nothing more can come.
+    fn is_spare(&self, displaced: &Path, file: &Path, old: Option<&Base>) -> io::Result<bool> {
+        let is_in_use = self.may_be_written_to(displaced, old.unwrap_or(&Base::default()));
+        Ok(!is_in_use && self.was_exported(file, &self.root.read(displaced)?))
+    }
+
     fn keep_if_needed(&self, displaced: &Path, file: &Path) -> io::Result<Option<PathBuf>> {
         let old = self.read(&self.key(file, "base")).ok().flatten();
-        let is_in_use = self.may_be_written_to(displaced, old.as_ref().unwrap_or(&Base::default()));
-        if !is_in_use && self.was_exported(file, &self.root.read(displaced)?) {
+        if self.is_spare(displaced, file, old.as_ref())? {
             return Ok(None);
         }
         // Changes that `--replace` was to drop must not be imported after all.
@@ -336,6 +368,35 @@ mod tests {
         crate::files::probe::attach(std::rc::Rc::new(Editor(root.try_clone().unwrap())));
         let replaced = Bases::open(&root).unwrap().replace_file("log".as_ref(), Some(b"old"), &base("new"));
         assert_eq!((replaced.unwrap(), &*root.read_to_string("log").unwrap()), (Replaced::No, "mine"));
+    }
+
+    #[test]
+    fn a_volume_that_cannot_swap_files_destroys_no_save_at_any_step() {
+        struct Editor(Dir, std::cell::Cell<i32>);
+        impl crate::files::probe::Probe for Editor {
+            fn before_change(&self) -> io::Result<()> {
+                if self.1.replace(self.1.get() - 1) == 0 { self.0.write("log", "mine") } else { Ok(()) }
+            }
+
+            fn can_swap(&self) -> bool {
+                false
+            }
+
+            fn hear(&self, _: &str) {}
+        }
+        for step in 0.. {
+            let folder = tempfile::tempdir().unwrap();
+            let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+            root.write("log", "old").unwrap();
+            let editor = std::rc::Rc::new(Editor(root.try_clone().unwrap(), step.into()));
+            crate::files::probe::attach(editor.clone());
+            Bases::open(&root).unwrap().replace_file("log".as_ref(), Some(b"old"), &base("new")).unwrap();
+            let texts = Vec::from_iter(root.entries().unwrap().flat_map(|it| root.read_to_string(it?.file_name())));
+            if editor.1.get() >= 0 {
+                return assert_eq!(texts, ["new"]);
+            }
+            assert!(texts.contains(&"mine".into()), "step {step} has left {texts:?}");
+        }
     }
 
     #[test]

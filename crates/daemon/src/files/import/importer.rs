@@ -6,6 +6,7 @@ use crate::cli::{create, give_up_if_hopeless};
 use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
+use crate::files::rotation;
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
@@ -170,7 +171,14 @@ impl Importer<'_> {
         if base.is_of(bytes) {
             return Ok(Outcome::Unchanged);
         }
-        let mut contents = self.as_meant(bytes, Some(&base), &base.text)?;
+        let rotation =
+            |text: &str| rotation::of(self.bases.filter(|_| base.is_mirrored)?, self.file, &base, text, save);
+        let mut contents = self.as_meant(bytes, Some(&base), &base.text).or_else(|error| {
+            let is_expected =
+                |it: &Contents| base.is_mirrored && base.is_start_of(bytes) || rotation(&it.text).is_some();
+            self.past_a_hole(bytes, Some(&base)).filter(is_expected).ok_or(error)
+        })?;
+        let rotation = rotation(&contents.text);
         if contents.text == base.text {
             let base = Base { digest: contents.digest, ..base };
             return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
@@ -184,7 +192,11 @@ impl Importer<'_> {
         base.versions = base.all_versions();
         let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
         let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
-            Some(added) if base.text.is_empty() => save.is_unfinished && !versions.has_lost_any_of(added),
+            // A rotated log may begin with its heading again.
+            Some(added) if base.text.is_empty() => {
+                let rows = added.split_once('\n').map_or("", |it| it.1);
+                save.is_unfinished && !versions.has_lost_any_of(if versions.was_emptied_here() { rows } else { added })
+            }
             Some(_) if save.is_appended => true,
             Some(added) => {
                 may_be_appended && (save.is_unfinished && versions.is_of_a_log() || !versions.has_lost_any_of(added))
@@ -196,8 +208,8 @@ impl Importer<'_> {
                 contents.versions = Some(versions.after_append(&contents.text));
             }
             Some(versions) => {
-                if versions.is_of_a_log() && self.is_rotated(&base, &contents.text, save) {
-                    known = Known::Rotated;
+                if let Some(rotation) = rotation {
+                    known = Known::Rotated(rotation);
                 } else if known == Known::Nothing
                     && (base.text.is_empty() || may_be_appended)
                     && contents.text.starts_with(&base.text)
@@ -206,7 +218,7 @@ impl Importer<'_> {
                 }
                 // A path that has a base, and is vacated too, has lost its file just before a kill.
                 let was_gone = save.was_gone || self.bases.is_some_and(|bases| bases.vacated(self.file).is_some());
-                let is_begun_anew = known != Known::Rotated && was_gone && !has_most_of(&base.text, &contents.text);
+                let is_begun_anew = rotation.is_none() && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
                 let Reading { text, origins, doubts, overruled: lines, versions } =
                     versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several);
@@ -215,7 +227,7 @@ impl Importer<'_> {
             }
             None => {}
         }
-        if !self.options.force && known != Known::Rotated {
+        if !self.options.force && rotation.is_none() {
             require_whole([whole.as_ref().unwrap_or(&base.text), &base.text], &contents.text, save).map_err(
                 |cause| {
                     anyhow!(
@@ -253,7 +265,12 @@ impl Importer<'_> {
         let found = self.find(name).await?;
         // As in `edit`. If another site has begun that document too, the two first texts are a conflict.
         let is_first_text = save.is_new_work && found.as_ref().is_none_or(|held| held.text.is_empty());
-        let mut contents = self.as_meant(bytes, other_fleets.as_ref(), found.as_ref().map_or("", |held| &held.text))?;
+        let made_from = found.as_ref().map_or("", |held| &held.text);
+        let mut contents = self.as_meant(bytes, other_fleets.as_ref(), made_from).or_else(|error| {
+            self.past_a_hole(bytes, None)
+                .filter(|_| save.is_new_work && rotation::is_an_archive(self.file))
+                .ok_or(error)
+        })?;
         ensure!(
             !self.bases.is_some_and(Bases::is_salvage) || found.as_ref().is_none_or(|held| held.text == contents.text),
             "the document {name} differs from this salvaged file, and what it lacks may have been deleted on purpose; \
@@ -327,6 +344,10 @@ impl Importer<'_> {
             note(&format!("{} keeps its own line ends, and not its file's; --replace would change them", self.name))
         });
         Ok(Contents::of(converted.unwrap_or(text), bytes))
+    }
+
+    fn past_a_hole(&self, bytes: &[u8], base: Option<&Base>) -> Option<Contents> {
+        Some(Contents::of(self.decode(rotation::past_the_hole(bytes), base).ok()?, bytes))
     }
 
     /// For a file that has no base. What it adds is just what a copy of the document from elsewhere would have.

@@ -2,12 +2,10 @@
 
 use super::{Importer, Walk};
 use crate::files::base::Base;
-use crate::files::bases::{has_a_kept_name, is_kept};
+use crate::files::bases::is_kept;
 use crate::files::names::{composed, document_of};
-use crate::files::writes::Stage;
-use crate::files::{Save, warn};
+use crate::files::warn;
 use crate::http::documents::Compared;
-use crate::platform::file_number;
 use anyhow::{Result, bail};
 use driftline_protocol::naming::{parts_of, pinned};
 use std::collections::{HashMap, HashSet};
@@ -39,24 +37,6 @@ impl Importer<'_> {
         self.require_writable()?;
         warn(&format!("{file} is taken for a new file, since {cause}"));
         self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
-    }
-
-    /// Whether a log has been begun anew with this `text`, while another document's file has all of its `base`.
-    pub(super) fn is_rotated(&self, base: &Base, text: &str, save: &Save) -> bool {
-        let old = HashSet::<_>::from_iter(base.text.lines());
-        let is_begun_anew = text.ends_with('\n')
-            && 2 * text.lines().filter(|line| old.contains(line)).count() <= base.text.lines().count()
-            && !(save.is_unfinished && base.text.starts_with(text));
-        let Some(bases) = self.bases.filter(|bases| is_begun_anew && bases.knows(self.file)) else { return false };
-        let has_the_old = |file: &PathBuf| {
-            // An editor's save beside a copy has the same bytes. But it moves no file, and closes the one that it writes.
-            (save.is_unfinished && save.stage != Some(Stage::Saved)
-                || save.former_file.is_some() && save.former_file == file_number(&bases.root, file))
-                && !has_a_kept_name(file)
-                && bases.root.read(file).is_ok_and(|bytes| base.is_start_of(&bytes))
-                && bases.get(file).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
-        };
-        Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default().files.iter().any(has_the_old)
     }
 
     /// The document that a salvaged file is from, if that has been renamed or deleted since.

@@ -30,6 +30,12 @@ impl Versions {
             .iter()
             .filter(|it| it.source == Source::TypedFirst && saved.contains(&it.hash) && had.contains(&it.hash));
         let mut births = Vec::from_iter(own.chain(moved).map(|it| it.born));
+        // A line from what may have been several writes shows only the version before them, and only beside a later one.
+        let counts = self.counts();
+        let is_of_several = |it: &&Entry| matches!(it.source, Source::Typed | Source::TypedOrAppended);
+        let several =
+            BTreeSet::from_iter(kept.iter().filter(is_of_several).filter(|it| counts[&it.hash] == 1).map(|it| it.born));
+        births.extend(several.iter().nth_back(1).map(|born| born - 1));
         births.sort_unstable();
         let [newest, next] = [(); 2].map(|()| births.pop().unwrap_or(0));
 

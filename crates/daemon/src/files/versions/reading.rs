@@ -9,6 +9,7 @@ use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
 use crate::files::origins::{Origin, Origins};
+use crate::files::rotation::Rotation;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -28,8 +29,8 @@ pub enum Known {
     MayBeAppended,
     /// Its user has asked for the file's last version, with `export`.
     Exported,
-    /// It begins a log anew, and another file has all of the old one.
-    Rotated,
+    /// It begins a log anew.
+    Rotated(Rotation),
 }
 
 pub struct Reading {
@@ -104,7 +105,7 @@ impl Versions {
             Known::MayBeAppended => {
                 is_one_entry() && (old.count() == 0 || saved[old.count()..].is_sorted_by(|a, b| a == b))
             }
-            Known::Exported | Known::Rotated => true,
+            Known::Exported | Known::Rotated(_) => true,
         };
         if is_of_the_last {
             loaded = versions.compare(versions.last, &saved);
@@ -114,8 +115,9 @@ impl Versions {
         let text_of = |line: usize| Some(old.all[present.binary_search(&loaded.lines[line]).ok()?]);
         let mut is_sure = versions.may_be_deleted(&loaded, surely_had, known == Known::Exported, text_of, &new);
         let mut marked = Vec::new();
-        if known == Known::Rotated {
-            is_sure = Vec::from_iter(present.iter().map(|&at| !versions.entries[at].is_a_colleagues()));
+        if let Known::Rotated(rotation) = known {
+            let goes = |&at: &usize| rotation == Rotation::Archived || !versions.entries[at].is_a_colleagues();
+            is_sure = present.iter().map(goes).collect();
         } else if let Some(changed) = versions.changed_values(&old, &new) {
             let is_had = |at: usize| loaded.lines.binary_search(&at).is_ok_and(|line| is_sure[line]);
             let recurring =
@@ -168,7 +170,7 @@ impl Versions {
         let typed = loaded.hunks().into_iter().flat_map(|it| it.new).filter(|&line| new.all[line].says_something());
         let in_the_document = typed.map(|line| saved[line]).filter(|hash| cut.contains(hash)).collect();
         deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
-        versions.add_save(&loaded, &new, may_be_several);
+        versions.add_save(&loaded, &new, may_be_several || matches!(known, Known::Rotated(_)));
         let (text, origins) = joined(&lines, (&old, base.1), &new);
         let doubts = Doubts {
             anywhere: overruled.iter().map(hash).chain(marked).collect(),

@@ -25,7 +25,9 @@ pub struct Day<'a> {
     peer: Client,
     scene: Rc<Scene>,
     watch: Option<Watch>,
-    /// In the place of that, the `mirror` of the program that `MIRROR` names.
+    /// Draws stray readers, rotations and a full inotify. It is apart from the desk's, so that old seeds keep their stories.
+    weather: SmallRng,
+    /// In the place of the watch, the `mirror` of the program that `MIRROR` names.
     other_program: Option<Running>,
     _home: tempfile::TempDir,
 }
@@ -35,6 +37,10 @@ struct Scene {
     /// What happens after so many more changes to the disk.
     surprise: Cell<Option<(u32, Surprise)>>,
     told: RefCell<String>,
+    /// The system has no watch to spare.
+    is_blind: Cell<bool>,
+    /// The volume cannot swap two files.
+    is_a_share: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +62,14 @@ impl probe::Probe for Scene {
             later => self.surprise.set(later.map(|(changes, it)| (changes - 1, it))),
         }
         Ok(())
+    }
+
+    fn before_watch(&self) -> io::Result<()> {
+        if self.is_blind.get() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn can_swap(&self) -> bool {
+        !self.is_a_share.get()
     }
 
     fn hear(&self, line: &str) {
@@ -85,9 +99,11 @@ impl<'a> Day<'a> {
         };
         desk.judge.has_two_writers = desk.editors.len() > 1;
         let name = desk.names[0].clone();
-        let scene = Rc::new(Scene { desk: desk.into(), surprise: None.into(), told: RefCell::default() });
+        let (surprise, told, is_blind, is_a_share) = Default::default();
+        let scene = Rc::new(Scene { desk: desk.into(), surprise, told, is_blind, is_a_share });
         probe::attach(scene.clone());
-        let mut day = Day { station, peer, scene, watch: None, other_program: None, _home: home };
+        let weather = SmallRng::seed_from_u64(!seed);
+        let mut day = Day { station, peer, scene, watch: None, weather, other_program: None, _home: home };
         day.begin_document(&name, 6).await;
         day.read_documents(false).await.unwrap();
         day.settle().await.unwrap();
@@ -111,9 +127,27 @@ impl<'a> Day<'a> {
         self.at_desk(|desk| desk.story.push(event));
     }
 
-    pub async fn live(&mut self) -> Result<(), String> {
+    pub fn set_blind(&self, is_blind: bool) {
+        self.scene.is_blind.set(is_blind);
+        self.record(format!("inotify is full: {is_blind}"));
+    }
+
+    pub async fn live(&mut self, has_weather: bool) -> Result<(), String> {
         let has_faults = self.draw(2) == 0;
+        let [strays, blinks, rotations, shares] = [[0.0, 0.1, 0.8], [0.0, 0.0, 0.15], [0.0, 0.0, 0.1], [0.0, 0.0, 0.5]]
+            .map(|shares| if has_weather { shares[self.weather.random_range(0..3)] } else { 0.0 });
+        self.scene.is_a_share.set(self.weather.random_bool(shares));
+        self.record(format!("the volume is a share: {}", self.scene.is_a_share.get()));
         for _ in 0..4 + self.draw(28) {
+            if self.weather.random_bool(strays) {
+                self.at_desk(Desk::read_astray);
+            }
+            if self.weather.random_bool(rotations) {
+                self.rotate().await?;
+            }
+            if self.weather.random_bool(blinks) {
+                self.set_blind(!self.scene.is_blind.get());
+            }
             match self.draw(10) {
                 0..7 => self.at_desk(Desk::act),
                 7..9 => self.colleague_edits().await,
@@ -176,6 +210,14 @@ impl<'a> Day<'a> {
         if self.draw(2) == 0 {
             self.at_desk(|desk| desk.append(&name));
         }
+        self.settle().await.map(drop)
+    }
+
+    async fn rotate(&mut self) -> Result<(), String> {
+        self.at_desk(Desk::finish_save);
+        self.settle().await?;
+        let way = self.weather.random();
+        self.at_desk(|desk| desk.rotate(&desk.names[0].clone(), way));
         self.settle().await.map(drop)
     }
 

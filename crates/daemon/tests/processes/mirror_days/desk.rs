@@ -76,6 +76,12 @@ impl Desk {
         fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()
     }
 
+    /// As `grep` or a backup does.
+    pub fn read_astray(&mut self) {
+        self.story.push("every file is read".into());
+        self.names.iter().for_each(|name| drop(self.read(name)));
+    }
+
     pub fn load(&mut self, editor: usize, name: &str) {
         let text = self.read(name).unwrap_or_default();
         self.story.push(format!("editor {editor} loads {name}: {text:?}"));
@@ -211,6 +217,24 @@ impl Desk {
             }
         };
         self.add_line(&file, "the logger writes");
+    }
+
+    /// As `logrotate` does it, with or without `copytruncate`, `create` and `compress`.
+    pub fn rotate(&mut self, name: &str, [copies, creates, packs]: [bool; 3]) {
+        let Some(text) = self.read(name).filter(|it| !is_cut(it)) else { return };
+        self.story.push(format!("{name} is rotated: copied {copies}, made anew {creates}, packed {packs}"));
+        let (log, old) = (self.folder.join(name), self.folder.join(format!("{name}.{}", self.story.len())));
+        self.judge.rotated(&text);
+        if copies { fs::copy(&log, &old).map(drop) } else { fs::rename(&log, &old) }.unwrap();
+        self.logger.take_if(|_| !copies);
+        if copies || creates {
+            write_and_close(&log, "");
+        }
+        if packs {
+            self.judge.awaited.retain(|line| count(&text, line) == 0);
+            fs::write(old.with_added_extension("zst"), zstd::encode_all(text.as_bytes(), 0).unwrap()).unwrap();
+            fs::remove_file(old).unwrap();
+        }
     }
 
     fn check_out(&mut self) {

@@ -38,6 +38,8 @@ pub struct Judge {
     texts: BTreeSet<String>,
     /// A file has been saved with each of these more than once.
     doubles: BTreeSet<String>,
+    /// The texts of rotated files.
+    archives: BTreeSet<String>,
     /// The documents that each line has been in.
     homes: BTreeMap<String, BTreeSet<String>>,
 }
@@ -102,6 +104,12 @@ impl Judge {
     pub fn typed(&mut self, line: &str) {
         *self.typed.entry(line.into()).or_default() += 1;
         *self.added.entry(line.into()).or_default() += 1;
+    }
+
+    /// Another file has this `text` now.
+    pub fn rotated(&mut self, text: &str) {
+        self.archives.insert(text.into());
+        text.lines().for_each(|line| *self.deleted.entry(line.into()).or_default() += 1);
     }
 
     /// One person could have had `text`, and saved `new`. So the lines that were typed here and that it lacks may go.
@@ -218,7 +226,9 @@ impl Judge {
     /// After files may have been imported.
     pub fn check(&mut self, identity: &str, now: &Shown) -> Result<(), String> {
         let before = self.documents.get(identity).map_or("", |it| &it.text);
-        if before.is_empty() {
+        if before.is_empty() && self.archives.contains(&now.text) {
+            return Ok(());
+        } else if before.is_empty() {
             // Wherever its editor had them from, a save has typed these.
             now.text.lines().for_each(|line| *self.typed.entry(line.into()).or_default() += 1);
         }

@@ -52,7 +52,12 @@ fn for_each_seed(seeds: u64, live: impl AsyncFn(&mut Day) -> Result<(), String> 
 
 #[test]
 fn no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch() {
-    for_each_seed(120, async |day| day.live().await);
+    for_each_seed(120, async |day| day.live(false).await);
+}
+
+#[test]
+fn nor_beside_stray_readers_rotations_a_full_inotify_or_on_a_share() {
+    for_each_seed(120, async |day| day.live(true).await);
 }
 
 /// Each of these has found a fault that takes a kill, a full disk or a pause at one very moment.
@@ -65,7 +70,7 @@ async fn days_that_once_went_wrong_go_well() {
         6030578, 6033735, 7001680, 7009679, 7010290, 7012200, 7015367,
     ] {
         let mut day = Day::begin(&ada, seed).await;
-        assert_eq!(day.live().await, Ok(()), "seed {seed}:\n{}", day.story());
+        assert_eq!(day.live(false).await, Ok(()), "seed {seed}:\n{}", day.story());
     }
 }
 
@@ -74,7 +79,7 @@ async fn days_that_once_went_wrong_go_well() {
 async fn known_issue_a_save_that_was_never_imported_misleads_no_later_one() {
     let ([ada], mut faults) = (fleet(["ada"], "-").await, Vec::new());
     for seed in [8007267, 8008921, 8013692] {
-        faults.extend(Day::begin(&ada, seed).await.live().await.err());
+        faults.extend(Day::begin(&ada, seed).await.live(false).await.err());
     }
     assert!(faults.is_empty(), "these days went wrong: {faults:?}");
 }

@@ -1,0 +1,126 @@
+//! Log rotation. A file that is begun anew loses its old lines only if another file in the folder has all of them, or if it
+//! is itself the oldest archive of a log, and a newer one has taken its place.
+
+use super::base::Base;
+use super::bases::{Bases, has_a_kept_name};
+use super::import::Walk;
+use super::saved::Save;
+use super::writes::Stage;
+use crate::platform::file_number;
+use std::collections::HashSet;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+/// Where the old lines are.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rotation {
+    /// In a packed file, or nowhere. Colleagues could no longer read their own lines, so those stay.
+    OutOfSight,
+    /// In a file that is mirrored too.
+    Archived,
+}
+
+/// None unless `file` has been begun anew with this `text`.
+pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> Option<Rotation> {
+    let old = HashSet::<_>::from_iter(base.text.lines());
+    let is_begun_anew = text.is_empty()
+        || text.ends_with(['\r', '\n'])
+            && 2 * text.lines().filter(|line| old.contains(line)).count() <= base.text.lines().count()
+            && !(save.is_unfinished && base.text.starts_with(text));
+    if !is_begun_anew || base.text.is_empty() || !bases.knows(file) || has_a_kept_name(file) {
+        return None;
+    }
+    let is_moved_to = |other: &Path| save.former_file.is_some() && save.former_file == file_number(&bases.root, other);
+    // An editor's save beside a copy has the same bytes. But it moves no file, and closes the one that it writes.
+    let is_held_open = save.is_unfinished && save.stage != Some(Stage::Saved) && !text.is_empty();
+    let is_a_log = is_a_log(base);
+    let is_its_archive = |other: &Path| {
+        (is_an_archive_of(file, other) || is_a_log && (is_held_open || is_moved_to(other))) && has(bases, other, base)
+    };
+    // The other's base may have moved on already, but its versions remember the lines.
+    let has_taken_its_place = |other: &Path| {
+        is_an_archive_of(other, file)
+            && !is_moved_to(file)
+            && bases
+                .get(other)
+                .ok()
+                .flatten()
+                .and_then(|it| it.all_versions())
+                .is_some_and(|it| it.has_had_most_of(text))
+    };
+    let walk = Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default();
+    let rotation = |other: &PathBuf| match is_its_archive(other) {
+        true => Some(if is_packed(other) { Rotation::OutOfSight } else { Rotation::Archived }),
+        false => has_taken_its_place(other).then_some(Rotation::OutOfSight),
+    };
+    others(bases, &walk, file).iter().filter_map(rotation).max()
+}
+
+/// Gives a log that has been moved to its archive an empty file, or `mirror` would put the old one back. Returns whether
+/// it has.
+pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path) -> io::Result<bool> {
+    let Some(base) = bases.get(file)?.filter(|it| !it.text.is_empty() && !has_a_kept_name(file)) else {
+        return Ok(false);
+    };
+    let is_a_log = is_a_log(&base);
+    let is_its_archive = |other: &PathBuf| {
+        (is_an_archive_of(file, other) || is_a_log && !bases.knows(other)) && has(bases, other, &base)
+    };
+    match others(bases, walk, file).into_iter().find(is_its_archive) {
+        Some(archive) => bases.create_like(file, &archive).map(|_| true),
+        None => Ok(false),
+    }
+}
+
+/// A logger that does not append goes on at its old place after `copytruncate`, and all before that reads as NULs.
+pub fn past_the_hole(bytes: &[u8]) -> &[u8] {
+    &bytes[bytes.iter().take_while(|&&byte| byte == 0).count()..]
+}
+
+fn is_a_log(base: &Base) -> bool {
+    base.versions.as_ref().is_some_and(|it| it.is_of_a_log())
+}
+
+fn others(bases: &Bases, walk: &Walk, file: &Path) -> Vec<PathBuf> {
+    let is_a_file = |it: &Path| bases.root.symlink_metadata(it).is_ok_and(|it| it.is_file());
+    let packed = walk.left_out.iter().map(|it| &it.0).filter(|it| is_packed(it) && is_a_file(it));
+    walk.files.iter().chain(packed).filter(|it| *it != file && !has_a_kept_name(it)).cloned().collect()
+}
+
+pub fn is_packed(file: &Path) -> bool {
+    file.extension().is_some_and(|it| ["gz", "zst", "xz", "bz2", "lz4", "zip"].iter().any(|kind| it == *kind))
+}
+
+/// The name of the log that it may be from: `wind.log` for `wind.log.2.gz` and for `wind.log-20260301`.
+fn log_of(file: &Path) -> Option<&str> {
+    let name = if is_packed(file) { file.file_stem() } else { file.file_name() }?.to_str()?;
+    let start = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_".contains(c)).len();
+    let end = start + name[start..].find(['.', '-', '_'])?;
+    name.ends_with(|c: char| c.is_ascii_digit()).then(|| &name[..end])
+}
+
+pub fn is_an_archive(file: &Path) -> bool {
+    log_of(file).is_some()
+}
+
+/// Or of the same log.
+fn is_an_archive_of(file: &Path, other: &Path) -> bool {
+    log_of(other).is_some_and(|log| file.file_name().is_some_and(|it| it == log) || log_of(file) == Some(log))
+}
+
+/// Whether `other` begins with all of `base`, and is not the file of that document.
+fn has(bases: &Bases, other: &Path, base: &Base) -> bool {
+    /// Of an archive. The rest cannot matter, unless the log began with a larger hole.
+    const MAX_BYTES: u64 = 256 << 20;
+    let unpack = |bytes: Vec<u8>| {
+        let mut unpacked = Vec::new();
+        match other.extension().and_then(|it| it.to_str()) {
+            Some("gz") => flate2::read::MultiGzDecoder::new(&bytes[..]).take(MAX_BYTES).read_to_end(&mut unpacked)?,
+            Some("zst") => zstd::Decoder::new(&bytes[..])?.take(MAX_BYTES).read_to_end(&mut unpacked)?,
+            _ => return Ok(bytes),
+        };
+        Ok(unpacked)
+    };
+    bases.root.read(other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes))
+        && bases.get(other).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
+}

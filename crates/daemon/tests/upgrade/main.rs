@@ -1,5 +1,6 @@
 //! Folders that earlier builds made, opened by this one. They are in `rigs/upgrade/kept`: see docs/upgrading.md.
 
+mod conflicts;
 mod given_up;
 mod history;
 mod interruptions;

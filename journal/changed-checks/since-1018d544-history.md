@@ -6,3 +6,7 @@
 | `a_number_that_is_put_back_takes_the_place_of_its_replacement` | Names the text that goes | The same result now needs that. |
 | `a put back replaces its deleter's words, and is refused beside somebody else's` | Renamed, and answers the new question | It still checks that nothing changes unasked, and the same final text. |
 | `rigs/stories/restores.py` | Its put backs send `replacing: ""` | Otherwise some are refused as `unconfirmed`. No further refusal is excused. |
+| `a request that the council cannot decide promises nothing…` | Expects "will be kept" for "cannot be done now" | The old words were false. |
+| `an invitation's command has a name and a site…` | Demands no command until both fields are filled | It demanded the placeholders, which made a member called NAME. |
+| `a site whose new laptop is only removed says so…` | Demands two Revoke buttons, and not one | The retired laptop now has one too. |
+| `web/tests/readers.test.ts`, `web/tests/access.test.ts` | Fill in the name and site before they read the ticket | The command is not shown before. |

@@ -86,13 +86,14 @@ function Page() {
   // The status is new every second. A page is drawn again only when these change.
   const state = useComputed(() => status.value?.state).value;
   const isRefused = useComputed(() => status.value?.refused).value;
+  const hasDocuments = useComputed(() => !!status.value?.documents && !status.value.reads_wait).value;
   const { path, query } = route.value;
   if (state === undefined) return <NoAnswer />;
   if (path === "/losses") return <LossesPage />;
   if (state === "joining" && isRefused) {
     return <Empty title="This laptop has not been let in">The line above says why. An operator can help.</Empty>;
   }
-  if (state === "joining") {
+  if (state === "joining" && !hasDocuments) {
     return (
       <div class="page fleet">
         <Empty title="Joining the fleet">
@@ -103,7 +104,9 @@ function Page() {
     );
   }
   const name = query.get("name");
-  if (path === "/doc" && name !== null) return <EditorPage key={editorKey(name)} name={name} />;
+  // A guest's editor is read only for good, so it is opened anew at the admission.
+  if (path === "/doc" && name !== null)
+    return <EditorPage key={`${editorKey(name)} ${state === "joining"}`} name={name} />;
   if (path === "/history" && name !== null) return <HistoryPage key={name} name={name} />;
   if (path === "/trash") return <TrashPage />;
   if (path === "/collisions") return <CollisionsPage />;

@@ -64,6 +64,11 @@ test.each(["light", "dark"] as const)("all is done by keyboard, on a small %s sc
   await tabTo(page, "Invite");
   await page.locator("dialog input:focus").waitFor();
   await page.keyboard.press("Enter");
+  await comesToSay(page, "Fill in both fields");
+  await page.locator("dialog input:focus").waitFor();
+  await page.keyboard.type("cy");
+  await page.keyboard.press("Tab");
+  await page.keyboard.type("camp");
   await comesToSay(page, /driftline join \S{20}/);
   await page.keyboard.press("Escape");
   await page.locator("dialog").waitFor({ state: "detached" });

@@ -4,7 +4,7 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Fleet, Status } from "../src/peer/types";
 import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
-import { lonePeer, shipmate, stationAndShip } from "./support/fleet";
+import { lonePeer, Peer, shipmate, stationAndShip } from "./support/fleet";
 
 /** The fleet view of a peer whose answers are changed on their way. */
 async function viewOf(status: Partial<Status>, rewrite = (fleet: Fleet) => fleet): Promise<Page> {
@@ -43,7 +43,7 @@ test("a request that the council cannot decide promises nothing, and Escape does
   const page = await visit(station, "#/fleet");
   link.isCut = true;
   await comesToSay(page, "Cleanup is waiting for the council");
-  const obstacle = "cannot be done now: the council needs contact with bo";
+  const obstacle = "will be kept, and take effect later: the council needs contact with bo";
   expect(await station.command("remove", "bo", "--preview")).toContain(obstacle);
   await page.locator("button.site", { hasText: "aurora" }).click();
   await page.getByRole("button", { name: "Retire bo" }).click();
@@ -64,7 +64,8 @@ test("an invitation's command has a name and a site, and its days have a limit",
   expect(await page.locator("input:invalid").count()).toBe(1);
   await page.getByLabel("Days").fill((await page.getByLabel("Days").getAttribute("max"))!);
   await page.keyboard.press("Enter");
-  await comesToSay(page, /driftline join \S+ --name NAME --site SITE/);
+  await comesToSay(page, "Fill in both fields");
+  expect(await page.locator("dialog").textContent()).not.toContain("driftline join");
   await page.getByLabel("laptop’s name").fill("cy");
   await page.getByLabel("ship or station").fill("Dumont d'Urville");
   await comesToSay(page, `--name cy --site 'Dumont d'\\''Urville'`);
@@ -89,7 +90,7 @@ test("a site whose new laptop is only removed says so, and its dialog fits a pho
   const site = page.locator("button.site", { hasText: "aurora" });
   expect(await site.locator("small").textContent()).toBe("removed");
   await site.click();
-  await page.getByRole("button", { name: "Revoke" }).waitFor();
+  await expect.poll(() => page.getByRole("button", { name: "Revoke" }).count()).toBe(2);
   await isUsable(page);
 });
 
@@ -117,4 +118,48 @@ test("a paused ship is named as soon as there are markers, though the council gi
   await station.edit("log", [0, 6, ""]);
   await comesToSay(page, /Out of contact: bo\. This laptop keeps \d+ markers/);
   await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a retired laptop is revoked, and neither a failed try nor an undecided one leaves a false notice", async () => {
+  const { station } = await stationAndShip();
+  await station.command("retire", "bo");
+  const page = await visit(station, "#/fleet");
+  await page.locator("button.site", { hasText: "aurora" }).click();
+  const [dialog, failure] = [page.getByRole("dialog", { name: "Revoke bo?" }), page.getByText("That got no answer")];
+  async function revoke() {
+    await page.getByRole("button", { name: "Revoke bo" }).click();
+    await dialog.getByRole("button", { name: "Revoke" }).click();
+  }
+  await page.route("**/v1/fleet/revoke", (route) => route.abort());
+  await revoke();
+  await dialog.getByRole("alert").waitFor();
+  await dialog.getByRole("button", { name: "Close" }).click();
+  await failure.waitFor();
+  await page.route("**/v1/fleet/revoke", (route) => route.fulfill({ status: 504, json: { code: "undecided" } }));
+  await revoke();
+  for (const gone of [dialog, failure]) await gone.waitFor({ state: "detached" });
+  await page.unrouteAll();
+  await revoke();
+  await expect.poll(() => page.locator(".members small").textContent()).toBe("revoked");
+});
+
+test("a laptop that is invited with the council out of reach reads at once, and writes once it is let in", async () => {
+  const { station, ship } = await stationAndShip(["ada", "bo"]);
+  await station.create("log.md", "Day 1.");
+  await ship.kill();
+  const office = await visit(station, "#/fleet");
+  await comesToSay(office, "Cleanup is waiting for the council");
+  await office.getByRole("button", { name: "Invite" }).click();
+  await office.getByRole("button", { name: "Make a ticket" }).click();
+  await comesToSay(office, "Writing must wait");
+  for (const field of await office.locator("dialog input").all()) await field.fill("cy");
+  const ticket = (await office.locator(".ticket").textContent())!.split(" ")[2];
+  const guest = Object.assign(new Peer("cy", "camp"), { isExpectedIn: false });
+  await guest.setUp("join", ticket, "--listen", "127.0.0.1:0", "--advertise", "none");
+  const page = await visit(guest, "#/doc?name=log.md");
+  await comesToSay(page, "Day 1.");
+  await comesToSay(page, "Read only");
+  await ship.start();
+  await page.getByRole("button", { name: "New entry" }).click();
+  await expect.poll(() => station.text("log.md")).toContain("cy");
 });

@@ -34,3 +34,26 @@ test("the link is paused and resumed, and given a budget and a schedule", async 
   await expect.poll(async () => (await usage()).schedule).toEqual(["00:00-12:00", "12:00-24:00"]);
   await isUsable(page);
 });
+
+test("the link is not called healthy in an outage, or on a retired laptop", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const page = await visit(ship, "#/link");
+  await comesToSay(page, "The link is in use");
+  link.isCut = true;
+  await comesToSay(page, "There is no contact with another site");
+  await comesToSay(page, "Only here");
+  expect(await page.locator("main .dot.well").count()).toBe(0);
+  await station.command("retire", "bo");
+  link.isCut = false;
+  await comesToSay(page, "This laptop is not syncing with the fleet");
+  await comesToSay(page, "Only here");
+});
+
+test("a paused site that is out of budget is promised no contact", async () => {
+  const { ship } = await stationAndShip();
+  await ship.ask("PUT", "/budget", { bytes: 1 });
+  await ship.ask("POST", "/pause");
+  const page = await visit(ship, "#/link");
+  await comesToSay(page, "It stays silent even after you press Resume, as this site is out of budget");
+  expect(await page.locator("body").innerText()).not.toContain("once a day at most");
+});

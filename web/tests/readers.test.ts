@@ -9,6 +9,7 @@ test("a reader who is invited in the page follows the text, and is offered no wa
   await operator.getByRole("button", { name: "Invite" }).click();
   await operator.getByLabel("only read").check();
   await operator.getByRole("button", { name: "Make a ticket" }).click();
+  for (const field of ["laptop’s name", "ship or station"]) await operator.getByLabel(field).fill("guest");
   const ticket = (await operator.locator("code.ticket").textContent())!.split(" ")[2];
   const guest = await new Peer("guest", "office").setUp("join", ticket, "--listen", "127.0.0.1:0");
 

@@ -4,9 +4,9 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { bytes, count, names, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Dialog } from "../parts/dialog";
-import { ask, explain } from "../peer/api";
+import { ask, explain, Problem } from "../peer/api";
 import type { Expelled, Invited, Member } from "../peer/types";
-import { followUndecided, NO_WAY_BACK } from "./undecided";
+import { followUndecided, forgetFailure, NO_WAY_BACK } from "./undecided";
 
 const WAITING = "Waiting for the council…";
 
@@ -49,10 +49,10 @@ export function InviteDialog({ onClose }: { onClose: () => void }) {
   );
 }
 
-function Ticket({ ticket, expires, rights, onClose }: Invited & { rights: string; onClose: () => void }) {
+function Ticket({ ticket, expires, provisional, rights, onClose }: Invited & { rights: string; onClose: () => void }) {
   const [name, setName] = useState("");
   const [site, setSite] = useState("");
-  const command = `driftline join ${ticket} --name ${shellWord(name || "NAME")} --site ${shellWord(site || "SITE")}`;
+  const command = `driftline join ${ticket} --name ${shellWord(name)} --site ${shellWord(site)}`;
   return (
     <Dialog title="The ticket is ready" onClose={onClose}>
       <label>
@@ -67,8 +67,20 @@ function Ticket({ ticket, expires, rights, onClose }: Invited & { rights: string
         Run this on it, and then <code>driftline service install</code>. Anyone who has the ticket can join until{" "}
         {utc(expires)}, and may then {rights}.
       </p>
-      <code class="ticket">{command}</code>
-      <CopyButton text={command} />
+      {provisional && (
+        <p class="notice waiting">
+          The council is out of reach. The newcomer can read while this laptop keeps running and is in contact. Writing
+          must wait until this laptop has reached the council.
+        </p>
+      )}
+      {name && site ? (
+        <>
+          <code class="ticket">{command}</code>
+          <CopyButton text={command} />
+        </>
+      ) : (
+        <p class="faint">Fill in both fields to get the command.</p>
+      )}
     </Dialog>
   );
 }
@@ -116,7 +128,11 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   // By the time of the answer, another dialog may be open.
   const isOpen = useRef(true);
   async function run(form: FormData) {
-    const asked = ask("POST", `/fleet/${way}`, { names: keys, reason: form.get("reason") });
+    forgetFailure(request);
+    const asked = ask("POST", `/fleet/${way}`, { names: keys, reason: form.get("reason") }).catch((error) => {
+      // The order stands, and a notice shows it until it is decided.
+      if (!(error instanceof Problem && error.code === "undecided")) throw error;
+    });
     setDecision(asked);
     await asked;
     if (isOpen.current) onClose();

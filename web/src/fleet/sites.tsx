@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { ago } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
-import { isFinal, secondsSince, status } from "../peer/status";
+import { secondsSince, status } from "../peer/status";
 import type { Fleet, Member } from "../peer/types";
 import { type Leaving, WAYS_OUT } from "./dialogs";
 
@@ -105,7 +105,8 @@ export function Sites({ fleet, onLeave }: Props) {
 }
 
 function waysOut({ key, standing }: Member): Leaving["way"][] {
-  if (key === status.peek()!.key || isFinal(standing)) return [];
+  if (key === status.peek()!.key || standing === "revoked") return [];
+  if (standing === "retired") return ["revoke"];
   return standing === "member" ? ["remove", "retire", "revoke"] : ["retire", "revoke"];
 }
 

@@ -3,7 +3,7 @@
 
 import { signal } from "@preact/signals";
 import { Sentence } from "../parts/sentence";
-import { explain, Problem } from "../peer/api";
+import { Problem } from "../peer/api";
 
 export const NO_WAY_BACK = "The council has been asked, and that cannot be cancelled. It takes effect once they agree.";
 
@@ -17,11 +17,14 @@ function say(request: string, words?: string): void {
   requests.value = next;
 }
 
-export function followUndecided(request: string, decision: Promise<unknown>): void {
+/** What was said of an earlier try is out of date. */
+export function forgetFailure(request: string): void {
   say(request);
-  decision.catch((error) => {
-    if (!(error instanceof Problem && error.code === "undecided")) say(request, explain(error));
-  });
+}
+
+export function followUndecided(request: string, decision: Promise<unknown>): void {
+  const unanswered = "That got no answer. Unless Fleet shows it as done or waiting, give the order again.";
+  decision.catch((error) => say(request, error instanceof Problem ? error.message : unanswered));
 }
 
 export function Undecided() {

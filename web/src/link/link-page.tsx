@@ -50,15 +50,15 @@ export function LinkPage() {
         )}
       </div>
       <p role="status">
-        <span class={`dot ${usage.silence ? "away" : "well"}`} /> <Sentence text={withControls(usage)} />
+        <span class={`dot ${usage.in_use ? "well" : "away"}`} /> <Sentence text={withControls(usage)} />
       </p>
       <Failure error={action.error} />
       <dl class="tiles">
         {tile("Today", bytes(usage.today), "in UTC")}
         {tile("This month", bytes(usage.month), usage.budget ? `of ${bytes(usage.budget)}` : "with no budget")}
         {tile("Next month", usage.renews, "")}
-        {usage.silence
-          ? tile("Typing shows", "Only here", "until the link goes on")
+        {!usage.in_use
+          ? tile("Typing shows", "Only here", usage.silence ? "until the link goes on" : "")
           : tile(
               "Typing shows",
               usage.metered ? "In ten seconds" : "At once",

@@ -476,6 +476,7 @@ export interface Invite {
 
 export interface Invited {
   expires: number;
+  provisional: boolean;
   ticket: string;
 }
 
@@ -780,6 +781,7 @@ export interface Trashed {
 export interface Usage {
   budget: number | null;
   days: Period[];
+  in_use: boolean;
   metered: boolean;
   month: number;
   months: Period[];

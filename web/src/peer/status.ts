@@ -32,8 +32,10 @@ export const reach = computed<Reach>(() => {
 /** The council takes no request from an operator who is out of the fleet. */
 export const mayOperate = computed(() => !!status.value?.operator && status.value.state === "member");
 
-/** False on a laptop that can only read, or can never return. */
-export const mayWrite = computed(() => !!status.value && !status.value.read_only && !isFinal(status.value.state));
+/** False on a laptop that can only read, is not let in yet, or can never return. */
+export const mayWrite = computed(
+  () => !!status.value && !status.value.read_only && status.value.state !== "joining" && !isFinal(status.value.state),
+);
 
 /** By the peer's clock, which may differ from the browser's. */
 export function secondsSince(moment: number): number {

@@ -113,7 +113,7 @@ pub struct Invite {
 
 pub async fn invite(peer: &Client, Invite { uses, expires, operator, read_only, wait }: Invite) -> Result<()> {
     let invite = operate::Invite { uses, expires_seconds: expires, operator, read_only };
-    let Invited { ticket, expires } = peer.post(&wait.path("invite"), &invite).await?;
+    let Invited { ticket, expires, provisional } = peer.post(&wait.path("invite"), &invite).await?;
     let uses = count(
         uses,
         if operator {
@@ -125,7 +125,7 @@ pub async fn invite(peer: &Client, Invite { uses, expires, operator, read_only, 
         },
     );
     eprintln!("This admits {uses} until {}, with `driftline join TICKET`. Keep it secret.", date(expires));
-    if ticket.parse().is_ok_and(|ticket: driftline_node::Ticket| ticket.inviter.is_some()) {
+    if provisional {
         eprintln!(
             "The council is out of reach. While this peer keeps running and is in contact, a newcomer can read at once.\n\
              It can write once this peer has reached the council."

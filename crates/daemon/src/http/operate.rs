@@ -89,6 +89,10 @@ impl Default for Invite {
 pub struct Invited {
     pub ticket: String,
     pub expires: u64,
+    /// The council was out of reach. A newcomer can read while this peer runs, and write once that has reached the council.
+    #[serde(default)]
+    #[schema(required)]
+    pub provisional: bool,
 }
 
 /// Returns once this peer has been in contact with most of the voters, and no longer is.
@@ -136,8 +140,9 @@ pub(super) async fn invite(
         }
     };
     let invitation = ask(&app, wait, issued, "so there is no ticket").await?;
-    let ticket = app.engine.inspect(move |node| node.ticket(invitation)).await?.to_string();
-    Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
+    let ticket = app.engine.inspect(move |node| node.ticket(invitation)).await?;
+    let (provisional, ticket) = (ticket.inviter.is_some(), ticket.to_string());
+    Ok(Json(Invited { ticket, provisional, expires: now.unix_seconds + expires.as_secs() }))
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -318,7 +323,10 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId], event: EpochKind)
         (Some(first), Some(next)) => 1.0 - next.silent_for.div_duration_f64(first.silent_for),
     };
     let awaited = node.names_of(&cleanup::awaited_voters(node, ledger));
-    let obstacle = format!("That cannot be done now: the council needs contact with {} to decide it.", list(&awaited));
+    let obstacle = format!(
+        "The order will be kept, and take effect later: the council needs contact with {} to decide it.",
+        list(&awaited)
+    );
     Expelled {
         obstacle: (!awaited.is_empty()).then_some(obstacle),
         takes_out: (event == EpochKind::Revoked).then(|| super::revoked::takes_out(node, ledger, peers)),

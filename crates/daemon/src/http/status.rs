@@ -50,7 +50,7 @@ pub struct Status {
     pub state: State,
     /// False from a start until this peer has caught up with another member.
     pub confirmed: bool,
-    /// Its data may be old, so reads are refused until those in contact have brought what they have.
+    /// Its data is yet to come or may be old, so reads are refused until those in contact have brought what they have.
     pub reads_wait: bool,
     pub epoch: u64,
     /// The newest checkpoint that it has read.
@@ -194,7 +194,7 @@ impl Status {
             now: node.clock.wall().unix_seconds,
             state: health.state,
             confirmed: health.confirmed,
-            reads_wait: health.state != State::Joining && node.peer.may_list().is_err(),
+            reads_wait: node.peer.may_list().is_err(),
             epoch: ledger.epoch(),
             checkpoint: ledger.newest().index.0,
             held: health.held.0,
@@ -310,7 +310,7 @@ fn warnings(status: &Status, whereabouts: Authors, problems: &[String]) -> Vec<W
         let (topic, text) = last_copy_warning(status, whereabouts);
         warn(topic, text);
     }
-    if status.reads_wait {
+    if status.reads_wait && status.state != State::Joining {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
              If nobody in contact can vouch for the text, it answers with what it has after four minutes. \
              But if the voters are all copies too, it waits for another member, or for `driftline restore-council`.";

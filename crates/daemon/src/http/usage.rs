@@ -38,6 +38,10 @@ pub struct Usage {
     pub runs_out: Option<String>,
     /// The site is in contact once a day at most.
     pub near_budget: bool,
+    /// Edits made here go to another site now.
+    #[serde(default)]
+    #[schema(required)]
+    pub in_use: bool,
     /// As the fleet has it. A budget, a schedule or a pause makes a site metered.
     pub metered: bool,
     /// The times of day at which the link may be used, such as `06:00-06:30`, in UTC. Empty for any time.
@@ -140,10 +144,12 @@ impl Usage {
             date: first_of_month(days[0].0).to_string(),
             bytes: days.iter().map(|day| day.1).fold(0, u64::saturating_add),
         });
+        let outage = outage(node);
+        let open = outage.unwrap_or("The link is in use.");
         let summary = match node.silence {
             Some(silence) => format!("The link is silent: {}. {}", cause(node, silence), advice(node, silence)),
-            None if bill.is_worth_a_warning(wall) => format!("The link is in use. {}", budget_warning(node)),
-            None => "The link is in use.".into(),
+            None if bill.is_worth_a_warning(wall) => format!("{open} {}", budget_warning(node)),
+            None => open.into(),
         };
         Usage {
             today: days.iter().find(|day| day.0 == Day::of(wall)).map_or(0, |day| day.1),
@@ -157,11 +163,25 @@ impl Usage {
             near_budget: bill.is_near_budget(wall),
             metered: node.peer.network().is_metered(),
             schedule: bill.schedule().windows().iter().map(ToString::to_string).collect(),
+            in_use: node.silence.is_none() && outage.is_none(),
             silence: node.silence,
             silent_until: node.silence.and_then(|it| bill.silent_until(it, wall)).map(|until| until.unix_seconds),
             removal_at: removal_at(node),
             summary: if node.has_unsaved_rules { format!("{summary} {UNSAVED}") } else { summary },
         }
+    }
+}
+
+/// Why no edit would leave the site, whatever its rules.
+fn outage(node: &NodeView) -> Option<&'static str> {
+    let members = || node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
+    let contact = node.peer.network().contact();
+    if node.peer.health().state != driftline_protocol::api::State::Member {
+        Some("This laptop is not syncing with the fleet.")
+    } else if !members().any(|it| it.profile.site != node.profile.site && contact.contains(it.id)) {
+        Some("There is no contact with another site.")
+    } else {
+        None
     }
 }
 
@@ -204,6 +224,9 @@ pub(super) fn warning(node: &NodeView) -> Option<Warning> {
 fn budget_warning(node: &NodeView) -> String {
     let (bill, wall) = (node.bill, node.clock.wall());
     let outlook = match bill.runs_out(wall) {
+        _ if bill.silence_without_pause(node.clock.now(), wall) == Some(Silence::OutOfBudget) => {
+            ", which leaves nothing".into()
+        }
         _ if bill.is_near_budget(wall) => ", so it is in contact once a day at most".into(),
         Some(day) => format!(", and at this pace will have used all by {day}"),
         None => String::new(),
@@ -225,15 +248,30 @@ fn cause(node: &NodeView, silence: Silence) -> String {
     }
 }
 
-fn advice(node: &NodeView, silence: Silence) -> String {
+/// What ends a silence, and when that happens by itself.
+fn end_of(node: &NodeView, silence: Silence) -> (String, Option<u64>) {
     let until = node.bill.silent_until(silence, node.clock.wall()).map(|until| until.unix_seconds);
     let ends = match (silence, until.map(date)) {
-        (Silence::Paused, _) => "It goes on after `driftline resume`.".into(),
+        (Silence::Paused, _) => match node.bill.silence_without_pause(node.clock.now(), node.clock.wall()) {
+            Some(next @ (Silence::OutOfBudget | Silence::OffSchedule)) => {
+                format!(
+                    "It stays silent even after `driftline resume`, as {}. {}",
+                    cause(node, next),
+                    end_of(node, next).0
+                )
+            }
+            _ => "It goes on after `driftline resume`.".into(),
+        },
         (_, None) => "It tries every quarter of an hour, and at once after `driftline resume`.".into(),
         (Silence::OutOfBudget, Some(at)) => format!("It goes on at {at}, or once `driftline budget` allows more."),
         (Silence::NearBudget, Some(at)) => format!("It goes on at {at}, or once after `driftline resume`."),
         (Silence::OffSchedule, Some(at)) => format!("It goes on at {at}, or after `driftline schedule none`."),
     };
+    (ends, until)
+}
+
+fn advice(node: &NodeView, silence: Silence) -> String {
+    let (ends, until) = end_of(node, silence);
     let is_worth_saying = |at: &u64| silence == Silence::OutOfBudget || until.is_none_or(|until| *at <= until);
     let removal = removal_at(node).filter(is_worth_saying).map_or(String::new(), |at| {
         format!(

@@ -111,10 +111,13 @@ impl Bill {
 
     /// Why the site is to send nothing just now, if it is.
     pub fn silence(&self, now: Time, wall: Wall) -> Option<Silence> {
+        if self.rules.paused.1 { Some(Silence::Paused) } else { self.silence_without_pause(now, wall) }
+    }
+
+    /// Why the site would be silent even if it were not paused.
+    pub fn silence_without_pause(&self, now: Time, wall: Wall) -> Option<Silence> {
         let may_try = || !self.schedule().windows().is_empty() || self.daily_contact.is_trying(now, wall);
-        if self.rules.paused.1 {
-            Some(Silence::Paused)
-        } else if self.has_used(100, wall) {
+        if self.has_used(100, wall) {
             Some(Silence::OutOfBudget)
         } else if self.is_near_budget(wall) && (self.has_caught_up_today(wall) || !may_try()) {
             Some(Silence::NearBudget)

@@ -260,9 +260,9 @@ impl Ledger {
     ///
     /// A majority of the voters held each edit when it was cut, but those need not be the present ones.
     pub(crate) fn is_cut_beyond(&self, site: &str) -> bool {
-        let elsewhere = self.roster.members().filter(|member| member.profile.site != site && member.holds_all());
         let doubtful = self.head.cut_at_one_site.min(self.voters_index());
-        site_with_majority(self) != Some(site) && elsewhere.map(|member| self.row(member.id)).any(|row| row >= doubtful)
+        let needed = if site_with_majority(self) == Some(site) { self.news() } else { doubtful };
+        is_acknowledged_beyond(self, site, needed)
     }
 
     /// Every peer's row, by number.
@@ -392,6 +392,12 @@ impl Keys for Ledger {
 pub(super) fn site_with_majority(ledger: &Ledger) -> Option<&str> {
     let sites = || ledger.voters().iter().filter_map(|&voter| Some(ledger.roster.get(voter)?.profile.site.as_str()));
     sites().find(|&site| 2 * sites().filter(|&other| other == site).count() > ledger.voters().len())
+}
+
+/// Whether a member with every folder, at another site than this, has acknowledged that checkpoint or a later one.
+pub(crate) fn is_acknowledged_beyond(ledger: &Ledger, site: &str, checkpoint: Index) -> bool {
+    let mut elsewhere = ledger.roster.members().filter(|member| member.profile.site != site && member.holds_all());
+    elsewhere.any(|member| ledger.row(member.id) >= checkpoint)
 }
 
 /// Whether all of the newest cut is known to be on some disk that is neither at `site` nor `holder`'s.

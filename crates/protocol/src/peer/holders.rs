@@ -6,9 +6,38 @@ use super::Peer;
 use crate::api::Reach;
 use crate::first::First;
 use crate::identity::PeerId;
-use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
+use crate::ledger::{Checkpoint, Ledger, Standing, is_acknowledged_beyond, is_cut_beyond_both};
 use driftline_text::Span;
 use std::collections::BTreeSet;
+
+/// Older cuts that show what has left a site with most of the voters. While people write, the newest cut is always
+/// ahead of the acknowledgements, and while any member is away, the stable one stands still.
+#[derive(Default)]
+pub(super) struct Departures {
+    /// Another site has acknowledged it.
+    acknowledged: Option<Checkpoint>,
+    awaited: Option<Checkpoint>,
+}
+
+impl Departures {
+    pub(super) fn read_ledger(&mut self, ledger: &Ledger, site: &str) {
+        let newest = Checkpoint { index: ledger.news(), cut: ledger.newest().cut.clone() };
+        if ledger.is_cut_beyond(site) {
+            *self = Departures { acknowledged: Some(newest), awaited: None };
+            return;
+        }
+        let left = self.awaited.take_if(|it| is_acknowledged_beyond(ledger, site, it.index));
+        self.acknowledged = left.or(self.acknowledged.take());
+        self.awaited.get_or_insert(newest);
+    }
+
+    fn cover(&self, ids: Span, ledger: &Ledger, site: &str) -> bool {
+        // Its holder may have been removed since, and a restored council may have given its index to another cut.
+        self.acknowledged.as_ref().is_some_and(|it| {
+            it.cut.covers(ids) && it.index > ledger.restored() && is_acknowledged_beyond(ledger, site, it.index)
+        })
+    }
+}
 
 /// Never more than this peer knows for sure.
 pub(super) fn reach(peer: &Peer, ids: Span) -> Reach {
@@ -24,6 +53,7 @@ pub(super) fn reach(peer: &Peer, ids: Span) -> Reach {
     let holds_all = |id: Option<PeerId>| id.and_then(|id| ledger.roster().get(id)).is_some_and(|it| it.holds_all());
     let is_delivered =
         || peer.links.iter().any(|link| !link.local && link.has_delivered(ids) && holds_all(link.neighbour));
+    let has_left = || ledger.is_cut_beyond(site) || peer.departures.cover(ids, ledger, site);
     if !peer.filling.is_empty() && why_unkept(peer) == Some(SoleCopy::KeepersFilling) && !is_delivered() {
         Reach::ThisPeer
     } else if peer.is_alone()
@@ -32,7 +62,7 @@ pub(super) fn reach(peer: &Peer, ids: Span) -> Reach {
             && has_copies(ledger, peer.replica.documents.me(), site))
     {
         Reach::Everyone
-    } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && knows_sites()) || is_delivered() {
+    } else if (ledger.newest().cut.covers(ids) && has_left() && knows_sites()) || is_delivered() {
         Reach::AnotherSite
     } else {
         Reach::ThisPeer

@@ -97,6 +97,7 @@ pub struct Peer {
     network: Network,
     links: Replication,
     filling: Filling,
+    departures: holders::Departures,
     submissions: Submissions,
     own_profile: OwnProfile,
     own_tickets: OwnTickets,

@@ -218,7 +218,9 @@ impl Reasons<'_, '_> {
         reasons.extend(Some(Cause::PolicyLimit.about_peers(roster, spared)).filter(|it| !it.whom.is_empty()));
         if reasons.is_empty() || is_blocker {
             let holds_all = documents.progress.held().index >= ledger.newest().index;
-            reasons.push(if holds_all { self.why_undecided(ledger, purged.index.0) } else { self.why_behind(ledger) });
+            // A removal is progress too: the time spent waiting for that member says nothing of the others.
+            let progress = purged.index.0 + ledger.epoch();
+            reasons.push(if holds_all { self.why_undecided(ledger, progress) } else { self.why_behind(ledger) });
         }
         reasons
     }

@@ -79,3 +79,29 @@ fn an_edit_has_reached_a_neighbour_that_says_so_as_it_stops() {
         fleet.assert_promises_kept();
     }
 }
+
+#[test]
+fn a_base_with_every_voter_knows_that_its_edits_have_left_while_a_ship_is_away() {
+    for is_busy in [false, true] {
+        let (mut fleet, [ada, bo, cy, ship, away]) = Fleet::with_text([0, 0, 0, 1, 2], "wind");
+        let base = [ada, bo, cy];
+        fleet.seat(ada, &base);
+        fleet.isolate(&[away]);
+        for peer in base {
+            fleet.append(peer, "!");
+        }
+        for _ in 0..36 {
+            if is_busy {
+                fleet.append(ship, ".");
+            }
+            fleet.run_for(Duration::from_secs(5));
+        }
+        assert_eq!(base.map(|peer| reach(&mut fleet, peer)), [Reach::AnotherSite; 3]);
+        fleet.isolate(&base);
+        for peer in base {
+            fleet.append(peer, "?");
+        }
+        fleet.run_for(Duration::from_secs(180));
+        assert_eq!(base.map(|peer| reach(&mut fleet, peer)), [Reach::ThisPeer; 3]);
+    }
+}

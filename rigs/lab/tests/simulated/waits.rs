@@ -418,3 +418,23 @@ fn a_restart_does_not_take_a_damaged_document_out_of_the_status() {
     fleet.start(ship);
     assert_eq!(fleet.damaged(ship), [Fleet::LOG]);
 }
+
+#[test]
+fn a_removal_restarts_the_time_after_which_cleanup_is_called_stuck() {
+    let (mut fleet, [base, _camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship]);
+    fleet.append(base, "!");
+    fleet.run_for(Duration::from_secs(5));
+    let look = |fleet: &mut Fleet| {
+        let [(Cause::UnderWay { progress }, _)] = fleet.waits(base, Work::Cleanup)[..] else { panic!("another wait") };
+        (fleet.inspect(base, |it| it.ledger().unwrap().epoch()), progress)
+    };
+    let before = look(&mut fleet);
+    fleet.order(base, Order::Remove(vec![ship]));
+    let mut looks = (0..1000).map(|_| {
+        fleet.run_for(Duration::from_millis(20));
+        look(&mut fleet)
+    });
+    assert_ne!(looks.find(|now| now.0 != before.0).unwrap().1, before.1);
+}

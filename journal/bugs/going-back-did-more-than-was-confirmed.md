@@ -9,6 +9,6 @@
 
 **Cause.** The second request planned anew, and the confirming button was the form's default.
 
-**Fix.** Each previewed change has an id, and no other is made. The button inherits neither the focus nor Enter. A restore in the trash is refused, and replies give the present names.
+**Fix.** Each previewed change has an id, and no other is made. The command keeps nothing between its two runs, so the peer keeps those ids. At first it had them in memory, and an independent test found that a restart then let `--yes` take out unseen text. They are now on disk. `--yes` with no preview at all is an order to restore everything, which scripts rely on. The button inherits neither the focus nor Enter. A restore in the trash is refused, and replies give the present names.
 
 The test of typing in an emptied document also passes at 1018d544, so that part of the fix is unproven.

@@ -46,8 +46,11 @@ def restores(fleet):
                 deletions = [it["deletion"] for it in answer["parts"] if it["deletion"]] if status == 200 else []
                 if not deletions:
                     return
-                request.update(deletion=rng.choice(deletions), replacing="")
+                request["deletion"] = rng.choice(deletions)
             status, answer = insist(peer, path(doc) + "/restore", request)
+            while status >= 300 and answer["code"] == "unconfirmed" and "deletion" in request:
+                request["replacing"] = rng.choice([answer["instead"], ""])
+                status, answer = insist(peer, path(doc) + "/restore", request)
         if status >= 300 and answer["code"] not in ("base-too-old", "no-such-version"):
             odd.append(answer)
 

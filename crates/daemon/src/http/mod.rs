@@ -17,6 +17,7 @@ pub mod names;
 pub mod operate;
 mod orders;
 pub mod page;
+mod previews;
 pub(crate) mod proof;
 pub mod reorderings;
 pub mod reports;
@@ -61,7 +62,7 @@ struct App {
     guard: Arc<Guard>,
     orders: Arc<orders::Orders>,
     shown_trash: names::Shown,
-    previews: restore::Previews,
+    previews: previews::Previews,
 }
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -76,13 +77,13 @@ struct Description;
 
 /// Also takes up the orders that the last run left undecided.
 pub(crate) fn router(engine: Handle, folder: Folder, guard: Guard, adjustable_clock: bool) -> Router {
-    let (orders, undecided) = orders::Orders::load(folder);
+    let (orders, undecided) = orders::Orders::load(folder.clone());
     let app = App {
         engine,
         orders: Arc::new(orders),
         guard: Arc::new(guard),
         shown_trash: Default::default(),
-        previews: Default::default(),
+        previews: previews::Previews::new(folder),
     };
     for order in undecided {
         tokio::spawn(operate::pursue(app.clone(), order, None));

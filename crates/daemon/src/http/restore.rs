@@ -3,6 +3,7 @@
 use super::documents::{Named, Saved, save};
 use super::history::{in_history, revoked, time_ms, version_id, with_past};
 use super::names::file;
+use super::previews::Plans;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, State};
@@ -16,9 +17,9 @@ use driftline_protocol::naming::pinned;
 use driftline_text::Splice;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use utoipa::ToSchema;
 
 /// Well within what one edit may have.
@@ -190,27 +191,6 @@ pub struct RestoreAll {
     pub plans: Option<Vec<String>>,
 }
 
-type Plans = Arc<HashSet<String>>;
-
-/// The latest previews by their times, for clients that ask twice and keep nothing in between, as the command does.
-#[derive(Clone, Default)]
-pub(super) struct Previews(Arc<Mutex<VecDeque<(u64, Plans)>>>);
-
-impl Previews {
-    const KEPT: usize = 8;
-
-    fn note(&self, time: u64, docs: &[RestoredDocument]) {
-        let mut all = self.0.lock().expect("no holder panics");
-        all.retain(|it| it.0 != time);
-        all.push_front((time, Arc::new(docs.iter().filter_map(|it| it.plan.clone()).collect())));
-        all.truncate(Self::KEPT);
-    }
-
-    fn plans_for(&self, time: u64) -> Option<Plans> {
-        self.0.lock().expect("no holder panics").iter().find(|it| it.0 == time).map(|it| it.1.clone())
-    }
-}
-
 /// What is done about one document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -258,7 +238,7 @@ struct Goal {
     /// Their erasures and emptyings do not stand in the way.
     thieves: Arc<[PeerId]>,
     /// No other plan is carried out. None if there was no preview.
-    confirmed: Option<Plans>,
+    confirmed: Option<Arc<Plans>>,
 }
 
 impl Goal {
@@ -284,8 +264,12 @@ fn outcome_of(difference: &Difference) -> Restoral {
 #[utoipa::path(post, path = "/v1/restore", request_body = RestoreAll, responses((status = OK, body = RestoredAll)))]
 pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAll>) -> Answer<RestoredAll> {
     let (time, keeps_its_plans) = (time_ms(&it.before)?, it.plans.is_some());
-    let plans = it.plans.map(|plans| Arc::new(HashSet::from_iter(plans))).or_else(|| app.previews.plans_for(time));
-    let goal = &Goal { time, thieves: revoked(&app).await?, confirmed: plans.filter(|_| it.apply) };
+    let plans = match it.plans {
+        _ if !it.apply => None,
+        Some(plans) => Some(Plans::from_iter(plans)),
+        None => app.previews.plans_for(time).await?,
+    };
+    let goal = &Goal { time, thieves: revoked(&app).await?, confirmed: plans.map(Arc::new) };
     let thieves = goal.thieves.clone();
     let all = app.engine.inspect(move |node| {
         let live = node.peer.names()?.into_iter().filter_map(|name| node.peer.known(&name));
@@ -339,7 +323,7 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     let unchanged = docs.extract_if(.., |it| it.outcome == Restoral::Unchanged).count();
     docs.sort_by(|a, b| a.name.cmp(&b.name));
     if !apply && !keeps_its_plans {
-        app.previews.note(time, &docs);
+        app.previews.note(time, docs.iter().filter_map(|it| it.plan.clone()).collect()).await?;
     }
     Ok(Json(RestoredAll { docs, unchanged }))
 }

@@ -255,7 +255,7 @@ async fn the_command_puts_back_over_later_text_only_when_told_which() {
 #[tokio::test]
 async fn what_has_changed_after_the_preview_is_left_alone_until_the_next_preview() {
     let names = ["log", "plan", "valves"];
-    let ada = alone(names.map(|it| (it.into(), "Day 1.\n".into())).into()).await;
+    let mut ada = alone(names.map(|it| (it.into(), "Day 1.\n".into())).into()).await;
     let preview = format!("restore --all --before {}", this_moment().await);
     for wiped in ["log", "plan"] {
         edit(&ada, wiped, 0, 7, "").await;
@@ -265,6 +265,11 @@ async fn what_has_changed_after_the_preview_is_left_alone_until_the_next_preview
         edit(&ada, written, 0, 0, "New.").await;
     }
     ada.refuses(&format!("{preview} --yes"), "2 documents changed after the preview");
+    ada.kill();
+    ada.start().await;
+    ada.refuses(&format!("{preview} --yes"), "2 documents changed after the preview");
+    std::fs::write(ada.path("peer/previews.json"), "[[17").unwrap();
+    ada.refuses(&format!("{preview} --yes"), "preview again");
     let texts = || names.map(|it| ada.says(&format!("cat {it}")));
     assert_eq!(texts(), ["Day 1.\n", "New.", "New.Day 1.\n"]);
     ada.says(&preview);

@@ -38,6 +38,7 @@ pub(crate) const LINK_RULES: &str = "link-rules.json";
 pub(crate) const USAGE: &str = "usage.json";
 pub(crate) const RECENT_USAGE: &str = "usage-recent.json";
 const ORDERS: &str = "orders.json";
+const PREVIEWS: &str = "previews.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
 const LEAST_TOKEN_BYTES: usize = 16;
@@ -234,7 +235,7 @@ impl Folder {
 
     /// Copying a folder tends to open its secrets to other users.
     fn keep_secrets_private(&self) -> Result<()> {
-        let files = [KEY, TOKEN, METRICS_TOKEN, STOP_TOKEN, ORDERS, CONTACTS, SETTINGS, LINK]
+        let files = [KEY, TOKEN, METRICS_TOKEN, STOP_TOKEN, ORDERS, PREVIEWS, CONTACTS, SETTINGS, LINK]
             .map(String::from)
             .into_iter()
             .chain(spares::spares());
@@ -331,6 +332,16 @@ impl Folder {
     /// Keeps the operator's undecided orders, durably.
     pub fn save_orders(&self, json: &str) -> Result<()> {
         self.write(ORDERS, json)
+    }
+
+    /// What [`Folder::save_previews`] last wrote, if anything.
+    pub fn previews(&self) -> Result<Option<String>> {
+        self.path.join(PREVIEWS).try_exists()?.then(|| self.read(PREVIEWS)).transpose()
+    }
+
+    /// Keeps what the latest previews of a restore showed, durably.
+    pub fn save_previews(&self, json: &str) -> Result<()> {
+        self.write(PREVIEWS, json)
     }
 
     pub(crate) fn read(&self, file: &str) -> Result<String> {

@@ -89,7 +89,8 @@ function Connection() {
   if (contact.value === "silent") return line("waiting", `Driftline is not running, or not answering. ${keeping}`);
   if (!peer) return null;
   if (contact.value === "signed-out") return line("waiting", `Signed out. Run “driftline open” to go on. ${keeping}`);
-  if (peer.silence) return line("away", `${SILENCES[peer.silence]}. Keep writing: it will be sent later.`);
+  const advice = peer.read_only ? "" : ". Keep writing: it will be sent later.";
+  if (peer.silence) return line("away", `${SILENCES[peer.silence]}${advice}`);
   if (peer.catch_up) {
     const { left, total, seconds_left } = peer.catch_up;
     return (
@@ -102,8 +103,7 @@ function Connection() {
   if (peer.state === "joining") return line("away", peer.refused ? "Not a member" : "Waiting to be let in");
   if (peer.state !== "member") return line("away", "Not syncing with the fleet");
   if (peer.member_count === 1) return line("well", "The only member so far");
-  if (peer.in_contact <= 1 && peer.read_only) return line("away", "Offline");
-  if (peer.in_contact <= 1) return line("away", "Offline. Keep writing: it will be sent later.");
+  if (peer.in_contact <= 1) return line("away", `Offline${advice}`);
   const members = `${number(peer.in_contact)} of ${number(peer.member_count)} members in contact`;
   if (!isCutOff.value) return line("well", members);
   if (peer.sites_in_contact > 1) return line("away", `${members}, at ${count(peer.sites_in_contact, "site")}`);

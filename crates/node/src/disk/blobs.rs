@@ -95,8 +95,8 @@ impl Blobs {
     fn check(mut self, check: Check) -> Result<Blobs, DiskError> {
         let is_checked = self.file.is_in_memory() || check == Check::AsPagesAreRead;
         self.keys = self.guarded(|database| {
-            if !is_checked {
-                alone(database).check_integrity()?;
+            if !is_checked && !alone(database).check_integrity()? {
+                tracing::warn!("the table failed its check, and has been repaired");
             }
             // The tails have the same keys, but among megabytes of values.
             let (sums, mut keys) = (database.begin_read()?.open_table(SUMS)?, FxHashSet::default());
@@ -149,8 +149,10 @@ impl Blobs {
 
     pub fn close(&mut self) {
         let _ = self.writing.take().map(|writing| writing.thread.join());
-        let database = self.database.take();
-        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
+        let database = self.database.take().and_then(Arc::into_inner);
+        if let Ok(Some(Err(error))) = catch_unwind(AssertUnwindSafe(|| database.map(Database::close))) {
+            tracing::warn!("the table was not closed cleanly, and the next start will check it: {error}");
+        }
     }
 
     pub fn keys(&self) -> Vec<u64> {

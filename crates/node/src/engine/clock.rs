@@ -1,6 +1,6 @@
 //! The protocol's two clocks, read from the machine's.
 
-use crate::platform::uptime;
+use crate::platform::{counted_sleep, uptime};
 use crate::since_1970;
 use driftline_protocol::time::{Time, Wall};
 use std::time::{Duration, Instant};
@@ -34,8 +34,10 @@ pub struct Clock {
     hardware: Option<HardwareReading>,
     /// The uptime at the start.
     started_at_uptime: Duration,
-    /// How long the machine has been suspended since, which an [`Instant`] does not count.
+    /// How long the machine has been suspended since, as far as an [`Instant`] does not count that.
     slept: Duration,
+    /// The sleep that an [`Instant`] does count, as it was last noticed.
+    counted_sleep: Duration,
 }
 
 impl Clock {
@@ -49,6 +51,7 @@ impl Clock {
             hardware: HardwareReading::take(),
             started_at_uptime,
             slept: Duration::ZERO,
+            counted_sleep: counted_sleep(),
         }
     }
 
@@ -89,9 +92,10 @@ impl Clock {
     pub fn has_slept(&mut self) -> bool {
         // In this order, a delay between the two readings cannot pass for sleep.
         let slept = uptime().saturating_sub(self.started_at_uptime).saturating_sub(self.started.elapsed());
-        let has_slept = slept > self.slept + LEAST_SLEEP;
+        let counted_sleep = counted_sleep();
+        let has_slept = slept + counted_sleep > self.slept + self.counted_sleep + LEAST_SLEEP;
         if has_slept {
-            self.slept = slept;
+            (self.slept, self.counted_sleep) = (slept.max(self.slept), counted_sleep);
         }
         has_slept
     }

@@ -129,6 +129,11 @@ pub fn uptime() -> Duration {
     clock_gettime(COUNTS_SUSPENDS).try_into().unwrap_or_default()
 }
 
+/// An [`std::time::Instant`] stands still while the machine is suspended.
+pub fn counted_sleep() -> Duration {
+    Duration::ZERO
+}
+
 /// Without its domain.
 pub fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().split('.').next().unwrap_or_default().into()

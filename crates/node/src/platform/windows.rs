@@ -25,6 +25,7 @@ use windows_sys::Win32::Storage::FileSystem::{
     FILE_SHARE_WRITE, FileBasicInfo, GetDiskFreeSpaceExW, GetFileInformationByHandle, GetFileInformationByHandleEx,
 };
 use windows_sys::Win32::System::SystemInformation::GetTickCount64;
+use windows_sys::Win32::System::WindowsProgramming::QueryUnbiasedInterruptTime;
 
 /// Windows counts tenths of microseconds since 1601.
 const TICKS_A_SECOND: i64 = 10_000_000;
@@ -144,6 +145,15 @@ pub fn lacks_ipv6(error: &io::Error) -> bool {
 pub fn uptime() -> Duration {
     // SAFETY: it has no preconditions.
     Duration::from_millis(unsafe { GetTickCount64() })
+}
+
+/// How long the machine has been suspended since it started, as far as an [`std::time::Instant`] has gone on meanwhile.
+pub fn counted_sleep() -> Duration {
+    // In this order, a delay between the two readings cannot pass for sleep.
+    let (uptime, mut awake_in_100_ns) = (uptime(), 0);
+    // SAFETY: it writes one number, and fails only for a null pointer.
+    unsafe { QueryUnbiasedInterruptTime(&raw mut awake_in_100_ns) };
+    uptime.saturating_sub(Duration::from_micros(awake_in_100_ns / 10))
 }
 
 /// Without its domain.

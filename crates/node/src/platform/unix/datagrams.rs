@@ -55,6 +55,10 @@ pub fn receive_datagram(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<(us
     for control in message.cmsgs()? {
         match control {
             ScmTimestamp(at) => waited = since_1970().checked_sub(Duration::from_micros(at.num_microseconds() as u64)),
+            // Apple's kernel leaves the other field zero. On Linux this one can be a broadcast address.
+            #[cfg(target_vendor = "apple")]
+            Ipv4PacketInfo(info) => local = Some(info.ipi_addr.s_addr.to_ne_bytes().into()),
+            #[cfg(not(target_vendor = "apple"))]
             Ipv4PacketInfo(info) => local = Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into()),
             Ipv6PacketInfo(info) => local = Some(Ipv6Addr::from(info.ipi6_addr.s6_addr).to_canonical()),
             _ => {}

@@ -67,9 +67,10 @@ pub fn has_a_trusted_owner(path: &Path, others: [&Path; 2]) -> io::Result<bool> 
 }
 
 /// A list is a row of entries, such as `(A;;FA;;;SY)`. Those that allow begin with `A`, and each ends with whom it is for.
+/// A null list has no entries, and admits everyone.
 fn admits_others(list: &str, user: &str) -> bool {
     let mut admitted = list.split(['(', ')']).filter(|it| it.starts_with("A;")).filter_map(|it| it.rsplit(';').next());
-    admitted.any(|whom| whom != user && !TRUSTED.contains(&whom))
+    list.contains("NO_ACCESS_CONTROL") || admitted.any(|whom| whom != user && !TRUSTED.contains(&whom))
 }
 
 /// A part of its security descriptor, as text.

@@ -30,7 +30,3 @@ In seeds 193 and 311002899 of `--crossings`, a choice still deletes a line that 
 ## A newcomer to an old fleet
 
 e45b8dd1 lets a large ledger wait behind the fetch of old streams. The whole suite has not run on it.
-
-## False statements in `status`, Link and Fleet
-
-936a0b35 mends them, and was taken out for two failures. It gives `Ledger` a 61st method, where 60 are allowed. And `access.test.ts` waits in vain for the ticket's command, probably because the dialog now asks for a name first.

@@ -7,6 +7,7 @@ mod access;
 mod bans;
 mod comparison;
 mod conflicts;
+mod departures;
 mod events;
 mod examination;
 mod filing;
@@ -97,7 +98,7 @@ pub struct Peer {
     network: Network,
     links: Replication,
     filling: Filling,
-    departures: holders::Departures,
+    departures: departures::Departures,
     submissions: Submissions,
     own_profile: OwnProfile,
     own_tickets: OwnTickets,

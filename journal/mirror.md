@@ -49,7 +49,7 @@ To demand full proof there would make one of every reworded line and every undo.
 To demand a conflict for every deleted line of a colleague's would be simpler. But then no line could ever be deleted from a document that came after the mirror's start.
 
 **Two editors in one folder cannot be told from one person** by their bytes. The system could tell only by which process writes. `fanotify` names that only to root, and a lease makes every editor wait for the mirror.
-Reads prove nothing, since `cat` reads too. None of these was built. So the rules for lines that were typed here stay guesses, chosen so that a lone writer can work.
+Reads prove nothing, since `cat` reads too. So the rules for lines that were typed here were guesses, until [loads were counted](counting-loads.md) after all.
 
 **Polling.** It looks four times a second, and takes a file for whole once it has stood still for one look. That needs no watches, and works on any file system. With 2,000 files of 22 kB,
 one run on a busy machine took 0.5 s to bring a save in and 0.1 s to bring a change out. At rest it took 7% of a core, and its peer 2%. Notifications would save that, and were not tried.

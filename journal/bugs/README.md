@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-673 mended, 56 partly mended, 40 open, and 10 that no program can mend.
+679 mended, 53 partly mended, 40 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -22,10 +22,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
+| [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | promise | open | see its file |
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | promise | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
-| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | open | `known_issue_ones_own_wording_cannot_be_deleted_from_beside_a_colleagues` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
@@ -51,8 +51,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
-| [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | partly mended | `days_that_once_went_wrong_go_well` |
-| [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | partly mended | `a_second_editor_does_not_delete_what_the_first_has_added` |
 | [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | partly mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | partly mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
@@ -64,7 +62,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | partly mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
 | [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | partly mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
-| [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | partly mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
 | [A ship that came back by itself doubled what it had restored or put back](returning-ship-doubled-restored-text.md) | wrong | partly mended | `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | partly mended | `undo and redo put nothing beside %s` |
@@ -187,6 +184,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Another tab threw away what a paused tab typed after it woke](paused-tab-lost-its-typing.md) | lost | mended | `what a paused tab types after its draft was taken over is saved too` |
 | [Put back deleted a later warning, and was refused beside a changed word](put-back-deleted-later-work.md) | lost | mended | `a put back keeps a warning that was written later in its place` |
 | [Putting text back dropped all that a revoked laptop had ever written](put-back-dropped-a-revoked-authors-words.md) | lost | mended | `what_a_revoked_author_wrote_in_good_standing_comes_back_once` |
+| [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [Read errors that passed made a peer replace its table and empty its logs](read-errors-destroyed-a-sound-disk.md) | lost | mended | `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were` |
 | [After a stop between two renames, a rebuilt table no longer said that it may be old](rebuilt-table-lost-its-doubt.md) | lost | mended | `a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys` |
 | [After a crash of the browser, a nearly full storage kept a draft from being recovered](recovery-in-a-full-storage.md) | lost | mended | `a draft that took the room which another gave up is recovered in a full storage` |
@@ -210,6 +208,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The same fix in a stale editor, or a cherry-pick, deleted a colleague's line](same-fix-twice-deletes-a-line.md) | lost | mended | `the_same_fix_in_a_stale_editor_deletes_no_colleagues_line` |
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
 | [The second half of a gesture acted on what the first had brought up](second-click-answered-a-question.md) | lost | mended | `typing whose line is gone is listed in every tab, until its user discards it` |
+| [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | mended | `the_same_saves_are_plain_edits_of_one_editor_and_a_conflict_of_two` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
 | [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
@@ -402,6 +401,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
+| [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
 | [After a lost disk, a saved edit's retry was refused with no word of doubt](refusal-denied-an-earlier-try.md) | wrong | mended | `a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
@@ -451,6 +451,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Space deleted a search hit for everyone](space-deleted-a-search-hit.md) | wrong | mended | `no key replaces a search hit: Space scrolls, until %s begins editing` |
 | [Space typed into a document after a key had scrolled a search hit](space-typed-into-a-search-hit.md) | wrong | mended | `Space types nothing after %s has scrolled a search hit` |
 | [A volume that turned read-only at a failed sync could show the commit that had failed](stand-in-shows-a-commit-that-failed.md) | wrong | mended | `a_stand_in_shows_no_commit_that_could_be_neither_synced_nor_taken_back` |
+| [Status, Link and Fleet made false statements](status-and-fleet-made-false-statements.md) | wrong | mended | `a_base_with_every_voter_knows_that_its_edits_have_left_while_a_ship_is_away` |
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
@@ -588,6 +589,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
+| [Three assumptions about Windows and macOS were wrong](assumptions-about-windows-and-macos.md) | promise | mended | see its file |
 | [`bring-home` was refused on the only voter while all others were away](bring-home-refused-a-lone-voter.md) | promise | mended | `the_only_voter_brings_a_folder_home_while_all_others_are_away` |
 | [A camp is not told that its rename has lost](camp-is-not-told-of-a-lost-rename.md) | promise | mended | `a_camp_is_told_that_its_rename_has_lost_to_a_move_out_of_its_folders` |
 | [Two partial laptops that have moved to one camp do not link](camps-that-moved-together-do-not-link.md) | promise | mended | `every_kept_history_passes` |
@@ -603,6 +605,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | mended | `a_copy_of_the_only_peer_that_is_not_metered_is_noticed` |
 | [A document that had been given up stayed damaged for good](closed-document-stayed-damaged.md) | promise | mended | `a_document_that_was_given_up_needs_no_neighbour_after_damage` |
 | [With no checkpoints, a peer read each long journal every two minutes](compactions-in-vain.md) | promise | mended | `a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again` |
+| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | mended | `either_wording_of_a_conflict_can_be_deleted_in_the_file` |
 | [On a phone, the conflict panel hid the text](conflict-panel-hid-the-text.md) | promise | mended | `on a small phone, the conflicts leave room for a linked passage, and for the text under Find` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [Under heavy typing, a council of five copies was not restored](council-of-copies-is-not-restored-under-load.md) | promise | mended | `an_order_to_restore_goes_on_from_the_last_one_only_if_it_follows_at_once` |

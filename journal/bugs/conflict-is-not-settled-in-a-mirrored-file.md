@@ -1,10 +1,10 @@
 # In a mirrored file, the unwanted wording of a conflict came back when it was deleted
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: `known_issue_ones_own_wording_cannot_be_deleted_from_beside_a_colleagues` in `crates/daemon/src/files/versions/tests.rs`
+- Test: `either_wording_of_a_conflict_can_be_deleted_in_the_file` in `crates/daemon/tests/processes/mirror_loads.rs`
 
 **How it showed.** After a merge a file had two wordings of a line. Whichever its user deleted was put back.
 
@@ -13,4 +13,5 @@
 **Tried, and undone.** A line that was typed here could go if the save kept a later wording of it from outside, right beside it, and typed nothing new.
 That was a guess, and an independent test showed its price. A stale editor ticked the box that a colleague had ticked, and so deleted a like job beside it in silence. `a_stale_tick_of_a_ticked_box_deletes_no_job_beside_it` guards against that.
 
-**Left.** Without the colleague's wording, the save is just what an editor writes that has never loaded it, as in `a_change_that_is_repeated_on_an_older_text_undoes_nothing_of_a_colleagues`. That still takes `driftline conflicts` or `edit`.
+**Fix.** `mirror` [counts loads](../counting-loads.md). If the file has been read with both wordings, and the save only drops one, the document reads as it was saved.
+An idle editor that never had the dropped wording would save the same, so that wording is kept as a side or in a report.

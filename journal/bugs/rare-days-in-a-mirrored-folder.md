@@ -1,7 +1,7 @@
 # A few random days in a mirrored folder still go wrong
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: the random days of a mirrored folder
 - Cases: none
 - Test: `days_that_once_went_wrong_go_well` in `crates/daemon/tests/processes/mirror_days/mod.rs`
@@ -23,20 +23,10 @@
 | A save replaced "the whole file" though that had others' lines by then. | It must be the last version. |
 | A change that was repeated on an older text brought a line back unmarked. | Only a line that recurs comes back unmarked. |
 | A colleague's blank line was taken for one beside it that had been typed here. | Neither goes without proof. |
+| Two editors typed the same line, so the second seemed to follow the first. Or one had loaded a save that was never imported. Or a `---` was taken for its twin. Seeds 7000399, 8008921, 8013692, 8003274 and 8004639. | [Loads are counted](../counting-loads.md). |
+| A file was removed while its import was killed. That import's line then counted as one that a colleague had deleted. Seed 8007267. | It comes back, under a conflict. |
+| A reworded last line passed for an appended one, and so for proof of its neighbour. Seed 8019195. | A line that may have been typed proves nothing of its neighbour. |
+| A save was cut short in a line whose start equalled a later line. Seed 785829589. | A file that is the start of its base, up to mid-line, is refused. |
+| A stale save filled an empty document whose file was gone, and brought its old lines back. Seed 920000568. | It is read against the versions that its path has had. |
 
-**Left.** If two editors in one folder type the same line, the second seems to follow the first, and deletes the first's other new lines: seed 7000399, and `known_issue_a_line_that_two_editors_type_is_no_proof`.
-One person who types two lines, saves, and deletes one, saves the very same bytes. The random days no longer excuse that.
-
-| Seeds | What happens |
-|---|---|
-| 8008921, 8013692 | A second editor has loaded a save that was then overwritten or moved before its import. With a kill besides, its lines pass for proof of a later save, whose line goes. |
-| 8007267 | A file is removed while its import is killed. The line of that import then counts as one that a colleague has deleted, and is kept out. |
-| 8003274, 8004639 | A `---` or a blank line is taken for its twin, and goes. |
-| 8019195 | A line goes. Not traced. |
-
-Those are all that failed of the 20,000 seeds from 8000000. Their causes are from reading.
-
-Seed 7014799 fails by a fault of the check. An editor saves a line just before its file follows a rename, and again afterwards, so two documents rightly get it.
-
-**Why some excuses stay.** Each is a pair of stories with the same writes. In one, a lone writer rewrites a line twice, undoes a save or replaces a file. In the other, a second editor does the last step.
-To keep the line in the second story is to make a conflict of the first, which is daily use. Counting reads by inotify was considered and not built: after one `grep` it would take every lone writer for two.
+The random days no longer excuse a second writer.

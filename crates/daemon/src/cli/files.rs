@@ -6,7 +6,7 @@ use super::words::{count, harmless, progress, while_busy};
 use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::{
-    Destination, Exporter, FILES_AT_ONCE, Importer, Options, Outcome, Purpose, Save, Source, Watch, tell, warn,
+    Destination, Exporter, FILES_AT_ONCE, Importer, Options, Outcome, Purpose, Report, Save, Source, Watch, tell, warn,
 };
 use crate::http::documents::Listed;
 use crate::http::status::Status;
@@ -84,10 +84,26 @@ pub struct Mirror {
     path: PathBuf,
     #[command(flatten)]
     decoding: Decoding,
+    /// List the lines that saves have replaced, where it could not be seen whether their editors had them, and end
+    #[arg(long)]
+    replaced: bool,
+    /// Put such lines back into their document, and end
+    #[arg(long, value_name = "ID", conflicts_with = "replaced")]
+    put_back: Option<String>,
 }
 
 impl Mirror {
     pub async fn run(&self, folder: &Folder, peer: Client) -> Result<()> {
+        if self.replaced {
+            let line = |it: Report| harmless(&format!("{}  {}  {:?}", it.id, it.file.display(), it.replaced.lines));
+            return Report::all_in(&self.path)?.into_iter().map(line).try_for_each(say);
+        } else if let Some(id) = &self.put_back {
+            let report = Report::all_in(&self.path)?.into_iter().find(|it| it.id == *id);
+            let report = report.with_context(|| format!("no report has the id {id}; --replaced lists them"))?;
+            report.put_back(&self.path, &peer).await?;
+            let lines = count(report.replaced.lines.len(), "line");
+            return say(harmless(&format!("Put {lines} back into {}.", report.file.display())));
+        }
         let (mut watch, stop) = (Watch::open(folder, &self.path, self.decoding)?, stop_signal()?);
         let documents = count(peer.get::<Vec<Listed>>("/v1/docs").await?.len(), "document");
         say(format!("Keeping {} in step with {documents}, until stopped.", self.path.display()))?;

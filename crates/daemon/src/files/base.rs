@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// Begins each stored base.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Base {
@@ -147,13 +147,19 @@ impl Base {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_allocvec(&(FORMAT, self)).expect("every length is known")
+        postcard::to_allocvec(&(FORMAT, self, self.versions.as_ref().map(|it| &it.loads)))
+            .expect("every length is known")
     }
 
     /// None if they are damaged, or from a later build.
     pub fn from_bytes(bytes: &[u8]) -> Option<Base> {
         match bytes.split_first()? {
-            (&FORMAT, base) => postcard::from_bytes(base).ok(),
+            (&FORMAT, base) => {
+                let (mut base, loads): (Base, Option<_>) = postcard::from_bytes(base).ok()?;
+                base.versions.iter_mut().zip(loads).for_each(|(versions, loads)| versions.loads = loads);
+                Some(base)
+            }
+            (5, base) => postcard::from_bytes(base).ok(),
             (4, base) => {
                 let Format4 { fleet, peer, identity, text, origins, digest, edition, unseen, sent } =
                     postcard::from_bytes(base).ok()?;

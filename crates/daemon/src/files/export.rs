@@ -4,7 +4,8 @@
 use super::base::Base;
 use super::bases::{Bases, Replaced};
 use super::saved::end_of_whole_lines;
-use super::versions::Versions;
+use super::versions::{Reads, Versions};
+use super::writes::peek;
 use super::{Outcome, compare, warn};
 use crate::client::Client;
 use crate::http::documents::Compared;
@@ -13,7 +14,7 @@ use crate::http::status::Status;
 use crate::platform::has_writer;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 /// Writes documents to the files of one folder, whose bases it has to itself.
@@ -27,6 +28,8 @@ pub struct Exporter<'a> {
     pub purpose: Purpose,
     /// A logger has paused in mid-line in each of these. That line is imported from the file that is kept.
     pub with_half_a_line: HashSet<PathBuf>,
+    /// What a mirror has seen of each file.
+    pub reads: HashMap<PathBuf, Reads>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,7 +58,17 @@ impl Exporter<'_> {
             Bases::open(&root).map(|bases| (root, bases))
         };
         let (root, bases) = open().with_context(|| format!("cannot write in {}", path.display()))?;
-        Ok(Exporter { peer, path, root, bases, fleet, key, purpose: Purpose::Update, with_half_a_line: HashSet::new() })
+        Ok(Exporter {
+            peer,
+            path,
+            root,
+            bases,
+            fleet,
+            key,
+            purpose: Purpose::Update,
+            with_half_a_line: HashSet::new(),
+            reads: HashMap::new(),
+        })
     }
 
     pub async fn export(&self, name: &str, identity: &str, file: &Path) -> Result<Outcome> {
@@ -78,14 +91,14 @@ impl Exporter<'_> {
         held.older_text.take_if(|_| old.as_ref().is_some_and(|old| old.fleet != self.fleet));
         let is_damaged =
             !held.fresh && peer.get::<Status>("/v1/status?members=false").await?.damaged.iter().any(|it| it == name);
-        let would_overwrite = || root.read(file).is_ok_and(|old| old != held.text.as_bytes());
+        let would_overwrite = || peek(root, file).is_ok_and(|old| old != held.text.as_bytes());
         ensure!(
             !is_damaged || self.purpose == Purpose::Replace || !would_overwrite(),
             "it is damaged here, so its file is left as it was"
         );
         let is_in_step = |bytes: Vec<u8>| bases.is_in_step(file, &bytes) && !held.text.as_bytes().starts_with(&bytes);
         let has_lost_edits = (held.discarded || !held.lacks.is_empty()) && held.confirmed && held.fresh;
-        if self.purpose.is_mirror() && has_lost_edits && root.read(file).is_ok_and(is_in_step) {
+        if self.purpose.is_mirror() && has_lost_edits && peek(root, file).is_ok_and(is_in_step) {
             let kept = self.path.join(bases.set_aside(file)?);
             warn(&format!("{name} lacks saved edits that its file had, so that file is kept as {}", kept.display()));
             old = None;
@@ -104,7 +117,7 @@ impl Exporter<'_> {
         // A file may spell the same text in its own way. A backup is to have the document's very bytes.
         if let Some(old) = old.as_ref().filter(|old| old.text == new.text)
             && (old.digest == new.digest || self.purpose.is_mirror() || has_writer(root, file) == Some(true))
-            && root.read(file).is_ok_and(|bytes| self.says_only(file, &bytes, old))
+            && peek(root, file).is_ok_and(|bytes| self.says_only(file, &bytes, old))
         {
             (new.digest, new.is_utf8, new.is_log) = (old.digest, old.is_utf8, old.is_log);
         }
@@ -133,7 +146,11 @@ impl Exporter<'_> {
     fn versions_after(&self, file: &Path, old: Option<&Base>, new: &Base, name: &str) -> Option<Versions> {
         let earlier = match old {
             Some(old) if old.document(name) == new.document(name) => {
-                return Some(old.all_versions()?.after_update((&old.text, &old.origins), (&new.text, &new.origins)));
+                let mut versions = old.all_versions()?;
+                if let Some(&reads) = self.reads.get(file).filter(|_| old.text != new.text || !self.root.exists(file)) {
+                    versions.note(reads);
+                }
+                return Some(versions.after_update((&old.text, &old.origins), (&new.text, &new.origins)));
             }
             Some(old) => old.all_versions(),
             None => match self.bases.vacated(file) {
@@ -154,7 +171,7 @@ impl Exporter<'_> {
 
     fn write(&self, file: &Path, old: Option<&Base>, new: &Base, held: &Compared) -> Result<Outcome> {
         let Exporter { root, bases, .. } = self;
-        let (on_disk, path) = (root.read(file).ok(), self.path.join(file));
+        let (on_disk, path) = (peek(root, file).ok(), self.path.join(file));
         if on_disk.as_deref().is_some_and(|bytes| self.says_only(file, bytes, new)) {
             return Ok(Outcome::Unchanged);
         }

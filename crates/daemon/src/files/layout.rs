@@ -8,6 +8,7 @@ use super::bases::is_kept;
 use super::export::Exporter;
 use super::import::Walk;
 use super::names::{Paths, composed, document_of};
+use super::writes::peek;
 use super::{compare, note};
 use crate::http::documents::Listed;
 use crate::platform::permission_bits;
@@ -196,7 +197,7 @@ impl Exporter<'_> {
     }
 
     fn is_untouched(&self, file: &Path) -> bool {
-        self.root.read(file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes))
+        peek(&self.root, file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes))
     }
 
     /// Those above a `file` that is gone. One that was made private stays, since it would come back open to all.

@@ -11,7 +11,8 @@ use super::names::document_of;
 use super::rotation::begin_anew_if_moved;
 use super::saved::{Save, end_of_whole_lines};
 use super::stamp::{PAUSE, Stamp};
-use super::writes::{Stage, Writes};
+use super::versions::Reads;
+use super::writes::{Stage, Writes, peek};
 use super::{Bases, FILES_AT_ONCE, Outcome, tell, warn};
 use crate::client::Client;
 use crate::http::documents::Listed;
@@ -21,6 +22,7 @@ use cap_std::fs::Dir;
 use driftline_node::Folder;
 use driftline_node::ids::RevisionTag;
 use futures_util::{StreamExt, stream};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -81,6 +83,7 @@ struct File {
     has_half_a_line: bool,
     /// Of the writes that are not imported.
     stage: Option<Stage>,
+    reads: Reads,
     /// One was taken back before its import, so an editor may have lines that the next will seem to be the first with.
     has_missed_a_save: bool,
 }
@@ -88,7 +91,7 @@ struct File {
 impl Watch {
     pub fn open(folder: &Folder, path: &Path, decoding: Decoding) -> Result<Watch> {
         let is_new = !path.join(BASES).exists();
-        let (root, options) = (open_root(path)?, Options::of_a_mirror(decoding));
+        let (root, options) = (open_root(path)?, Options::of_a_mirror(path, decoding));
         let (files, documents, notes, troubles, has_looked) = Default::default();
         let (folder, path) = (folder.clone(), path.into());
         Ok(Watch {
@@ -200,7 +203,9 @@ impl Watch {
             stamp.is_some() || wanted.contains(path)
         });
         self.writes.follow(&self.root, &walk.folders, &walk.files);
-        self.files.iter_mut().for_each(|(path, file)| file.stage = self.writes.stage_of(path));
+        for (path, file) in &mut self.files {
+            (file.stage, file.reads) = (self.writes.stage_of(path), self.writes.reads_of(path));
+        }
         Ok(())
     }
 
@@ -212,7 +217,7 @@ impl Watch {
                 // Before the file is read, so that no later save escapes it.
                 let tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, path));
                 file.is_imported =
-                    file.stamp.is_none() || self.root.read(path).is_ok_and(|bytes| bases.is_in_step(path, &bytes));
+                    file.stamp.is_none() || peek(&self.root, path).is_ok_and(|bytes| bases.is_in_step(path, &bytes));
                 file.was_gone &= !file.is_imported || file.stamp.is_none();
                 if !file.is_imported {
                     saves.push((path, file, tripwire));
@@ -234,6 +239,7 @@ impl Watch {
         });
         let destination = &Destination::take_turn(&self.folder, peer).await?;
         let (options, bases) = (&self.options, &Bases::open(&self.root)?);
+        let writes = &RefCell::new(&mut self.writes);
         let import = async |(path, file, tripwire): (&PathBuf, &mut File, Option<Tripwire>)| {
             let mut is_whole = false;
             let import = async {
@@ -246,6 +252,7 @@ impl Watch {
             if let Some(outcome) = import.await.with_context(|| format!("cannot import {}", path.display())).transpose()
                 && file.tell(outcome)
             {
+                writes.borrow_mut().has_a_new_base(path);
                 // A file that is begun anew is not from that editor.
                 file.has_missed_a_save &= file.was_gone;
                 (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire, false);
@@ -289,11 +296,16 @@ impl Watch {
         let purpose = if self.is_new { Purpose::NewMirror } else { Purpose::Mirror };
         let path = self.path.clone();
         let with_half_a_line = self.files.iter().filter(|it| it.1.has_half_a_line).map(|it| it.0.clone()).collect();
-        let exporter = &Exporter { purpose, with_half_a_line, ..Exporter::open(peer, &path).await? };
+        let mut exporter = Exporter { purpose, with_half_a_line, ..Exporter::open(peer, &path).await? };
         if needs_layout {
-            self.give_out_files(exporter, &all).await?;
+            self.give_out_files(&exporter, &all).await?;
             self.has_a_stray_file = false;
         }
+        for path in all.iter().filter_map(|it| self.file_if_due(it)) {
+            let reads = self.files.get(path).map_or(Reads::UNSEEN, |file| file.reads(&self.root, path));
+            exporter.reads.insert(path.clone(), reads);
+        }
+        let exporter = &exporter;
         let export = async |(Listed { name, identity, version, .. }, path): (&Listed, PathBuf)| {
             let outcome = exporter.export(name, identity, &path).await;
             (outcome.with_context(|| format!("cannot export {name}")), path, *version)
@@ -308,12 +320,15 @@ impl Watch {
                 // It may have failed after the swap.
                 Err(_) => file.tripwire.as_ref().is_some_and(|it| !it.is_intact(&self.root, &path)),
             };
+            if is_new_file && outcome.is_ok() && stamp != file.stamp {
+                self.writes.has_a_new_base(&path);
+            }
             if is_new_file {
                 file.tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, &path));
             }
             // If it has been saved to meanwhile, the next look finds a new stamp.
             let is_as_written = stamp == file.stamp
-                || self.root.read(&path).is_ok_and(|bytes| exporter.bases.is_in_step(&path, &bytes));
+                || peek(&self.root, &path).is_ok_and(|bytes| exporter.bases.is_in_step(&path, &bytes));
             // That save may have emptied the file just before the tripwire was laid.
             file.tripwire.take_if(|_| !is_as_written && is_new_file);
             let has_succeeded = (is_as_written || outcome.is_ok()) && file.tell(outcome);
@@ -367,6 +382,11 @@ fn open_root(path: &Path) -> Result<Dir> {
 }
 
 impl File {
+    fn reads(&self, root: &Dir, path: &Path) -> Reads {
+        let is_watched = !self.was_gone && root.metadata(path).is_ok_and(|it| !has_other_names(&it));
+        if is_watched { self.reads } else { self.reads.and(Reads::UNSEEN) }
+    }
+
     /// None if it is in the middle of a save. Of a log that is being written, a last half line is left out.
     fn read(
         &mut self,
@@ -379,7 +399,7 @@ impl File {
         let root = &bases.root;
         let mut save = Save { is_new_work: !self.was_found, was_gone: self.was_gone, ..Save::read(root, path)? };
         save.is_appended = self.tripwire.as_ref().is_some_and(|it| it.is_intact(root, path));
-        save.stage = self.stage;
+        (save.stage, save.reads) = (self.stage, self.reads(root, path));
         // A write by way of a hard link is announced only in the folder of that link.
         save.may_be_several = matches!(self.stage, Some(Stage::WrittenAgain | Stage::Unknown))
             || save.is_unfinished

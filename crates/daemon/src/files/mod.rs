@@ -19,6 +19,7 @@ mod mirror;
 mod names;
 mod origins;
 pub mod probe;
+mod replaced;
 mod rotation;
 mod saved;
 mod stamp;
@@ -31,6 +32,7 @@ pub use export::{Exporter, Purpose};
 pub use import::{Destination, Importer, Options, Source};
 pub use mirror::Watch;
 pub use names::{ODDMENTS, Paths};
+pub use replaced::Report;
 pub use saved::Save;
 
 use crate::cli::words::harmless;

@@ -1,5 +1,7 @@
 //! Lets a test step in before each change that this thread makes to a folder, to kill it, fill its disk or save a file.
 
+pub use crate::platform::unnoticed;
+
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;

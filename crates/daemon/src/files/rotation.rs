@@ -5,7 +5,7 @@ use super::base::Base;
 use super::bases::{Bases, has_a_kept_name};
 use super::import::Walk;
 use super::saved::Save;
-use super::writes::Stage;
+use super::writes::{Stage, peek};
 use crate::platform::file_number;
 use std::collections::HashSet;
 use std::io::{self, Read};
@@ -121,6 +121,6 @@ fn has(bases: &Bases, other: &Path, base: &Base) -> bool {
         };
         Ok(unpacked)
     };
-    bases.root.read(other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes))
+    peek(&bases.root, other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes))
         && bases.get(other).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
 }

@@ -3,7 +3,8 @@
 use super::common::{Stretch, common};
 use super::diff::hunks;
 use super::lines::{Line, Lines};
-use super::writes::Stage;
+use super::versions::Reads;
+use super::writes::{Stage, peek};
 use crate::platform::has_writer;
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
@@ -29,6 +30,8 @@ pub struct Save {
     pub(super) may_be_appended: bool,
     /// Of the writes since its last import.
     pub(super) stage: Option<Stage>,
+    /// Of the text that its base has.
+    pub(super) reads: Reads,
     /// Another program may have changed it after the save, so that no editor has had all of it.
     pub(super) may_be_several: bool,
     /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.
@@ -41,9 +44,9 @@ pub struct Save {
 
 impl Save {
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
-        let (had_writer, bytes) = (has_writer(root, file), root.read(file)?);
+        let (had_writer, bytes) = (has_writer(root, file), peek(root, file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
-        Ok(Save { bytes, is_unfinished, ..Save::default() })
+        Ok(Save { bytes, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
     }
 }
 

@@ -1,9 +1,11 @@
-//! Whether a file's changes are one save. A look cannot tell that from its bytes: `echo >>` or a second editor may have
-//! followed the save before `mirror` came to read it, and the first editor has then never had their lines.
+//! What other programs have done to a folder's files between two looks: how often they have loaded each, and whether its
+//! changes are one save. The bytes tell neither: `echo >>` or a second editor may have followed a save before `mirror`
+//! came to read it, and the first editor has then never had their lines.
 
 use super::bases::is_a_draft;
+use super::versions::Reads;
 use super::{probe, warn};
-use crate::platform::{Notice, Notices};
+use crate::platform::{Notice, Notices, unnoticed};
 use cap_std::fs::Dir;
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -11,11 +13,25 @@ use std::path::{Path, PathBuf};
 
 pub struct Writes {
     notices: Option<Notices>,
-    /// Those that have been written to since they were last imported.
-    files: HashMap<PathBuf, Stage>,
+    files: HashMap<PathBuf, Activity>,
     has_missed_some: bool,
     /// The folders that had no watch at the last look.
     unwatched: HashSet<PathBuf>,
+}
+
+#[derive(Default)]
+struct Activity {
+    /// Of the writes since its last import.
+    stage: Option<Stage>,
+    /// Of the text that its base has.
+    reads: Reads,
+    /// Of a newer one, if it has been written to.
+    later_reads: Option<Reads>,
+    /// Its present reader has been counted.
+    is_counted: bool,
+    /// It was opened and closed with no read. That is a load by `mmap`, or of an empty file, unless a read follows at
+    /// once: vim opens each file twice.
+    has_a_glance: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +45,11 @@ pub enum Stage {
     Unknown,
 }
 
+/// Reads a user's file so that it counts as no load.
+pub fn peek(root: &Dir, file: &Path) -> io::Result<Vec<u8>> {
+    unnoticed(file, || root.read(file))
+}
+
 impl Writes {
     pub fn new() -> Writes {
         Writes { notices: None, files: HashMap::new(), has_missed_some: true, unwatched: HashSet::new() }
@@ -36,7 +57,6 @@ impl Writes {
 
     /// For each look, with the `folders` and the sorted `files` that it has found.
     pub fn follow(&mut self, root: &Dir, folders: &[PathBuf], files: &[PathBuf]) {
-        self.files.retain(|file, _| files.binary_search(file).is_ok());
         let (were_unwatched, mut new) = (std::mem::take(&mut self.unwatched), HashSet::new());
         for folder in folders {
             match self.watch(root, folder) {
@@ -54,16 +74,18 @@ impl Writes {
             }
         }
         let inside = |folders: &HashSet<PathBuf>, file: &Path| file.parent().is_some_and(|it| folders.contains(it));
-        self.files.extend(files.iter().filter(|file| inside(&new, file)).map(|file| (file.clone(), Stage::Found)));
+        files.iter().filter(|file| inside(&new, file)).for_each(|file| self.of(file.clone()).miss(Stage::Found));
         for notice in self.notices.as_mut().map(Notices::take).unwrap_or_default() {
             self.hear(notice);
         }
         let has_missed_some = std::mem::take(&mut self.has_missed_some);
         for file in files {
             if has_missed_some || inside(&were_unwatched, file) || inside(&self.unwatched, file) {
-                self.files.insert(file.clone(), Stage::Unknown);
+                self.of(file.clone()).miss(Stage::Unknown);
             }
         }
+        self.files.values_mut().for_each(Activity::count_a_glance);
+        self.files.retain(|file, _| files.binary_search(file).is_ok() || root.exists(file));
     }
 
     fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
@@ -75,32 +97,90 @@ impl Writes {
         .watch(root, folder)
     }
 
+    fn of(&mut self, file: PathBuf) -> &mut Activity {
+        self.files.entry(file).or_default()
+    }
+
     fn hear(&mut self, notice: Notice) {
         match notice {
-            Notice::Written(file) => {
-                let stage = self.files.entry(file).or_insert(Stage::Writing);
-                if matches!(stage, Stage::Saved | Stage::Found) {
-                    *stage = Stage::WrittenAgain;
+            Notice::Opened(file) => self.of(file).is_counted = false,
+            Notice::Read(file) => {
+                let it = self.of(file);
+                if !std::mem::replace(&mut it.is_counted, true) {
+                    it.has_a_glance = true;
+                    it.count_a_glance();
                 }
             }
+            Notice::Released(file) => {
+                let it = self.of(file);
+                it.count_a_glance();
+                it.has_a_glance = !std::mem::take(&mut it.is_counted);
+            }
+            Notice::Written(file) => {
+                let it = self.of(file);
+                it.write(match it.stage {
+                    Some(Stage::Saved | Stage::Found) => Stage::WrittenAgain,
+                    stage => stage.unwrap_or(Stage::Writing),
+                });
+            }
             Notice::Closed(file) => {
-                if let Some(stage @ Stage::Writing) = self.files.get_mut(&file) {
+                if let Some(stage @ Stage::Writing) = &mut self.of(file).stage {
                     *stage = Stage::Saved;
                 }
             }
-            Notice::Moved { from: Some(from), .. } if is_a_draft(&from) => {}
+            Notice::Moved { from: Some(from), to } if is_a_draft(&from) => {
+                // These reads were of the old text, and have come too late for its base.
+                let it = self.of(to);
+                it.count_a_glance();
+                it.reads.some_are_unseen |= it.reads.count > 0;
+            }
             Notice::Moved { to, .. } => {
-                self.files.entry(to).and_modify(|stage| *stage = Stage::WrittenAgain).or_insert(Stage::Saved);
+                let it = self.of(to);
+                it.write(it.stage.map_or(Stage::Saved, |_| Stage::WrittenAgain));
             }
             Notice::SomeAreLost => self.has_missed_some = true,
         }
     }
 
     pub fn stage_of(&self, file: &Path) -> Option<Stage> {
-        self.files.get(file).copied()
+        self.files.get(file)?.stage
+    }
+
+    /// Those that its base does not know of.
+    pub fn reads_of(&self, file: &Path) -> Reads {
+        self.files.get(file).map(|it| it.reads).unwrap_or_default()
+    }
+
+    /// It has got a new base, which knows of the [reads](Writes::reads_of) of the old one.
+    pub fn has_a_new_base(&mut self, file: &Path) {
+        if let Some(it) = self.files.get_mut(file) {
+            it.reads = it.later_reads.take().unwrap_or_default();
+        }
     }
 
     pub fn forget(&mut self, is_imported: impl Fn(&Path) -> bool) {
-        self.files.retain(|file, _| !is_imported(file));
+        for (_, it) in self.files.iter_mut().filter(|(file, it)| it.stage.is_some() && is_imported(file)) {
+            // If any are left, the writes have changed nothing.
+            (it.stage, it.reads) = (None, it.reads.and(it.later_reads.take().unwrap_or_default()));
+        }
+    }
+}
+
+impl Activity {
+    fn count_a_glance(&mut self) {
+        let reads = self.later_reads.as_mut().unwrap_or(&mut self.reads);
+        reads.count = reads.count.saturating_add(std::mem::take(&mut self.has_a_glance).into());
+    }
+
+    fn write(&mut self, stage: Stage) {
+        self.count_a_glance();
+        // Whoever has read it between two writes may lack any of their lines.
+        self.reads = self.reads.and(*self.later_reads.get_or_insert_default());
+        (self.stage, self.is_counted) = (Some(stage), false);
+    }
+
+    fn miss(&mut self, stage: Stage) {
+        self.later_reads.get_or_insert_default().some_are_unseen = true;
+        self.write(stage);
     }
 }

@@ -10,13 +10,13 @@ mod windows;
 mod writers;
 
 #[cfg(target_os = "linux")]
-pub use notices::Notices;
+pub use notices::{Notices, unnoticed};
 #[cfg(unix)]
 pub use unix::*;
 #[cfg(windows)]
 pub use windows::*;
 #[cfg(not(target_os = "linux"))]
-pub use writers::Notices;
+pub use writers::{Notices, unnoticed};
 pub use writers::{Tripwire, has_writer};
 
 use std::path::PathBuf;
@@ -24,6 +24,10 @@ use std::path::PathBuf;
 /// What has happened to a file that is [watched](Notices::watch).
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux announces writes"))]
 pub enum Notice {
+    Opened(PathBuf),
+    Read(PathBuf),
+    /// Closed by a program that could not write to it.
+    Released(PathBuf),
     Written(PathBuf),
     /// By a program that had it open for writing.
     Closed(PathBuf),

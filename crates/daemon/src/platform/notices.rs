@@ -1,4 +1,4 @@
-//! The writes to a folder's files, as Linux announces them.
+//! The reads and writes of a folder's files, as Linux announces them.
 
 use super::Notice;
 use super::writers::is_on_a_network;
@@ -26,7 +26,7 @@ struct Queue {
 }
 
 thread_local! {
-    /// Those of the mirror that runs on this thread.
+    /// A notice names no process, so the thread that takes them has to [point out its own reads](unnoticed).
     static CURRENT: RefCell<Weak<RefCell<Queue>>> = const { RefCell::new(Weak::new()) };
 }
 
@@ -47,7 +47,7 @@ impl Notices {
             // What other machines do there is not announced.
             return Err(io::ErrorKind::Unsupported.into());
         }
-        let kinds = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVE;
+        let kinds = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::MODIFY | WatchFlags::CLOSE | WatchFlags::MOVE;
         let mut queue = self.0.borrow_mut();
         let watch = inotify::add_watch(&queue.inotify, path, kinds | WatchFlags::DONT_FOLLOW)?;
         Ok(queue.folders.insert(watch, folder.into()).is_none_or(|old| old != folder))
@@ -61,6 +61,22 @@ impl Notices {
     }
 }
 
+/// Leaves out the notices of a `call` that opens `file` once, or closes it. If another program opens it in that moment,
+/// all of them stay.
+pub fn unnoticed<T>(file: &Path, call: impl FnOnce() -> T) -> T {
+    let Some(queue) = CURRENT.with_borrow(Weak::upgrade) else { return call() };
+    let start = queue.borrow_mut().fetch();
+    let result = call();
+    let mut queue = queue.borrow_mut();
+    queue.fetch();
+    let mut during = queue.backlog.split_off(start);
+    if during.iter().filter(|it| matches!(it, Notice::Opened(it) if it == file)).count() <= 1 {
+        during.retain(|it| !matches!(it, Notice::Opened(it) | Notice::Read(it) | Notice::Released(it) if it == file));
+    }
+    queue.backlog.append(&mut during);
+    result
+}
+
 /// Whether a write to `file` has been announced, and no close since.
 pub(super) fn is_left_open(file: &Path) -> bool {
     CURRENT.with_borrow(Weak::upgrade).is_some_and(|queue| {
@@ -71,7 +87,8 @@ pub(super) fn is_left_open(file: &Path) -> bool {
 }
 
 impl Queue {
-    fn fetch(&mut self) {
+    /// Returns the length of the backlog.
+    fn fetch(&mut self) -> usize {
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let (mut events, mut left, mut displaced) = (inotify::Reader::new(&self.inotify, &mut buffer), None, None);
         while let Ok(event) = events.next() {
@@ -86,6 +103,9 @@ impl Queue {
                 continue;
             };
             match kind {
+                ReadFlags::OPEN => self.backlog.push(Notice::Opened(file)),
+                ReadFlags::ACCESS => self.backlog.push(Notice::Read(file)),
+                ReadFlags::CLOSE_NOWRITE => self.backlog.push(Notice::Released(file)),
                 ReadFlags::MODIFY => {
                     self.open.insert(file.clone());
                     self.backlog.push(Notice::Written(file));
@@ -109,5 +129,6 @@ impl Queue {
                 _ => {}
             }
         }
+        self.backlog.len()
     }
 }

@@ -161,7 +161,7 @@ pub fn make_like(file: &cap_std::fs::File, root: &Dir, old: &Path) -> io::Result
     let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(it.uid()), Some(it.gid()))
         .or_else(|_| std::os::unix::fs::fchown(file, None, Some(it.gid())));
     if it.is_file() {
-        root.open(old).map_or(Ok(()), |old| copy_attributes(&old, file))?;
+        super::unnoticed(old, || root.open(old).map_or(Ok(()), |old| copy_attributes(&old, file)))?;
     }
     file.set_permissions(it.permissions())
 }

@@ -50,3 +50,7 @@ impl Notices {
         match *self {}
     }
 }
+
+pub fn unnoticed<T>(_: &Path, call: impl FnOnce() -> T) -> T {
+    call()
+}

@@ -1,17 +1,17 @@
 //! What Linux tells of the other programs that write to a file.
 
-use super::notices::is_left_open;
+use super::notices::{is_left_open, unnoticed};
 use cap_std::fs::{Dir, MetadataExt};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Whether any program has `file` open for writing. None if the system does not tell. Of another user's file it tells
 /// only that a write has not been followed by a close.
 pub fn has_writer(root: &Dir, file: &Path) -> Option<bool> {
-    refuses_a_lease(root, file).or_else(|| is_left_open(file).then_some(true))
+    unnoticed(file, || refuses_a_lease(root, file)).or_else(|| is_left_open(file).then_some(true))
 }
 
 /// NFS or SMB.
@@ -43,6 +43,7 @@ fn refuses_a_lease(root: &Dir, file: &Path) -> Option<bool> {
 ///
 /// It is a private copy of the file's first page, with a mark in it. The kernel drops such copies when a file is emptied.
 pub struct Tripwire {
+    path: PathBuf,
     address: usize,
     inode: u64,
     mark: [u8; 16],
@@ -52,7 +53,7 @@ pub struct Tripwire {
 impl Tripwire {
     /// None for an empty file, and for one on another volume than `root`, which could then not be unmounted.
     pub fn lay(root: &Dir, file: &Path) -> Option<Tripwire> {
-        let wire = Tripwire::map(root, file)?;
+        let wire = unnoticed(file, || Tripwire::map(root, file))?;
         own_memory().and_then(|memory| memory.write_all_at(&wire.mark, wire.address as u64)).ok().map(|()| wire)
     }
 
@@ -64,7 +65,12 @@ impl Tripwire {
         // SAFETY: the kernel picks a free address, and no reference to it is ever made.
         let page =
             unsafe { libc::mmap(std::ptr::null_mut(), mark.len(), access, libc::MAP_PRIVATE, file.as_raw_fd(), 0) };
-        (page != libc::MAP_FAILED).then(|| Tripwire { address: page as usize, inode: it.ino(), mark })
+        (page != libc::MAP_FAILED).then(|| Tripwire {
+            path: path.into(),
+            address: page as usize,
+            inode: it.ino(),
+            mark,
+        })
     }
 
     pub fn file_number(&self) -> u64 {
@@ -84,7 +90,7 @@ impl Tripwire {
 impl Drop for Tripwire {
     fn drop(&mut self) {
         // SAFETY: it is this value's own mapping, and nothing refers to it.
-        unsafe { libc::munmap(self.address as *mut libc::c_void, self.mark.len()) };
+        unnoticed(&self.path, || unsafe { libc::munmap(self.address as *mut libc::c_void, self.mark.len()) });
     }
 }
 

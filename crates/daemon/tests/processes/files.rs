@@ -43,10 +43,14 @@ pub fn write_and_close(path: &std::path::Path, bytes: impl AsRef<[u8]>) {
 /// A process that another test is just starting holds a copy of each open file, which a mirror takes for a writer.
 /// A lock lasts until the last copy is closed.
 pub fn close(file: fs::File) {
-    let other = fs::File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
-    file.lock().unwrap();
-    drop(file);
-    other.lock().unwrap();
+    let link = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let path = fs::read_link(&link).unwrap().display().to_string();
+    driftline::files::probe::unnoticed(path.rsplit("/work/").next().unwrap().as_ref(), || {
+        let other = fs::File::open(link).unwrap();
+        file.lock().unwrap();
+        drop(file);
+        other.lock().unwrap();
+    });
 }
 
 #[tokio::test]

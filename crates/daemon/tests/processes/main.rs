@@ -26,6 +26,7 @@ mod hostile;
 mod import_conflicts;
 mod losses;
 mod mirror_days;
+mod mirror_loads;
 mod mirror_logs;
 mod mistakes;
 mod names;

@@ -9,6 +9,8 @@ pub use replacing::{Replaced, has_a_kept_name, is_a_draft, is_kept};
 
 use super::base::Base;
 use super::names::composed;
+use super::replaced::Report;
+use super::versions::Versions;
 use crate::files::probe::change;
 use crate::platform::{creating, file_number, permission_bits, rename_to_new, sync_folder};
 use cap_std::fs::{Dir, File, OpenOptions};
@@ -25,6 +27,8 @@ pub const BASES: &str = ".driftline-bases";
 const KINDS: [&str; 3] = ["exported", "next", "base"];
 /// The entry of a path whose file has been moved or removed.
 const VACATED: &str = "vacated";
+/// The entry with the [`Report`]s of a path.
+const REPORTS: &str = "reports";
 const DRAFT: &str = "draft";
 /// Otherwise `git stash` would put older bases back, and `git clean` remove them.
 const GITIGNORE: &str = ".gitignore";
@@ -226,11 +230,13 @@ impl Bases {
 
     fn vacate_entries(&self, stem: &str) -> io::Result<()> {
         // The base of an import that was stopped has a version more.
-        let base = ["next", "base"].into_iter().find_map(|kind| self.read(&format!("{stem}{kind}")).ok()?);
-        let Some(base) = base.filter(|it| it.is_mirrored) else {
+        let [proposed, accepted] = ["next", "base"].map(|kind| self.read(&format!("{stem}{kind}")).ok().flatten());
+        let is_unanswered = proposed.as_ref().is_some_and(|it| it.sent.is_some());
+        let sure = accepted.as_ref().filter(|_| is_unanswered).and_then(Base::all_versions);
+        let Some(base) = proposed.or(accepted).filter(|it| it.is_mirrored) else {
             return Ok(());
         };
-        let versions = base.all_versions();
+        let versions = base.all_versions().map(|all| sure.iter().fold(all, Versions::in_doubt_since));
         let left = Base { identity: base.identity, versions, ..Base::default() };
         self.write(&format!("{stem}{VACATED}"), Path::new(""), &left).map(drop)
     }
@@ -238,6 +244,26 @@ impl Bases {
     /// What [`Bases::vacate`] has noted, if no other file has had a base there since. It has no text.
     pub fn vacated(&self, file: &Path) -> Option<Base> {
         self.read(&key(file, VACATED)).ok()?
+    }
+
+    pub fn reports(&self) -> io::Result<Vec<Report>> {
+        Ok(self.entries()?.iter().filter(|name| name.ends_with(REPORTS)).flat_map(|it| self.read_reports(it)).collect())
+    }
+
+    pub fn reports_of(&self, file: &Path) -> Vec<Report> {
+        self.read_reports(&key(file, REPORTS))
+    }
+
+    fn read_reports(&self, key: &str) -> Vec<Report> {
+        serde_json::from_slice(&self.dir.read(key).unwrap_or_default()).unwrap_or_default()
+    }
+
+    pub fn set_reports(&self, file: &Path, reports: &[Report]) -> io::Result<()> {
+        let (mut draft, bytes) = (self.create(DRAFT, false)?, serde_json::to_vec(reports)?);
+        change(|| draft.write_all(&bytes))?;
+        draft.sync_all()?;
+        change(|| self.dir.rename(DRAFT, &self.dir, key(file, REPORTS)))?;
+        self.sync()
     }
 
     /// Whether other users can read its base only if they can read `file`.

@@ -7,6 +7,7 @@ use super::{Bases, DRAFT, folder_of, key};
 use crate::files::base::{Base, digest};
 use crate::files::probe::{change, swap};
 use crate::files::saved::end_of_whole_lines;
+use crate::files::writes::peek;
 use crate::platform::{
     create_private_folder, creating, exchange, file_number, has_other_names, has_writer, rename_to_new, sync_folder,
 };
@@ -47,7 +48,7 @@ impl Bases {
         self.settle(&new)?;
         let replace = || {
             self.prepare(file, seen, base)?;
-            let now = self.root.read(file);
+            let now = peek(&self.root, file);
             let is_unreadable = now.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
             if now.ok().as_deref() != seen {
                 return Ok(Replaced::No);
@@ -75,7 +76,7 @@ impl Bases {
             return Ok(false);
         }
         // In this order, since a writer may add its last bytes and then close.
-        if self.may_be_written_to(kept, base) || !self.is_in_step(kept, &self.root.read(kept)?) {
+        if self.may_be_written_to(kept, base) || !self.is_in_step(kept, &peek(&self.root, kept)?) {
             return Ok(false);
         }
         change(|| self.root.remove_file(kept))?;
@@ -100,7 +101,7 @@ impl Bases {
         let link = link_of(kept);
         if !has_other_names(&self.dir.metadata(&link)?) {
             // As when git has put an earlier state of it there.
-            if self.root.exists(kept) && self.dir.read(&link)?.starts_with(&self.root.read(kept)?) {
+            if self.root.exists(kept) && self.dir.read(&link)?.starts_with(&peek(&self.root, kept)?) {
                 self.root.remove_file(kept)?;
             }
             self.root.create_dir_all(folder_of(kept))?;
@@ -198,11 +199,12 @@ impl Bases {
     /// a kept one. Returns whether there was such a save, and it is back in its place.
     fn swap_a_save_back(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<bool> {
         let draft = draft_of(file);
-        if seen.zip(self.root.read(&draft).ok()).is_none_or(|(seen, now)| now == seen) {
+        if seen.zip(peek(&self.root, &draft).ok()).is_none_or(|(seen, now)| now == seen) {
             return Ok(false);
         }
         let is_untouched = |new: &Path| {
-            has_writer(&self.root, new) == Some(false) && self.root.read(new).is_ok_and(|it| it == base.text.as_bytes())
+            has_writer(&self.root, new) == Some(false)
+                && peek(&self.root, new).is_ok_and(|it| it == base.text.as_bytes())
         };
         let swap = || exchange(&self.root, &draft, file);
         let is_back = is_untouched(file) && swap().is_ok() && (is_untouched(&draft) || swap().map(|()| false)?);
@@ -226,12 +228,12 @@ impl Bases {
         {
             change(|| self.root.remove_file(&draft))?;
         }
-        let displaced = match self.root.read(&draft) {
+        let displaced = match peek(&self.root, &draft) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             bytes => Some(bytes?),
         };
         let is_old = |file: &Path| {
-            self.root.read(file).is_ok_and(|bytes| bytes != base.text.as_bytes() && self.was_exported(file, &bytes))
+            peek(&self.root, file).is_ok_and(|bytes| bytes != base.text.as_bytes() && self.was_exported(file, &bytes))
         };
         let mut kept = None;
         if displaced.as_ref().map_or_else(|| !file.is_some_and(is_old), |bytes| bytes != base.text.as_bytes()) {
@@ -261,7 +263,7 @@ impl Bases {
     /// Whether the `displaced` file has nothing but what its replacement was meant for, and nothing more can come.
     fn is_spare(&self, displaced: &Path, file: &Path, old: Option<&Base>) -> io::Result<bool> {
         let is_in_use = self.may_be_written_to(displaced, old.unwrap_or(&Base::default()));
-        Ok(!is_in_use && self.was_exported(file, &self.root.read(displaced)?))
+        Ok(!is_in_use && self.was_exported(file, &peek(&self.root, displaced)?))
     }
 
     fn keep_if_needed(&self, displaced: &Path, file: &Path) -> io::Result<Option<PathBuf>> {

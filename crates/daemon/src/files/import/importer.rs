@@ -3,14 +3,17 @@
 use super::kinship::has_most_of;
 use super::{Destination, Options, warnings};
 use crate::cli::{create, give_up_if_hopeless};
+use crate::client::segment;
 use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
+use crate::files::replaced::Report;
 use crate::files::rotation;
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
 use crate::files::{Outcome, compare, note, warn};
+use crate::http::conflicts::Conflict;
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::problem::{Code, Problem};
@@ -179,6 +182,8 @@ impl Importer<'_> {
             self.past_a_hole(bytes, Some(&base)).filter(is_expected).ok_or(error)
         })?;
         let rotation = rotation(&contents.text);
+        base.versions = base.all_versions();
+        base.versions.iter_mut().for_each(|versions| versions.note(save.reads));
         if contents.text == base.text {
             let base = Base { digest: contents.digest, ..base };
             return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
@@ -187,15 +192,15 @@ impl Importer<'_> {
         if !self.options.is_edit && self.part_from_a_stale_base(&base, &held, &contents.text)? {
             return self.add(save, None).await;
         }
-        let (mut whole, mut overruled) = (None, Vec::new());
+        let (mut whole, mut overruled, mut replaced) = (None, Vec::new(), Vec::new());
         let mut known = if base.is_mirrored { Known::Nothing } else { Known::Exported };
-        base.versions = base.all_versions();
         let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
         let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
             // A rotated log may begin with its heading again.
             Some(added) if base.text.is_empty() => {
                 let rows = added.split_once('\n').map_or("", |it| it.1);
-                save.is_unfinished && !versions.has_lost_any_of(if versions.was_emptied_here() { rows } else { added })
+                let has_a_heading = versions.was_emptied_here() && save.stage == Some(Stage::Writing);
+                save.is_unfinished && !versions.has_lost_any_of(if has_a_heading { rows } else { added })
             }
             Some(_) if save.is_appended => true,
             Some(added) => {
@@ -220,10 +225,11 @@ impl Importer<'_> {
                 let was_gone = save.was_gone || self.bases.is_some_and(|bases| bases.vacated(self.file).is_some());
                 let is_begun_anew = rotation.is_none() && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
-                let Reading { text, origins, doubts, overruled: lines, versions } =
-                    versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several);
+                let contested = self.contested_passages(&held).await?;
+                let Reading { text, origins, doubts, overruled: lines, replaced: doubtful, versions } =
+                    versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several, &contested);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
-                (contents.doubts, contents.versions, overruled) = (doubts, Some(versions), lines);
+                (contents.doubts, contents.versions, overruled, replaced) = (doubts, Some(versions), lines, doubtful);
             }
             None => {}
         }
@@ -241,11 +247,27 @@ impl Importer<'_> {
         self.require_edits(&held)?;
         self.require_writable()?;
         warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
+        for replaced in replaced {
+            self.with_bases(|bases| {
+                let report = Report::file(bases, self.file, &held.identity, replaced)?;
+                note(&warnings::replaced(&report, self.options.folder.as_deref()));
+                Ok(())
+            })?;
+        }
         // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
         let missed =
             Edition { ids: if held.discarded { base.edition.ids.clone() } else { held.lacks.clone() }, ..base.edition };
         let missed = Some(missed).filter(|it| !it.ids.is_empty() || held.older_text.is_some());
         self.bring_in(base, &contents, held, missed, id).await
+    }
+
+    async fn contested_passages(&self, held: &Compared) -> Result<Vec<String>> {
+        let question = format!("/v1/conflicts?doc={}", segment(&held.identity));
+        let conflicts = match self.destination.peer.get::<Vec<Conflict>>(&question).await {
+            Err(error) if error.is::<Problem>() => Vec::new(),
+            answer => answer?,
+        };
+        Ok(conflicts.iter().map(|it| it.text.trim()).filter(|it| !it.is_empty()).map(String::from).collect())
     }
 
     /// For a file that has no base.
@@ -295,7 +317,8 @@ impl Importer<'_> {
             }
             return Ok(Outcome::Unchanged);
         }
-        let may_be_stale = !contents.text.starts_with(&held.text) || vacated.is_some() && !held.text.is_empty();
+        let may_be_stale = !contents.text.starts_with(&held.text)
+            || vacated.as_ref().is_some_and(|it| !held.text.is_empty() || it.identity.as_ref() == Some(&held.identity));
         if save.is_new_work && other_fleets.is_none() && may_be_stale {
             // It is as if the mirror had written the document's file just before this save.
             let versions = Some(vacated.unwrap_or_default().versions_before(&Base::of(&held)));

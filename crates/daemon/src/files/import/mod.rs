@@ -37,6 +37,9 @@ pub struct Options {
     decoding: Decoding,
     #[arg(skip)]
     is_mirror: bool,
+    /// The mirrored folder, as its user has named it.
+    #[arg(skip)]
+    folder: Option<std::path::PathBuf>,
     /// The file is `edit`'s own copy, which belongs to its document whatever it comes to say.
     #[arg(skip)]
     is_edit: bool,
@@ -47,8 +50,8 @@ impl Options {
         Options { is_edit: true, ..Options::default() }
     }
 
-    pub fn of_a_mirror(decoding: Decoding) -> Options {
-        Options { decoding, is_mirror: true, ..Options::default() }
+    pub fn of_a_mirror(folder: &std::path::Path, decoding: Decoding) -> Options {
+        Options { decoding, is_mirror: true, folder: Some(folder.into()), ..Options::default() }
     }
 
     /// For the new document of a file whose path stands for `name`.

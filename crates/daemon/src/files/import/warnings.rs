@@ -6,6 +6,7 @@ use crate::files::diff::hunks;
 use crate::files::lines::Lines;
 use crate::files::merge::{Finding, written_by_others};
 use crate::files::origins::Origins;
+use crate::files::replaced::Report;
 use crate::http::documents::Compared;
 use crate::http::fleet::Fleet;
 use std::path::Path;
@@ -54,6 +55,17 @@ pub fn overruled(name: &str, lines: &[String]) -> Option<String> {
             quoted(lines)
         )
     })
+}
+
+pub fn replaced(report: &Report, folder: Option<&Path>) -> String {
+    format!(
+        "a save of {} has replaced {}, which its editor may never have had; to keep that too, run \
+         `driftline mirror {:?} --put-back {}`",
+        report.file.display(),
+        quoted(&report.replaced.lines),
+        folder.unwrap_or("FOLDER".as_ref()),
+        report.id
+    )
 }
 
 /// An editor that had the file open when `mirror` took it away has saved it again, or somebody has begun a new one.

@@ -114,7 +114,9 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
         let mut change = change(at, region);
         change.finding = change.finding.or(has_another_heading[at].then_some(Finding::Heading));
         let theirs = if region.is_theirs { &texts.document.all[region.document.clone()] } else { &[] };
-        let is_in_doubt = has_a_twin[at] || doubts.are_about(theirs, &texts.file.all[region.file.clone()]);
+        let is_in_doubt = has_a_twin[at]
+            || doubts.are_about(theirs, &texts.file.all[region.file.clone()])
+            || doubts.are_about_deleting(&texts.document.all[change.deleted.clone()]);
         let is_news =
             is_in_doubt && !(is_same(region) && change.typed.is_empty()) && change.finding != Some(Finding::Conflict);
         if is_news { change.in_conflict(region.clone()) } else { change }

@@ -1,12 +1,17 @@
 //! Which lines a save may delete.
 //!
+//! A line goes if every [load](super::loads) that the save could come from had it. If one had not, a line that was typed
+//! in this folder still goes, but is kept as the side of a conflict, or in a report.
+//!
 //! That a save follows an earlier one does not show that its editor had all of that one: a cherry-pick, or the same fix
 //! made twice, repeats a change on an older text. So a line that no editor here has typed goes only if the save also has
 //! a **trace** of it: a correction of it, or a line that no copy of the file could have got without it.
 
+use super::loads::Kind;
 use super::reading::Comparison;
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch};
+use crate::files::diff::hunks;
 use crate::files::lines::{Line, Lines};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -15,7 +20,80 @@ const REACH: usize = 16;
 /// Of a line such as "wind: 10 kn NW". A longer one is somebody's sentence.
 const MAX_WORDS_OF_A_VALUE: usize = 3;
 
+/// A load could be the source of a save with later lines only if its editor had typed those too, as in a cherry-pick. That
+/// is one coincidence for each version that they came with. With so many, it is cause for no conflict.
+const COINCIDENCES_OF_A_REPORT: usize = 2;
+/// With so many, it is cause for no report either.
+const COINCIDENCES_OF_A_PROOF: usize = 4;
+/// A stretch that so many saves have rewritten is a gauge, or is being typed. One more is cause only for a report.
+const REWRITES_OF_A_GAUGE: usize = 3;
+
+/// What becomes of a line that a save lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fate {
+    Goes,
+    /// It goes, and this laptop's user is told.
+    Reported,
+    /// It goes, and every reader is offered it as a side of a conflict.
+    Offered,
+    /// It stays, under a conflict.
+    Stays,
+}
+
+/// A line that was typed in this folder, and that a save lacks.
+struct Lacked {
+    born: u32,
+    /// It took no other line's place when it came.
+    is_added: bool,
+    is_reworded: bool,
+    /// The save has kept other lines, and has a new one in this place.
+    is_beside_an_entry: bool,
+    /// The save only takes earlier ones back, or it also lacks an older line that was deleted after this one came.
+    is_likely_had: bool,
+    is_a_gauge: bool,
+}
+
+/// For each of a save's lines, the first version that had it. Newest first, and each once.
+pub(super) struct Arrivals(Vec<u32>);
+
+impl Arrivals {
+    /// The oldest version that lacked fewer than so `many` of them.
+    pub fn oldest(&self, many: usize) -> u32 {
+        self.0.get(many - 1).copied().unwrap_or(0)
+    }
+}
+
 impl Versions {
+    fn first_births(&self) -> HashMap<u64, u32> {
+        let mut births = HashMap::<u64, u32>::new();
+        for it in &self.entries {
+            births.entry(it.hash).and_modify(|born| *born = it.born.min(*born)).or_insert(it.born);
+        }
+        births
+    }
+
+    pub(super) fn arrivals(&self, file: &Lines) -> Arrivals {
+        let births = self.first_births();
+        let known = file.all.iter().filter(|it| it.says_something()).filter_map(|it| births.get(&hash(it)));
+        Arrivals(BTreeSet::from_iter(known).into_iter().rev().copied().collect())
+    }
+
+    /// Whether the file has been read as it stands, and the save only takes rival wordings from lines that are `contested`.
+    /// An idle editor that has just one of the wordings would save the same, so that is no proof.
+    pub(super) fn is_a_choice(&self, old: &Lines, new: &Lines, contested: &[String]) -> bool {
+        let is_contested = |line: &Line| contested.iter().any(|it| it.contains(line.words) || line.words.contains(it));
+        let drops_a_wording = |hunk: &Stretch| {
+            let (gone, left) = (&old.all[hunk.old.clone()], &new.all[hunk.new.clone()]);
+            let near = &new.all[hunk.new.start.saturating_sub(1)..new.count().min(hunk.new.end + 1)];
+            let has_a_rival = |line: &Line| near.iter().any(|it| it.says_something() && is_correction(it, line));
+            left.iter().all(|it| gone.iter().any(|line| line.words.contains(it.words)))
+                && gone.iter().all(|line| is_contested(line) && has_a_rival(line))
+        };
+        !contested.is_empty()
+            && self.loads.last_read() == Some(self.last)
+            && hunks(&old.all, &new.all).iter().all(drops_a_wording)
+    }
+
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
     pub(super) fn surely_had(&self, loaded: &Comparison, file: &Lines) -> u32 {
         let kept = loaded.pairs.iter().filter(|&&(_, line)| file.all[line].says_something());
@@ -62,129 +140,170 @@ impl Versions {
     }
 
     /// For each line of the `loaded` version. `present` gives those of them that the file still had.
-    pub(super) fn may_be_deleted<'a>(
+    pub(super) fn fates<'a>(
         &self,
         loaded: &Comparison,
         surely_had: u32,
         is_exported: bool,
         present: impl Fn(usize) -> Option<Line<'a>>,
         file: &Lines,
-    ) -> Vec<bool> {
+    ) -> Vec<Fate> {
         let entries = || loaded.lines.iter().map(|&at| self.entries[at]);
-        let mut all = Vec::from_iter(entries().map(|it| it.born <= surely_had));
+        let plain = |is_sure: bool| if is_sure { Fate::Goes } else { Fate::Stays };
+        let had_by_all = |it: &Entry| self.loads.among(0..it.born).is_none() && self.loads.among(0..u32::MAX).is_some();
+        let mut all = Vec::from_iter(entries().map(|it| plain(it.born <= surely_had || had_by_all(&it))));
         let saved = HashSet::<_>::from_iter(hashes(file));
         // A save that only deleted has no line of its own by which a later one could show that it follows.
         let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
-        let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
-        let is_replaced_whole = loaded.pairs.is_empty()
-            && loaded.version == self.last
-            && entries().all(|it| it.is_typed() || it.born <= surely_had);
         // As `tail` leaves it: several rows, and no line that an editor could have had without them.
         let is_a_row = |&(line, _): &Pair| self.entries[loaded.lines[line]].source == Source::Appended;
         let is_the_end_of_a_log =
             saved.len() > 1 && loaded.pairs.len() == file.count() && loaded.pairs.iter().all(is_a_row);
-        let only_moved = self.only_moved_since(surely_had);
-        let has_a_colleagues_twin = |line: usize| {
-            let near = loaded.lines[line.saturating_sub(1)..].iter().take(3).map(|&at| self.entries[at]);
-            near.filter(Entry::is_a_colleagues)
-                .any(|it| it.born > surely_had && it.hash == self.entries[loaded.lines[line]].hash)
-        };
-        let stand_ins = self.stand_ins(&saved, surely_had);
+        // `cp` and `>` save without a load.
+        let is_from_a_load = 2 * loaded.pairs.len() >= file.count().max(1);
         let (has_a_companion, corrected) =
             (self.with_a_companion(loaded, file), self.corrected(loaded, &present, file));
+        let (arrivals, moved) = (self.arrivals(file), self.only_moved());
         for Stretch { old, new } in loaded.hunks() {
-            let words = BTreeSet::from_iter(
-                file.all[new.clone()].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts),
-            );
-            let is_replaced_again = !new.is_empty()
-                && !file.all[new.clone()]
-                    .iter()
-                    .any(|it| old.len() < new.len() && it.says_something() && known.contains(&hash(it)))
-                && !old.clone().any(|line| corrected.contains(&line) && stand_ins.contains(&loaded.lines[line]))
-                && (old.len() <= new.len() || old.clone().all(|line| stand_ins.contains(&loaded.lines[line])));
-            for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
+            let typed = &file.all[new.clone()];
+            let words = BTreeSet::from_iter(typed.iter().flat_map(word_starts));
+            let rewrites = self.between(loaded, &old).iter().filter(|it| it.is_deleted).map(|it| it.died);
+            let rewrites = HashSet::<_>::from_iter(rewrites);
+            for (line, text) in old.clone().filter_map(|line| Some((line, present(line)?))) {
                 let entry = self.entries[loaded.lines[line]];
-                let is_reworded = || match text.says_something() {
+                let near = &typed[(line - old.start).saturating_sub(REACH).min(typed.len())..];
+                let near = || near.iter().take(2 * REACH);
+                let is_reworded = match text.says_something() {
                     // Or its words have been spread over other lines.
-                    true => corrected.contains(&line) || count_among(&text, &words) == word_starts(&text).count(),
-                    false => file.all[new.clone()].iter().any(|it| it.words.contains(text.words.trim())),
+                    true => {
+                        corrected.contains(&line)
+                            || count_among(&text, &words) == word_starts(&text).count()
+                            || near().any(|it| is_another_value(&text, it))
+                    }
+                    false => !text.is_blank() && near().any(|it| it.words.contains(text.words.trim())),
                 };
-                let was_saved = all[line] || Some(entry.born) < last_shared_delete;
+                let by_loads = || {
+                    let stands = saved.contains(&entry.hash) && corrected.contains(&line);
+                    if stands || near().any(|it| goes_on_from(&text, it)) {
+                        return Fate::Goes;
+                    }
+                    let is_added = !rewrites.contains(&Some(entry.born));
+                    self.fate_by_loads(
+                        &arrivals,
+                        Lacked {
+                            born: moved.get(&entry.hash).copied().unwrap_or(entry.born),
+                            is_added,
+                            is_reworded,
+                            is_beside_an_entry: !typed.is_empty() && !loaded.pairs.is_empty(),
+                            is_likely_had: loaded.is_undo
+                                || !text.says_something()
+                                || Some(entry.born) < last_shared_delete,
+                            is_a_gauge: !is_added && !typed.is_empty() && rewrites.len() >= REWRITES_OF_A_GAUGE,
+                        },
+                    )
+                };
+                let is_sure = entry.born <= surely_had;
+                let was_saved = is_sure || Some(entry.born) < last_shared_delete;
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
-                    Source::Typed | Source::TypedFirst => {
-                        let is_taken_back =
-                            loaded.is_undo || is_replaced_whole || text.is_blank() && !has_a_colleagues_twin(line);
-                        let has_another_value =
-                            || file.all[new.clone()].iter().take(REACH).any(|it| is_another_value(&text, it));
-                        let is_replaced =
-                            stand_ins.contains(&loaded.lines[line]) && (is_replaced_again || has_another_value());
-                        all[line] || only_moved.contains(&entry.hash) || is_taken_back || is_replaced || is_reworded()
-                    }
-                    Source::TypedOrAppended => all[line] && has_a_companion[line] || is_reworded(),
+                    Source::Typed | Source::TypedFirst => by_loads(),
+                    Source::TypedOrAppended if is_sure && has_a_companion[line] || is_reworded => by_loads(),
+                    Source::TypedOrAppended => Fate::Stays,
                     Source::Moved => {
-                        all[line] && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line)
+                        plain(is_sure && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line))
                     }
-                    _ if entry.born == 0 => all[line],
-                    _ if is_exported && corrected.contains(&line) => true,
-                    _ => is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)),
+                    _ if entry.born == 0 || had_by_all(&entry) && is_from_a_load => Fate::Goes,
+                    _ if is_exported && corrected.contains(&line) => Fate::Goes,
+                    _ if is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)) => Fate::Goes,
+                    _ => Fate::Stays,
                 };
             }
         }
         // A line is not gone if its twin is there, among the neighbours that the editor may never have had.
-        let is_old = |line: usize| self.entries[loaded.lines[line]].born <= surely_had;
+        let is_old = |line: usize| {
+            let entry = &self.entries[loaded.lines[line]];
+            entry.born <= surely_had || had_by_all(entry)
+        };
+        let is_own = |line: usize| is_old(line) || self.entries[loaded.lines[line]].is_typed();
         let is_kept = |line: &usize| loaded.pairs.binary_search_by_key(line, |it| it.0).is_ok();
         let hash_of = |line: usize| self.entries[loaded.lines[line]].hash;
-        for Stretch { old, .. } in loaded.hunks().into_iter().filter(|it| it.old.clone().any(is_old)) {
+        for Stretch { old, .. } in loaded.hunks().into_iter().filter(|it| it.old.clone().any(is_own)) {
             let (above, below) = ((0..old.start).rev(), old.end..all.len());
             let near = above.take_while(|&it| !is_old(it)).chain(below.take_while(|&it| !is_old(it)));
             let mut twins = HashSet::<_>::from_iter(near.filter(is_kept).map(hash_of));
-            old.filter(|&line| is_old(line) && twins.remove(&hash_of(line))).for_each(|line| all[line] = false);
+            old.filter(|&line| is_own(line) && twins.remove(&hash_of(line))).for_each(|line| all[line] = Fate::Stays);
         }
         // What a logger added just after a save was taken for part of that.
         if self.entries.iter().any(|it| it.source == Source::Appended && it.born > loaded.version) {
             let last_lines = entries().rev().take_while(Entry::is_typed).count();
-            all[loaded.lines.len() - last_lines..].fill(false);
+            all[loaded.lines.len() - last_lines..].fill(Fate::Stays);
         }
         all
     }
 
-    /// The lines that the editor has surely had, and to which later saves have done nothing but give another place.
-    fn only_moved_since(&self, surely_had: u32) -> HashSet<u64> {
+    fn fate_by_loads(&self, arrivals: &Arrivals, line: Lacked) -> Fate {
+        // The best evidence for a load without the line, which needs fewer coincidences than so `many`.
+        let rival = |many| self.loads.among(arrivals.oldest(many)..line.born);
+        let was_read = self.loads.last_read() >= Some(line.born);
+        // No load has all the lines that the save has kept.
+        if self.loads.among(arrivals.oldest(1)..u32::MAX).is_none() {
+            return Fate::Stays;
+        }
+        // Two editors that had opened the very same text.
+        let was_shared = self.loads.among(line.born.saturating_sub(1)..line.born) == Some(Kind::Read);
+        // It is a coincidence too to type a line like one that one has never had, or to save just after a stray read.
+        let is_unlikely = line.is_added && line.is_reworded || was_read && !was_shared;
+        let Some(kind) = rival(COINCIDENCES_OF_A_REPORT - usize::from(is_unlikely)) else {
+            return if rival(COINCIDENCES_OF_A_PROOF).is_some() { Fate::Reported } else { Fate::Goes };
+        };
+        let is_a_conflict = match kind {
+            Kind::Absent => false,
+            Kind::Unseen => !line.is_reworded,
+            // Just so does `sed -i` look, and anyone who opens the file afresh for each save.
+            Kind::Spent if was_read => !line.is_reworded && !line.is_likely_had && rival(1) > Some(Kind::Absent),
+            Kind::Spent | Kind::Read => true,
+        };
+        // Both are a conflict. The text shows the likelier side.
+        let is_likely_unseen =
+            !was_read && line.is_added && !line.is_reworded && (kind != Kind::Unseen || line.is_beside_an_entry);
+        match is_a_conflict && !line.is_a_gauge {
+            false => Fate::Reported,
+            true if is_likely_unseen => Fate::Stays,
+            true => Fate::Offered,
+        }
+    }
+
+    /// The lines that one save has deleted and `file` brings back, perhaps because its editor has had them all along. Each
+    /// says whether the file has gone unread since.
+    pub(super) fn back_from_a_load(&self, file: &Lines) -> HashMap<u64, bool> {
+        let mut surplus = HashMap::<u64, i64>::new();
+        file.all.iter().filter(|it| !it.is_blank()).for_each(|line| *surplus.entry(hash(line)).or_default() += 1);
+        self.entries.iter().filter(|it| it.died.is_none()).for_each(|it| *surplus.entry(it.hash).or_default() -= 1);
+        let (arrivals, mut all) = (self.arrivals(file), HashMap::new());
+        for it in self.entries.iter().filter(|it| it.is_deleted && surplus.get(&it.hash) > Some(&0)) {
+            let (died, oldest) = (it.died.unwrap_or(self.last), arrivals.oldest(COINCIDENCES_OF_A_REPORT));
+            if self.loads.among(oldest.max(it.born)..died).is_some() {
+                *all.entry(it.hash).or_default() |= self.loads.last_read() < Some(died);
+            }
+        }
+        all
+    }
+
+    /// The lines to which saves have done nothing but give another place, each with the version that first had it.
+    fn only_moved(&self) -> HashMap<u64, u32> {
         let moved = HashSet::<_>::from_iter(self.entries.iter().filter(|it| it.is_deleted).map(|it| it.hash));
         let mut places = Vec::from_iter(self.entries.iter().filter(|it| moved.contains(&it.hash)));
         places.sort_unstable_by_key(|it| (it.hash, it.born));
-        let is_one_line = |places: &&[&Entry]| {
-            places[0].born <= surely_had && places.is_sorted_by(|old, new| old.is_deleted && old.died == Some(new.born))
-        };
-        places.chunk_by(|a, b| a.hash == b.hash).filter(is_one_line).map(|places| places[0].hash).collect()
-    }
-
-    /// The places of the lines that a save typed in the stead of others, which are not among the `saved` either. Whatever
-    /// its editor had there, this save has replaced it.
-    fn stand_ins(&self, saved: &HashSet<u64>, surely_had: u32) -> HashSet<usize> {
-        let (mut all, mut replacing_saves) = (HashSet::new(), BTreeSet::new());
-        for (at, entry) in self.entries.iter().enumerate() {
-            // A line that a save has left alone ends that save's hunk.
-            replacing_saves.retain(|&save| entry.born == save || !entry.is_in(save));
-            all.extend(replacing_saves.contains(&entry.born).then_some(at));
-            let had_its_place =
-                entry.born <= surely_had || all.contains(&at) || entry.is_typed() && !self.saves.contains(&entry.born);
-            replacing_saves
-                .extend(entry.died.filter(|_| had_its_place && entry.is_deleted && !saved.contains(&entry.hash)));
-            replacing_saves.retain(|save| self.saves.contains(save));
-        }
-        all
+        let is_one_line =
+            |places: &&[&Entry]| places.is_sorted_by(|old, new| old.is_deleted && old.died == Some(new.born));
+        places.chunk_by(|a, b| a.hash == b.hash).filter(is_one_line).map(|it| (it[0].hash, it[0].born)).collect()
     }
 
     /// For each line of the `loaded` version, whether the save keeps a line that came in the same update, or a neighbour
     /// that came later. No patch can carry either of those to a text that lacks it.
     fn with_a_companion(&self, loaded: &Comparison, file: &Lines) -> Vec<bool> {
-        let mut first_births = HashMap::<u64, u32>::new();
-        for it in &self.entries {
-            first_births.entry(it.hash).and_modify(|born| *born = it.born.min(*born)).or_insert(it.born);
-        }
+        let first_births = self.first_births();
         let entry = |line: usize| self.entries[loaded.lines[line]];
         let arrival = |line: usize| {
             Some(entry(line)).filter(|it| !it.is_typed() && first_births[&it.hash] == it.born).map(|it| it.born)
@@ -194,7 +313,9 @@ impl Versions {
         let mut all = vec![false; loaded.lines.len()];
         for Stretch { old, .. } in loaded.hunks() {
             let neighbours = old.start.checked_sub(1).into_iter().chain([old.end]);
-            let newest = neighbours.filter(|line| kept.binary_search(line).is_ok()).filter_map(arrival).max();
+            let is_from_outside =
+                |&line: &usize| kept.binary_search(&line).is_ok() && entry(line).source != Source::TypedOrAppended;
+            let newest = neighbours.filter(is_from_outside).filter_map(arrival).max();
             old.for_each(|line| all[line] = updates.contains(&entry(line).born) || Some(entry(line).born) < newest);
         }
         all
@@ -245,6 +366,17 @@ fn is_correction(old: &Line, new: &Line) -> bool {
     let [old_rest, new_rest] = [old, new].map(|line| line.words.as_bytes()[head..].iter().rev());
     let tail = old_rest.zip(new_rest).take_while(|(a, b)| a == b).count();
     4 * (head + tail) >= 3 * old.words.len() || 3 * shared >= 2 * all || 2 * shared >= all && first == other
+}
+
+/// All of the `old` line still stands at the start of the `new`, as while it is being typed. No number has grown.
+fn goes_on_from(old: &Line, new: &Line) -> bool {
+    let is_of_a_number = |c: char| c.is_numeric() || ".,".contains(c);
+    old.says_something()
+        && new.words.strip_prefix(old.words).is_some_and(|rest| {
+            let has_grown = old.words.ends_with(is_of_a_number)
+                && rest.trim_start_matches(['.', ',']).starts_with(char::is_numeric);
+            !rest.is_empty() && !has_grown
+        })
 }
 
 fn first_word<'a>(line: &Line<'a>) -> Option<&'a str> {

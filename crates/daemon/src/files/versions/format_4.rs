@@ -25,6 +25,10 @@ impl Unseen {
         let lines = lines.map(|(line, it)| (line, Entry { born: self.written.get(&line).map_or(0, |it| it.0), ..it }));
         let mut all = Vec::from_iter(removed.chain(lines));
         all.sort_by_key(|(line, _)| *line);
-        Some(Versions { last: self.updates, entries: all.into_iter().map(|(_, it)| it).collect(), saves: Vec::new() })
+        Some(Versions {
+            last: self.updates,
+            entries: all.into_iter().map(|(_, it)| it).collect(),
+            ..Versions::default()
+        })
     }
 }

@@ -5,11 +5,13 @@
 
 mod evidence;
 mod format_4;
+mod loads;
 mod reading;
 #[cfg(test)]
 mod tests;
 
 pub use format_4::Unseen;
+pub use loads::Reads;
 pub use reading::{Doubts, Known, Reading};
 
 use super::base::digest;
@@ -33,6 +35,9 @@ pub struct Versions {
     entries: Vec<Entry>,
     /// The latest of the versions that editors have saved, in order.
     saves: Vec<u32>,
+    /// A base stores these behind the rest, since format 5 has none.
+    #[serde(skip)]
+    pub(super) loads: loads::Loads,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -92,6 +97,30 @@ impl Versions {
         Versions { entries: hashes(&lines).into_iter().map(entry).collect(), ..Versions::default() }
     }
 
+    /// These are all since the last call.
+    pub fn note(&mut self, reads: Reads) {
+        self.loads.note(reads, self.last);
+    }
+
+    /// For a path that has lost its file.
+    fn vacated(mut self) -> Versions {
+        if self.has_had_lines() {
+            self.note(Reads::UNSEEN);
+        }
+        let mut versions = self.ending_with("");
+        versions.loads.note_absence(versions.last);
+        versions
+    }
+
+    /// The document may never have got what these have beyond the `earlier` ones, or a colleague may have deleted it there.
+    /// So those lines are made part of no version, and a save that has one brings it back under a conflict.
+    pub fn in_doubt_since(mut self, earlier: &Versions) -> Versions {
+        for entry in self.entries.iter_mut().filter(|it| it.born > earlier.last) {
+            (entry.died, entry.source) = (Some(entry.born), Source::Document);
+        }
+        self
+    }
+
     /// With `text` as the last version, unless it is that already.
     pub fn ending_with(self, text: &str) -> Versions {
         self.changed_to(text, Source::Document)
@@ -146,14 +175,16 @@ impl Versions {
 
     /// For a path that is given the `text` of another document, or of its first.
     pub fn followed_by_new(self, text: &str) -> Versions {
-        self.ending_with("").ending_with(text)
+        self.vacated().ending_with(text)
     }
 
     /// For a path that a file with the `later` versions is moved to. Whoever has its first lines has them from that file.
-    pub fn followed_by(self, later: Versions) -> Versions {
-        let mut all = self.ending_with("");
+    pub fn followed_by(self, mut later: Versions) -> Versions {
+        let mut all = self.vacated();
         let (first, known) = (all.last + 1, HashSet::<_>::from_iter(all.entries.iter().map(|it| it.hash)));
         let counts = later.counts();
+        later.note(Reads::UNSEEN);
+        all.loads.append(later.loads, first);
         (all.last, all.saves) = (first + later.last, later.saves.iter().map(|save| first + save).collect());
         all.entries.extend(later.entries.into_iter().map(|it| {
             let source = match it.source {

@@ -4,11 +4,13 @@
 //! new. What its editor has [*surely* had](super::evidence) decides which lines it may delete. Whatever else the save would
 //! undo is a [doubt](Doubts): the document keeps its text there, under a conflict whose other side is the save's.
 
-use super::evidence::{is_another_value, rewords_all};
+use super::evidence::{Fate, is_another_value, rewords_all};
+use super::loads::Kind;
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
 use crate::files::origins::{Origin, Origins};
+use crate::files::replaced::Replaced;
 use crate::files::rotation::Rotation;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
@@ -40,6 +42,8 @@ pub struct Reading {
     pub doubts: Doubts,
     /// The lines of those doubts.
     pub overruled: Vec<String>,
+    /// The lines that it deletes, though a load that was not seen may have lacked them.
+    pub replaced: Vec<Replaced>,
     /// With the save as the last.
     pub versions: Versions,
 }
@@ -50,11 +54,17 @@ pub struct Doubts {
     anywhere: HashSet<u64>,
     /// Lines that one save has deleted and this one brings back. A colleague may have moved them in between.
     in_the_document: HashSet<u64>,
+    /// Lines that go, and are the other side of a conflict.
+    offered: HashSet<u64>,
     /// The base is a copy, so the document may have got the file's changes by way of another.
     pub may_be_in_already: bool,
 }
 
 impl Doubts {
+    pub fn are_about_deleting(&self, lines: &[Line]) -> bool {
+        !self.offered.is_empty() && lines.iter().any(|it| self.offered.contains(&hash(it)))
+    }
+
     /// `theirs` are lines that others have written, and `ours` what the file has in their place.
     pub fn are_about(&self, theirs: &[Line], ours: &[Line]) -> bool {
         let has =
@@ -93,9 +103,17 @@ fn any_touches(hunks: &[Stretch], lines: &Range<usize>) -> bool {
 
 impl Versions {
     /// `file` has been saved over the text of its `base`. If it `may_be_several` saves, no editor need have all of it.
-    pub fn read(self, base: (&str, &Origins), file: &str, known: Known, may_be_several: bool) -> Reading {
+    /// `contested` are the passages of the document that are conflicts.
+    pub fn read(
+        self,
+        base: (&str, &Origins),
+        file: &str,
+        known: Known,
+        may_be_several: bool,
+        contested: &[String],
+    ) -> Reading {
         let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
-        let saved = hashes(&new);
+        let (saved, is_rotated) = (hashes(&new), matches!(known, Known::Rotated(_)));
         let mut loaded = versions.past_own_saves(versions.nearest(&saved, &new), &saved);
         // A log's entries recur. Several different old lines are an editor's.
         let is_one_entry =
@@ -107,31 +125,33 @@ impl Versions {
             }
             Known::Exported | Known::Rotated(_) => true,
         };
-        if is_of_the_last {
+        let is_a_choice = versions.is_a_choice(&old, &new, contested);
+        if is_of_the_last || is_a_choice {
             loaded = versions.compare(versions.last, &saved);
+        }
+        if let Some(changed) = versions.changed_values(&old, &new).filter(|_| !is_rotated) {
+            let pairs = (0..old.count()).filter(|line| changed.binary_search(line).is_err()).map(|line| (line, line));
+            loaded = Comparison { pairs: pairs.collect(), ..versions.compare(versions.last, &saved) };
         }
         let surely_had = versions.surely_had(&loaded, &new);
         let present = versions.lines_of(versions.last);
         let text_of = |line: usize| Some(old.all[present.binary_search(&loaded.lines[line]).ok()?]);
-        let mut is_sure = versions.may_be_deleted(&loaded, surely_had, known == Known::Exported, text_of, &new);
-        let mut marked = Vec::new();
+        let mut fates = versions.fates(&loaded, surely_had, known == Known::Exported, text_of, &new);
         if let Known::Rotated(rotation) = known {
-            let goes = |&at: &usize| rotation == Rotation::Archived || !versions.entries[at].is_a_colleagues();
-            is_sure = present.iter().map(goes).collect();
-        } else if let Some(changed) = versions.changed_values(&old, &new) {
-            let is_had = |at: usize| loaded.lines.binary_search(&at).is_ok_and(|line| is_sure[line]);
-            let recurring =
-                HashSet::<_>::from_iter(versions.entries.iter().filter(|it| it.is_deleted).map(|it| it.hash));
-            let is_in_doubt = |&&line: &&usize| !is_had(present[line]) && !recurring.contains(&hash(&old.all[line]));
-            marked.extend(changed.iter().filter(is_in_doubt).map(|&line| saved[line]));
-            let pairs = (0..old.count()).filter(|line| changed.binary_search(line).is_err()).map(|line| (line, line));
-            loaded = Comparison { pairs: pairs.collect(), ..versions.compare(versions.last, &saved) };
-            is_sure = vec![true; present.len()];
+            let stays = |at: usize| rotation == Rotation::OutOfSight && versions.entries[at].is_a_colleagues();
+            let fate = |&at: &usize| if stays(at) { Fate::Stays } else { Fate::Goes };
+            fates = present.iter().map(fate).collect();
         }
+        fates.iter_mut().filter(|it| is_a_choice && **it == Fate::Stays).for_each(|it| *it = Fate::Offered);
+        let is_sure = Vec::from_iter(fates.iter().map(|&it| it != Fate::Stays));
         versions.keep_forms_apart(&mut loaded, &is_sure, &new);
 
         let line_of_base = |line: usize| present.binary_search(&loaded.lines[line]).ok();
         let (mut lines, mut overruled, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut offered, mut replaced) = (HashSet::new(), Vec::new());
+        let is_from_a_buffer = known != Known::Exported && !is_rotated;
+        let stale = if is_from_a_buffer { versions.back_from_a_load(&new) } else { HashMap::new() };
+        let mut marked = Vec::new();
         // A save may repeat a later one's change on an older text. So only a line that recurs comes back unmarked.
         let recurring = versions.recurring();
         let may_be_unseen = |it: &Entry| it.died.is_some_and(|died| died > surely_had || !recurring.contains(&it.hash));
@@ -139,14 +159,26 @@ impl Versions {
         let undone = HashSet::<_>::from_iter(undone.map(|it| it.hash));
         for (Stretch { old: gone, new: typed }, same) in loaded.stretches() {
             // A line that is back in its very place may be from an older text, whichever save this one seems to follow.
-            let from = gone.start.checked_sub(1).map_or(0, |line| loaded.lines[line]);
-            let between = &versions.entries[from..loaded.lines.get(gone.end).map_or(versions.entries.len(), |at| *at)];
+            let between = versions.between(&loaded, &gone);
+            let was_here = HashSet::<_>::from_iter(between.iter().filter(|_| !typed.is_empty()).map(|it| it.hash));
+            // Anyone may type a rule or a fence.
+            let is_stale = |&line: &usize| {
+                stale.get(&saved[line]).is_some_and(|&is_unread| {
+                    is_unread || new.all[line].says_something() || was_here.contains(&saved[line])
+                })
+            };
+            marked.extend(typed.clone().filter(is_stale).map(|line| saved[line]));
             let undone_here = between.iter().filter(|it| !typed.is_empty() && it.died.is_some() && !it.is_deleted);
             let undone_here = HashSet::<_>::from_iter(undone_here.map(|it| it.hash));
             let is_back = |&line: &usize| undone.contains(&saved[line]) || undone_here.contains(&saved[line]);
+            let reported = gone.clone().filter(|&line| fates[line] == Fate::Reported).filter_map(line_of_base);
+            let reported = Vec::from_iter(reported.map(|at| old.all[at].words.to_owned()));
+            let by = new.all.get(typed.start).map(|it| it.words.into());
+            replaced.extend((!reported.is_empty()).then_some(Replaced { lines: reported, by }));
             for line in gone {
                 match line_of_base(line) {
-                    Some(at) if is_sure[line] => {
+                    Some(at) if fates[line] != Fate::Stays => {
+                        offered.extend((fates[line] == Fate::Offered).then(|| hash(&old.all[at])));
                         lines.push((old.all[at], Some(at)));
                         deleted.push(loaded.lines[line]);
                     }
@@ -154,7 +186,7 @@ impl Versions {
                     _ => {}
                 }
             }
-            let back = Vec::from_iter(typed.filter(is_back).map(|line| new.all[line]));
+            let back = Vec::from_iter(typed.filter(|line| !is_a_choice && is_back(line)).map(|line| new.all[line]));
             lines.extend(back.iter().any(|line| !line.is_blank()).then_some((UNKNOWN_WORDING, None)));
             overruled.extend(back);
             if let Some((at, twin)) = same.map(|(line, twin)| (line_of_base(line), new.all[twin])) {
@@ -170,14 +202,23 @@ impl Versions {
         let typed = loaded.hunks().into_iter().flat_map(|it| it.new).filter(|&line| new.all[line].says_something());
         let in_the_document = typed.map(|line| saved[line]).filter(|hash| cut.contains(hash)).collect();
         deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
-        versions.add_save(&loaded, &new, may_be_several || matches!(known, Known::Rotated(_)));
+        // A rotation comes from no buffer, so it must use no load up.
+        versions.add_save(&loaded, &new, may_be_several || is_rotated);
         let (text, origins) = joined(&lines, (&old, base.1), &new);
         let doubts = Doubts {
             anywhere: overruled.iter().map(hash).chain(marked).collect(),
             in_the_document,
+            offered,
             may_be_in_already: false,
         };
-        Reading { text, origins, doubts, overruled: overruled.iter().map(|it| it.words.into()).collect(), versions }
+        Reading {
+            text,
+            origins,
+            doubts,
+            overruled: overruled.iter().map(|it| it.words.into()).collect(),
+            replaced,
+            versions,
+        }
     }
 
     /// `file` begins a document. An editor that has its lines may have them from the file that the path had before.
@@ -202,6 +243,7 @@ impl Versions {
     fn add_save(&mut self, loaded: &Comparison, file: &Lines, may_be_several: bool) {
         let (known, saved) = (HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash)), hashes(file));
         let is_first = |line: usize| file.all[line].says_something() && !known.contains(&saved[line]);
+        self.loads.note_save((!may_be_several).then(|| self.arrivals(file).oldest(1)), self.last + 1);
         self.saves.push(self.last + 1);
         self.saves.drain(..self.saves.len().saturating_sub(super::MAX_SAVES));
         // A line that an editor has only moved, or brought back, does not become its own.
@@ -241,6 +283,12 @@ impl Versions {
         changed.iter().all(is_a_value).then_some(changed)
     }
 
+    /// All the entries at the place of these `lines` of the `loaded` version, also those that are gone.
+    pub(super) fn between(&self, loaded: &Comparison, lines: &Range<usize>) -> &[Entry] {
+        let from = lines.start.checked_sub(1).map_or(0, |line| loaded.lines[line]);
+        &self.entries[from..loaded.lines.get(lines.end).map_or(self.entries.len(), |at| *at)]
+    }
+
     fn compare(&self, version: u32, others: &[u64]) -> Comparison {
         let lines = self.lines_of(version);
         Comparison {
@@ -262,8 +310,9 @@ impl Versions {
         let oldest = own.map(|it| it.born).max().unwrap_or(0).max(self.last_arrival_among(file));
 
         // First without regard to their order, which can be done for all versions in one pass.
-        let births = self.entries.iter().map(|it| (it.born, true, it.hash));
-        let deaths = self.entries.iter().filter_map(|it| Some((it.died?, false, it.hash)));
+        let entries = || self.entries.iter().filter(|it| it.is_in(it.born));
+        let births = entries().map(|it| (it.born, true, it.hash));
+        let deaths = entries().filter_map(|it| Some((it.died?, false, it.hash)));
         let mut events = Vec::from_iter(births.chain(deaths));
         events.sort_unstable();
         let (mut events, mut lines, mut pairs, mut ranks) = (events.into_iter().peekable(), 0, 0, Vec::new());
@@ -290,6 +339,7 @@ impl Versions {
 
     /// Someone who takes their last saves back, or rewords what those wrote, is nearest to the version from before them.
     /// So is a second editor that has never had them, but that one leaves their places alone and changes others.
+    /// Nor is the older version the likelier if nobody can hold it, or if the newer has been read since.
     fn past_own_saves(&self, nearest: Comparison, saved: &[u64]) -> Comparison {
         let (changes, blank) = (nearest.hunks(), hash(&Line { words: "", end: "" }));
         let is_kept = |line: usize| {
@@ -298,6 +348,8 @@ impl Versions {
         };
         let is_taken_back = |&version: &u32| {
             let lines = self.lines_of(version);
+            let is_loaded = self.loads.last_read() == Some(version)
+                || self.loads.among(0..version) <= Some(Kind::Absent) && !nearest.lines.is_empty();
             self.compare(nearest.version, &self.hashes_of(&lines)).hunks().into_iter().all(|Stretch { old, new }| {
                 let is_spacing = old.is_empty() && lines[new.clone()].iter().all(|&at| self.entries[at].hash == blank);
                 lines[new]
@@ -305,7 +357,10 @@ impl Versions {
                     .map(|&at| self.entries[at])
                     .all(|it| it.is_typed() || it.source == Source::TypedOrAppended)
                     && nearest.lines[old.clone()].iter().all(|&at| self.entries[at].is_deleted)
-                    && (changes.is_empty() || is_spacing || any_touches(&changes, &old) && !old.clone().any(is_kept))
+                    && (is_loaded
+                        || changes.is_empty()
+                        || is_spacing
+                        || any_touches(&changes, &old) && !old.clone().any(is_kept))
             })
         };
         let later = [self.last].into_iter().chain(self.saves.iter().rev().flat_map(|&save| [save + 1, save]));

@@ -7,7 +7,7 @@ use crate::files::{write, write_and_close};
 use crate::station::Station;
 use driftline::Client;
 use driftline::client::{document_path, segment};
-use driftline::files::{Watch, probe};
+use driftline::files::{Report, Watch, probe};
 use driftline::http::documents::{Document, Listed};
 use futures_util::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -30,6 +30,15 @@ pub struct Day<'a> {
     /// In the place of the watch, the `mirror` of the program that `MIRROR` names.
     other_program: Option<Running>,
     _home: tempfile::TempDir,
+}
+
+/// Of a lone writer. The shares are of the saves before which a colleague writes, or `grep` reads the file.
+#[derive(Clone, Copy, Debug)]
+pub struct Habit {
+    pub reopens: bool,
+    pub colleagues_share: f64,
+    pub stray_share: f64,
+    pub is_blind: bool,
 }
 
 struct Scene {
@@ -85,7 +94,7 @@ impl<'a> Day<'a> {
             peer.delete::<Value>(&document_path(&identity)).await.unwrap();
         }
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut desk = Desk {
+        let desk = Desk {
             editors: vec![None; rng.random_range(1..3)],
             rng,
             folder: home.path().join("work"),
@@ -97,7 +106,6 @@ impl<'a> Day<'a> {
             commit: None,
             last_change: None,
         };
-        desk.judge.has_two_writers = desk.editors.len() > 1;
         let name = desk.names[0].clone();
         let (surprise, told, is_blind, is_a_share) = Default::default();
         let scene = Rc::new(Scene { desk: desk.into(), surprise, told, is_blind, is_a_share });
@@ -115,6 +123,11 @@ impl<'a> Day<'a> {
         self.at_desk(|desk| desk.story.join("\n"))
     }
 
+    /// Since the last call.
+    pub fn has_told(&self, words: &str) -> bool {
+        self.scene.told.take().contains(words)
+    }
+
     fn at_desk<T>(&self, act: impl FnOnce(&mut Desk) -> T) -> T {
         act(&mut self.scene.desk.borrow_mut())
     }
@@ -130,6 +143,7 @@ impl<'a> Day<'a> {
     pub fn set_blind(&self, is_blind: bool) {
         self.scene.is_blind.set(is_blind);
         self.record(format!("inotify is full: {is_blind}"));
+        self.at_desk(|desk| desk.judge.has_unseen_loads |= is_blind);
     }
 
     pub async fn live(&mut self, has_weather: bool) -> Result<(), String> {
@@ -168,23 +182,28 @@ impl<'a> Day<'a> {
         self.check_at_rest().await
     }
 
-    /// The person loads the file anew, changes it and saves. Returns whether the document then reads otherwise, and makes
-    /// it read so.
-    pub async fn save_with_care(&mut self, colleagues_share: f64) -> Result<bool, String> {
-        if self.at_desk(|desk| desk.rng.random_bool(colleagues_share)) {
+    /// The person changes the file as it stands, and saves. Returns whether the document then reads otherwise, and whether
+    /// it does or has a conflict.
+    pub async fn save_with_care(&mut self, habit: Habit) -> Result<[bool; 2], String> {
+        if self.at_desk(|desk| desk.rng.random_bool(habit.colleagues_share)) {
             self.colleague_edits().await;
             self.settle().await?;
         }
+        if self.weather.random_bool(habit.stray_share) {
+            self.at_desk(Desk::read_astray);
+        }
         let (name, saved) = self.at_desk(|desk| {
             let name = desk.names[0].clone();
-            desk.load(0, &name);
+            if habit.reopens || desk.editors[0].as_ref().map(|it| &it.text) != desk.read(&name).as_ref() {
+                desk.load(0, &name);
+            }
             desk.edit_and_save(0, false);
             (name.clone(), desk.read(&name).unwrap())
         });
         self.settle().await?;
         let Shown { text, conflicts, .. } = self.shown(&name).await;
         if text == saved && conflicts.is_empty() {
-            return Ok(false);
+            return Ok([false; 2]);
         } else if conflicts.is_empty()
             && self.other_program.is_none()
             && !text.split_whitespace().eq(saved.split_whitespace())
@@ -198,7 +217,7 @@ impl<'a> Day<'a> {
             let _or_it_went_with_another =
                 self.peer.post::<Value>(&format!("/v1/conflicts/{id}/settle"), &json!({})).await;
         }
-        self.settle().await.map(|_| true)
+        self.settle().await.map(|_| [text != saved, true])
     }
 
     /// If no look missed it, a file that is removed and begun anew is like one that is replaced on purpose.
@@ -274,6 +293,7 @@ impl<'a> Day<'a> {
         };
         if answer.is_ok() {
             self.record(format!("a colleague {what} {name}"));
+            self.at_desk(|desk| desk.judge.has_unseen_loads = true);
             // Their editor may save them under the old name, before their file is imported under the new.
             self.at_desk(|Desk { judge, .. }| judge.revived.extend(judge.awaited.iter().cloned()));
             self.read_documents(false).await.unwrap();
@@ -297,8 +317,14 @@ impl<'a> Day<'a> {
                 continue;
             }
             let now = self.shown(&identity).await;
-            let marked = Vec::from_iter(now.conflicts.iter().map(|it| &it.text));
+            let marked = Vec::from_iter(
+                now.conflicts.iter().map(|it| (&it.text, Vec::from_iter(it.sides.iter().map(|it| &it.text)))),
+            );
             self.record(format!("    => {}: {:?}, marked {marked:?}", name.as_deref().unwrap_or("trash"), now.text));
+            self.at_desk(|desk| {
+                let reports = Report::all_in(&desk.folder).unwrap_or_default();
+                desk.judge.reported = reports.into_iter().flat_map(|it| it.replaced.lines).collect();
+            });
             self.at_desk(|desk| if is_judged { desk.judge.check(&identity, &now) } else { Ok(()) })?;
             self.at_desk(|desk| desk.judge.accept(&identity, now));
             has_changed = true;
@@ -330,7 +356,10 @@ impl<'a> Day<'a> {
                 looked.unwrap_or_else(|error| self.record(format!("    it fails: {error:#}")));
                 self.watch = Some(watch);
             }
-            Err(kill) if kill.is::<Surprise>() => self.record("    killed".into()),
+            Err(kill) if kill.is::<Surprise>() => {
+                self.record("    killed".into());
+                self.at_desk(|desk| desk.judge.has_unseen_loads = true)
+            }
             Err(_) => return Err("the mirror has panicked".into()),
         }
         self.scene.surprise.set(None);
@@ -357,9 +386,12 @@ impl<'a> Day<'a> {
         self.at_desk(|desk| {
             let entries = ["", "hut"].into_iter().flat_map(|it| fs::read_dir(desk.folder.join(it))).flatten();
             let names = entries.map(|it| it.unwrap().path().strip_prefix(&desk.folder).unwrap().display().to_string());
-            // The one thing that the mirror may refuse for good is a change to a document in the trash.
+            // For good, the mirror may refuse only a change to a document in the trash, and an empty file with no archive.
             let is_refused = |name: &String| {
-                let refusals = told.split("warning: ").filter(|it| it.contains("is in the trash"));
+                let is_for_good = |it: &&str| {
+                    it.contains("is in the trash") || desk.judge.has_rotated_a_save && it.contains("it is empty")
+                };
+                let refusals = told.split("warning: ").filter(is_for_good);
                 refusals.into_iter().any(|it| it.starts_with(&format!("cannot import {name}:")))
             };
             let refused = Vec::from_iter(names.filter(is_refused));

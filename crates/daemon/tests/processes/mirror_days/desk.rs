@@ -2,6 +2,7 @@
 
 use super::judge::{Judge, count};
 use crate::files::{close, write_and_close};
+use driftline::files::probe::unnoticed;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::fs::{self, File};
 use std::io::Write;
@@ -51,8 +52,10 @@ impl Desk {
             86..88 => self.logger = None,
             88..90 => self.repeat_a_change(editor),
             90..95 => {
-                self.commit =
-                    self.read(&name).filter(|text| !is_cut(text) && !text.trim().is_empty()).map(|text| (name, text))
+                self.commit = self
+                    .read_openly(&name)
+                    .filter(|text| !is_cut(text) && !text.trim().is_empty())
+                    .map(|text| (name, text))
             }
             _ => self.check_out(),
         }
@@ -72,18 +75,28 @@ impl Desk {
         if self.rng.random_bool(0.6) { &self.names[0] } else { self.names.choose(&mut self.rng).unwrap() }.clone()
     }
 
+    /// For the check itself. The mirror does not see it.
     pub fn read(&self, name: &str) -> Option<String> {
-        fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()
+        unnoticed(name.as_ref(), || {
+            fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()
+        })
     }
 
     /// As `grep` or a backup does.
     pub fn read_astray(&mut self) {
         self.story.push("every file is read".into());
-        self.names.iter().for_each(|name| drop(self.read(name)));
+        self.names.clone().iter().for_each(|name| drop(self.read_openly(name)));
+    }
+
+    fn read_openly(&mut self, name: &str) -> Option<String> {
+        let text = fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()?;
+        self.judge.read.extend(text.lines().map(String::from));
+        Some(text)
     }
 
     pub fn load(&mut self, editor: usize, name: &str) {
-        let text = self.read(name).unwrap_or_default();
+        let text = self.read_openly(name).unwrap_or_default();
+        self.judge.has_unseen_loads |= text.is_empty() || name != self.names[0];
         self.story.push(format!("editor {editor} loads {name}: {text:?}"));
         self.editors[editor] = (!is_cut(&text)).then(|| Buffer { name: name.into(), text });
     }
@@ -112,7 +125,7 @@ impl Desk {
         if text == old || text.trim().is_empty() {
             return;
         }
-        self.judge.editor_saved(&name, &old, &text, &self.read(&name).unwrap_or_default());
+        self.judge.editor_saved(&old, &text);
         self.last_change = Some((Buffer { name: name.clone(), text: old }, text.clone()));
         self.story.push(format!("editor {editor} saves {name}: {text:?}"));
         self.save(&name, &text, may_falter);
@@ -129,10 +142,6 @@ impl Desk {
             self.judge.revived.insert(line.into());
         }
         self.story.push(format!("editor {editor} repeats the last change on the commit"));
-        let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
-        if text != old && !text.trim().is_empty() {
-            self.judge.checked_out(&name, &text, &self.read(&name).unwrap_or_default());
-        }
         self.save_lines(editor, Buffer { name, text: old.clone() }, &lines, true);
     }
 
@@ -194,7 +203,7 @@ impl Desk {
         self.story.push(format!("{who}: {line:?}"));
         if file.metadata().unwrap().len() == 0 {
             // There `>>` does just what `>` does.
-            self.judge.has_two_writers = true;
+            self.judge.has_unseen_loads = true;
             self.judge.typed(line.trim_end());
         }
         file.write_all(line.as_bytes()).unwrap();
@@ -208,6 +217,7 @@ impl Desk {
             None if self.read(name).is_some() && self.rng.random_bool(0.3) => {
                 let outside = self.folder.with_file_name(format!("link-{}", self.story.len()));
                 self.story.push(format!("a logger gets a hard link to {name}"));
+                self.judge.has_unseen_loads = true;
                 fs::hard_link(self.folder.join(name), &outside).unwrap();
                 return self.logger = Some(Logger::Linked(outside));
             }
@@ -224,7 +234,8 @@ impl Desk {
         let Some(text) = self.read(name).filter(|it| !is_cut(it)) else { return };
         self.story.push(format!("{name} is rotated: copied {copies}, made anew {creates}, packed {packs}"));
         let (log, old) = (self.folder.join(name), self.folder.join(format!("{name}.{}", self.story.len())));
-        self.judge.rotated(&text);
+        self.judge.rotated(name, &text);
+        self.judge.has_unseen_loads = true;
         if copies { fs::copy(&log, &old).map(drop) } else { fs::rename(&log, &old) }.unwrap();
         self.logger.take_if(|_| !copies);
         if copies || creates {
@@ -240,13 +251,13 @@ impl Desk {
     fn check_out(&mut self) {
         let Some((name, text)) = self.commit.clone() else { return };
         self.story.push(format!("git checks {name} out: {text:?}"));
-        self.judge.checked_out(&name, &text, &self.read(&name).unwrap_or_default());
         self.unlink(&name);
         self.save(&name, &text, false);
     }
 
     pub fn remove(&mut self, name: &str) {
         self.story.push(format!("{name} is removed"));
+        self.judge.has_unseen_loads = true;
         self.unlink(name);
     }
 

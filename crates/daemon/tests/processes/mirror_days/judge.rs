@@ -17,15 +17,17 @@ pub struct Shown {
 
 #[derive(Default)]
 pub struct Judge {
-    /// Two editors, or an editor and git, have texts of their own. Otherwise nothing is excused.
-    pub has_two_writers: bool,
+    /// Some load could not be seen: no mirror was watching, or its path had no file.
+    pub has_unseen_loads: bool,
+    /// The lines that some program has read in a file.
+    pub read: BTreeSet<String>,
+    /// The lines that `mirror --put-back` would restore.
+    pub reported: BTreeSet<String>,
     /// By identity.
     pub documents: BTreeMap<String, Shown>,
     invented: BTreeSet<String>,
-    /// How often each line has been typed in an editor here, and not excused since.
-    typed: BTreeMap<String, usize>,
-    /// For each line, those that an editor has typed in its stead.
-    heirs: BTreeMap<String, Vec<String>>,
+    /// In an editor here.
+    typed: BTreeSet<String>,
     /// They were put in a file, and no document has had them yet.
     pub awaited: BTreeSet<String>,
     /// How many copies of each line may go. A common line uses one up when it does.
@@ -34,12 +36,12 @@ pub struct Judge {
     added: BTreeMap<String, usize>,
     /// Somebody has put them back on purpose.
     pub revived: BTreeSet<String>,
-    /// All that a file or a document has had.
-    texts: BTreeSet<String>,
     /// A file has been saved with each of these more than once.
     doubles: BTreeSet<String>,
     /// The texts of rotated files.
     archives: BTreeSet<String>,
+    /// A file was rotated with changes that had been refused, so no archive has its base.
+    pub has_rotated_a_save: bool,
     /// The documents that each line has been in.
     homes: BTreeMap<String, BTreeSet<String>>,
 }
@@ -64,6 +66,15 @@ fn stretches(old: &str, new: &str) -> Vec<(Vec<String>, Vec<String>)> {
 }
 
 impl Shown {
+    /// How many copies of a line the sides of conflicts have.
+    fn offered(&self, line: &str) -> usize {
+        // A side may begin in mid-line.
+        let copies = |side: &str| {
+            if line.is_empty() { count(&side.replace('…', ""), line) } else { side.matches(line).count() }
+        };
+        self.conflicts.iter().filter_map(|it| it.sides.iter().map(|side| copies(&side.text)).max()).sum()
+    }
+
     /// How many copies of a line are in a conflict.
     fn marked(&self, line: &str) -> usize {
         let is_marked = |(at, _): &(usize, &str)| {
@@ -95,102 +106,29 @@ impl Judge {
     }
 
     pub fn wrote(&mut self, text: &str) {
-        self.texts.insert(text.into());
         self.doubles.extend(text.lines().filter(|line| count(text, line) > 1).map(String::from));
         let new = text.lines().filter(|&line| self.invented.contains(line) && !self.homes.contains_key(line));
         self.awaited.extend(new.map(String::from));
     }
 
     pub fn typed(&mut self, line: &str) {
-        *self.typed.entry(line.into()).or_default() += 1;
+        self.typed.insert(line.into());
         *self.added.entry(line.into()).or_default() += 1;
     }
 
     /// Another file has this `text` now.
-    pub fn rotated(&mut self, text: &str) {
+    pub fn rotated(&mut self, name: &str, text: &str) {
         self.archives.insert(text.into());
+        self.has_rotated_a_save |=
+            self.documents.values().all(|it| it.name.as_deref() != Some(name) || it.text != text);
+        // The archive is the first to get these, and their editor may still save them in the log.
+        self.revived.extend(self.awaited.iter().filter(|line| count(text, line) > 0).cloned());
         text.lines().for_each(|line| *self.deleted.entry(line.into()).or_default() += 1);
     }
 
-    /// One person could have had `text`, and saved `new`. So the lines that were typed here and that it lacks may go.
-    fn excuse(&mut self, text: &str, new: &str) {
-        for line in BTreeSet::from_iter(text.lines().filter(|_| self.has_two_writers)) {
-            if let Some(typed) = self.typed.get_mut(line) {
-                let lacked = count(text, line).saturating_sub(count(new, line)).min(*typed);
-                *typed -= lacked;
-                *self.deleted.entry(line.into()).or_default() += lacked;
-            }
-        }
-    }
-
-    fn close_gaps(&mut self, present: &[String; 2], new: &str) {
-        // The blank lines of another document's text stand for none of this one's.
-        let own = self.documents.iter().find(|it| it.1.text == present[1]).map(|it| it.0);
-        let mut homes = new.lines().filter(|line| !COMMON.contains(line)).filter_map(|line| self.homes.get(line));
-        let new = if homes.any(|homes| own.is_none_or(|it| !homes.contains(it))) { "" } else { new };
-        present.iter().for_each(|text| self.excuse(&"\n".repeat(count(text, "")), new));
-    }
-
-    /// What a file and its document have at present. If it has none, one may yet come back from the trash.
-    fn present(&self, name: &str, on_disk: &str) -> [String; 2] {
-        let document = self.documents.values().find(|it| it.name.as_deref() == Some(name));
-        let trash = || self.documents.values().filter(|it| it.name.is_none()).map(|it| &*it.text).collect();
-        [on_disk.into(), document.map_or_else(trash, |it| it.text.clone())]
-    }
-
-    /// That takes back what was done in editors here since the commit, and nothing of anybody else's.
-    pub fn checked_out(&mut self, name: &str, new: &str, on_disk: &str) {
-        self.has_two_writers = true;
-        self.revive(new);
-        let present = self.present(name, on_disk);
-        present.iter().for_each(|text| self.excuse(text, new));
-        self.close_gaps(&present, new);
-        for line in new.lines().filter(|line| present.iter().any(|text| count(text, line) < count(new, line))) {
-            self.typed(line);
-        }
-    }
-
-    /// No file can tell a line that another editor here has deleted from one that is cut, and pasted after a save.
-    fn revive(&mut self, new: &str) {
-        let deleted = new.lines().filter(|&line| self.has_two_writers && self.deleted.get(line) > Some(&0));
-        self.revived.extend(deleted.map(String::from));
-    }
-
-    /// `docs/files-internals.md` lists what this excuses, and why no mirror could do better.
-    pub fn editor_saved(&mut self, name: &str, old: &str, new: &str, on_disk: &str) {
-        self.revive(new);
-        let present = self.present(name, on_disk);
+    pub fn editor_saved(&mut self, old: &str, new: &str) {
         let [was, is] = [old, new].map(|text| BTreeSet::from_iter(text.lines()));
-        let is_replaced = |text: &String| is.iter().all(|line| count(text, line) == 0);
-        if self.texts.contains(new) || present.iter().any(|text| !text.is_empty() && is_replaced(text)) {
-            present.iter().for_each(|text| self.excuse(text, new));
-            new.lines()
-                .filter(|line| COMMON.contains(line) && count(on_disk, line) == 0)
-                .for_each(|line| self.typed(line));
-        }
-        // A stale save's blank line comes back as if it were typed.
-        (count(on_disk, "")..count(old, "").min(count(new, ""))).for_each(|_| self.typed(""));
-        self.close_gaps(&present, new);
-        for (gone, typed) in present.iter().flat_map(|text| stretches(text, new)).filter(|it| !it.1.is_empty()) {
-            // They stand where a line stood that this editor has deleted, perhaps in an earlier save.
-            let replaced = self
-                .heirs
-                .iter()
-                .filter(|it| !is.contains(&**it.0) && (COMMON.contains(&&**it.0) || self.deleted.get(it.0) > Some(&0)));
-            let rewords = |old: &String, new: &String| {
-                was.contains(&**new) && !self.homes.contains_key(new) && old.get(..13) == new.get(..13)
-            };
-            let reworded = gone.iter().filter(|old| old.len() > 13 && typed.iter().any(|new| rewords(old, new)));
-            let heirs = replaced.flat_map(|it| it.1).filter(|&line| gone.contains(line)).chain(reworded);
-            self.excuse(&String::from_iter(BTreeSet::from_iter(heirs).iter().flat_map(|it| [it, "\n"])), new);
-        }
         for (gone, typed) in stretches(old, new) {
-            let (mut rewritten, mut heirs) = (gone.clone(), BTreeSet::new());
-            while let Some(line) = rewritten.pop() {
-                let next = self.heirs.get(&line).into_iter().flatten();
-                rewritten.extend(next.filter(|&it| heirs.insert(it.clone() + "\n")).cloned());
-            }
-            self.excuse(&String::from_iter(heirs), new);
             for line in COMMON.into_iter().filter(|line| count(new, line) >= count(old, line)) {
                 // It has been moved.
                 let [was, is] = [&gone, &typed].map(|lines| lines.iter().filter(|it| *it == line).count());
@@ -199,12 +137,9 @@ impl Judge {
                 *self.deleted.entry(line.into()).or_default() += moved.min(1);
                 *self.added.entry(line.into()).or_default() += moved.min(1);
             }
-            gone.into_iter().for_each(|line| self.heirs.entry(line).or_default().extend(typed.clone()));
         }
         // A line that was appended, and loaded before its import, is imported as a part of this save.
-        for &line in is.iter().filter(|&&line| self.awaited.contains(line)) {
-            self.typed.entry(line.into()).or_insert(usize::from(was.contains(line)));
-        }
+        self.typed.extend(is.iter().filter(|&&line| self.awaited.contains(line)).map(|&line| line.into()));
         for &line in was.union(&is) {
             *self.deleted.entry(line.into()).or_default() += count(old, line).saturating_sub(count(new, line));
             for _ in count(old, line)..count(new, line) {
@@ -219,7 +154,6 @@ impl Judge {
             self.homes.entry(line.into()).or_default().insert(identity.into());
             self.awaited.remove(line);
         }
-        self.texts.insert(now.text.clone());
         self.documents.insert(identity.into(), now);
     }
 
@@ -230,15 +164,22 @@ impl Judge {
             return Ok(());
         } else if before.is_empty() {
             // Wherever its editor had them from, a save has typed these.
-            now.text.lines().for_each(|line| *self.typed.entry(line.into()).or_default() += 1);
+            self.typed.extend(now.text.lines().map(String::from));
         }
-        for (gone, typed) in stretches(before, &now.text) {
-            gone.into_iter().for_each(|line| self.heirs.entry(line).or_default().extend(typed.clone()));
-        }
+        // So it has those that it has brought back.
+        let is_back = |line: &&str| self.homes.contains_key(*line) && count(&now.text, line) > count(before, line);
+        self.typed.extend(now.text.lines().filter(is_back).map(String::from));
+        // How many more copies of a line of this folder's one step would bring back.
+        let offered = |line: &str| match self.typed.contains(line) {
+            true if self.reported.contains(line) && (self.has_unseen_loads || self.read.contains(line)) => usize::MAX,
+            true => now.offered(line),
+            false => 0,
+        };
         for line in COMMON.into_iter().filter(|_| !before.is_empty()) {
             let (was, is) = (count(before, line), count(&now.text, line));
             let may_go = self.deleted.entry(line.into()).or_default();
-            *may_go = may_go.checked_sub(was.saturating_sub(is)).ok_or(format!("a {line:?} too many is gone"))?;
+            let gone = was.saturating_sub(is).saturating_sub(offered(line));
+            *may_go = may_go.checked_sub(gone).ok_or(format!("a {line:?} too many is gone"))?;
             let (more, may_come) = (is.saturating_sub(was), self.added.entry(line.into()).or_default());
             if more > *may_come + now.marked(line) && !line.is_empty() {
                 return Err(format!("a {line:?} too many has come, with no conflict"));
@@ -246,7 +187,7 @@ impl Judge {
             *may_come = may_come.saturating_sub(more.saturating_sub(now.marked(line))) + was.saturating_sub(is);
         }
         for line in before.lines().filter(|line| !COMMON.contains(line)) {
-            if count(&now.text, line) == 0 && self.deleted.get(line) <= Some(&0) {
+            if count(&now.text, line) == 0 && self.deleted.get(line) <= Some(&0) && offered(line) == 0 {
                 return Err(format!("{line:?} is gone, though no editor deleted it"));
             }
         }

@@ -6,7 +6,7 @@ mod desk;
 mod judge;
 
 use crate::station::fleet;
-use day::Day;
+use day::{Day, Habit};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -67,39 +67,44 @@ async fn days_that_once_went_wrong_go_well() {
     for seed in [
         1010284, 1025381, 2000624, 2001238, 2007757, 2011626, 2015437, 3000433, 5001524, 5001680, 5008036, 5008570,
         5010271, 5010355, 5011197, 5011648, 5011952, 5014776, 5016868, 6006218, 6011598, 6021645, 6023368, 6024717,
-        6030578, 6033735, 7001680, 7009679, 7010290, 7012200, 7015367,
+        6030578, 6033735, 7001680, 7009679, 7010290, 7012200, 7015367, 8007267, 8008921, 8013692, 8003274, 8004639,
+        8019195, 7000399, 785829589,
     ] {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(false).await, Ok(()), "seed {seed}:\n{}", day.story());
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "these days went wrong")]
-async fn known_issue_a_save_that_was_never_imported_misleads_no_later_one() {
-    let ([ada], mut faults) = (fleet(["ada"], "-").await, Vec::new());
-    for seed in [8007267, 8008921, 8013692] {
-        faults.extend(Day::begin(&ada, seed).await.live(false).await.err());
-    }
-    assert!(faults.is_empty(), "these days went wrong: {faults:?}");
-}
-
 /// Nobody's buffer is ever stale here, so every conflict is needless.
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {
-    for (colleagues_share, most_percent) in [(0.0, 5), (0.3, 15)] {
-        let (saves, conflicts) = (AtomicU64::new(0), AtomicU64::new(0));
+    let alone = Habit { reopens: false, colleagues_share: 0.0, stray_share: 0.0, is_blind: false };
+    let mut misses = Vec::new();
+    for (habit, most_percent) in [
+        (Habit { reopens: true, ..alone }, 5),
+        (Habit { reopens: true, colleagues_share: 0.3, ..alone }, 15),
+        (alone, 0),
+        (Habit { stray_share: 0.1, ..alone }, 5),
+        (Habit { stray_share: 1.0, ..alone }, 5),
+        (Habit { reopens: true, stray_share: 1.0, ..alone }, 15),
+        (Habit { is_blind: true, ..alone }, 15),
+    ] {
+        let counts = [(); 4].map(|()| AtomicU64::new(0));
         for_each_seed(20, async |day| {
+            day.set_blind(habit.is_blind);
             for _ in 0..12 {
-                conflicts.fetch_add(u64::from(day.save_with_care(colleagues_share).await?), Ordering::Relaxed);
-                saves.fetch_add(1, Ordering::Relaxed);
+                let [differs, is_marked] = day.save_with_care(habit).await?;
+                for (count, is_so) in counts.iter().zip([true, differs, is_marked, day.has_told("--put-back")]) {
+                    count.fetch_add(is_so.into(), Ordering::Relaxed);
+                }
             }
             Ok(())
         });
-        let (saves, conflicts) = (saves.into_inner(), conflicts.into_inner());
+        let [saves, overruled, conflicts, reports] = counts.map(AtomicU64::into_inner);
         println!(
-            "A colleague writes before {colleagues_share} of {saves} saves: {conflicts} did not go in as they were"
+            "{habit:?}: of {saves} saves, {conflicts} were no plain edit, {overruled} of those overruled; {reports} got a report"
         );
-        assert!(conflicts * 100 <= saves * most_percent);
+        misses.extend((conflicts * 100 > saves * most_percent).then_some(habit));
     }
+    assert!(misses.is_empty(), "{misses:?}");
 }

@@ -1,0 +1,59 @@
+# `mirror` counts loads
+
+**Problem.** "Log", "Log / Wind 10", "Log / Wind 12" is one writer's correction, or two editors' entries. [Rules on the bytes](mirror.md) had to guess, and lost lines.
+
+| Option | Against |
+|---|---|
+| A token in each file | It breaks front matter, git, and programs that read the file. |
+| Ask which process reads | `fanotify` tells only root. |
+| Trust the last read before a save | One `grep` between two editors' saves loses a line. |
+| Count every read as a buffer, and make a conflict whenever one lacked the line | 12% needless conflicts for a writer who reopens the file, where 5% are allowed. |
+| **The same, but a report where a second editor is far less likely** | A report reaches only its own laptop. |
+
+## The rule
+
+A load that lacks a line could be a save's source only if its editor had also typed the save's later lines. That is one *coincidence* for each version that those came with. `fate_by_loads` in `files/versions/evidence.rs` then says:
+
+| The likeliest load without the line | The line is |
+|---|---|
+| Needs four coincidences, or there is none | Deleted |
+| Needs two or three | Reported |
+| Needs one, and the save rewords a new line, or the file has been read since and no spare read is of the text just before the line | Reported |
+| Is accounted for by a save, the file has been read since, and the save rewords or undoes | Reported |
+| Could not be seen, and the save rewords the line | Reported |
+| Is of a path with no file, or the stretch has been rewritten three times | Reported |
+| Anything else | In a conflict |
+
+**Why the fourth row is no conflict.** Read, save, read, save, read, save is `sed -i` three times. It is also editor A, then editor B, then a `grep` and A's stale save. The notices and the bytes are the same, so both get the same answer.
+A conflict would trouble the whole fleet at each such `sed`. Without that `grep` it is a conflict, and so it is with a `grep` if both editors had opened the file before the first saved.
+
+## The price
+
+`FIRST=5000 SEEDS=100` of `few_saves_of_a_careful_person_make_a_conflict`: 1,200 saves for each habit, on seeds that no rule was chosen by.
+
+| A lone writer | No plain edit | Of those, not as saved | Reports | No plain edit before |
+|---|--:|--:|--:|--:|
+| Keeps the editor open | 0 | 0 | 0 | |
+| And a backup reads before one save in ten | 10 (0.8%) | 6 | 37 | |
+| And `grep` reads before each | 28 (2.3%) | 0 | 177 | |
+| Reopens the file each time | 28 (2.3%) | 0 | 177 | 2.3% |
+| And a colleague writes before 3 saves in 10 | 64 (5.3%) | 32 | 164 | 7.8% |
+| Reopens it, and `grep` reads before each save | 88 (7.3%) | 0 | 120 | |
+| Keeps it open, and reads cannot be seen | 96 (8.0%) | 53 | 128 | |
+
+What each step gained for the writer who reopens, in the 240 saves that `make test` draws, of which 12 may be conflicts. Those seeds are worse than most.
+
+| Step | Conflicts |
+|---|--:|
+| The first attempt: a conflict for any load with fewer than two coincidences | 29 |
+| A save uses a load up though an older one needs just one coincidence, and the fourth row | 19 |
+| An undo, a rule or a blank line counts like a rewording there | 17 |
+| A read since the line came counts as a coincidence | 13 |
+| A `---` that is typed again elsewhere is not taken for a stale one | 12 |
+
+**Wrong guesses.**
+
+- That a load is an open. vim opens each file twice, and reads once.
+- That a save may use a load up only if no other could be its source. The load of the version before is always one coincidence away, so after one backup no save ever used one up again.
+- That a line which comes back in another place is pasted, and not stale. After a rotation no line has a place.
+- That the first attempt's 18 doubled lines were the mirror's. Six like them, on other seeds, were archives that rightly copied a log with a marked double.

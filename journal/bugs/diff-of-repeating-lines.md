@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `import_of_repeating_lines`
-- Test: `a_million_readings_that_repeat_are_all_found_again` in `crates/daemon/src/files/common.rs`
+- Test: `a_million_readings_that_repeat_are_all_found_again` in `crates/protocol/src/common.rs`
 
 **How it showed.** A heading and a footnote on a million readings had not gone in after 120 s.
 

@@ -41,7 +41,7 @@ test("a side that knows one line of a manual that was pasted anew cannot be chos
   const { station, ship, apart } = await sharing(manual);
   await apart(async () => {
     await ship.edit(DOC, [manual.indexOf("9") + 1, 0, " or 4"]);
-    await station.edit(DOC, [0, manual.length, manual]);
+    await station.edit(DOC, [0, manual.length, ""], [0, 0, manual]);
   });
   const page = await openDoc(station, DOC);
   await comesToSay(page, "bo had, in part");

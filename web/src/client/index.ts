@@ -2,6 +2,7 @@
 
 import { ChangeSet, type ChangeSpec, type Text } from "@codemirror/state";
 import { effect, signal, untracked } from "@preact/signals";
+import { narrowed } from "../sync/paste";
 import { carryOver, inWholeCharacters } from "../sync/patches";
 import { Replica } from "../sync/replica";
 import { Session } from "../sync/session";
@@ -142,7 +143,7 @@ function liveDocument(session: Session, handBack: Options["onUnsaved"], isSaved:
   function type(typed: ChangeSet, by?: Hearer): void {
     const before = session.replica.shown;
     const changes = inWholeCharacters(before, typed);
-    session.type(changes);
+    session.type(narrowed(before, changes));
     hearers.note({ changes, author: null }, (it) => it.isEditor && it !== by);
     if (by) hearers.note({ changes: repairsOf(typed.apply(before), changes), author: null }, (it) => it === by);
     hearers.tell();

@@ -23,6 +23,7 @@ import { dragging } from "./dragging";
 import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
+import { pasting } from "./paste";
 import { pointing } from "./pointing";
 import { isRestoredBy, restOf, severalSelections } from "./selections";
 import { correctionOf, crossedDoubles, fromPeer, isUndoOvertaken, ownHistory, putsBack } from "./undo";
@@ -64,6 +65,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       ViewPlugin.define(() => ({ destroy: () => (isUndoOvertaken.value = false) })),
       access.of([]),
       follower.of([]),
+      pasting,
       lineEnds,
       controlCharacters,
       wholeCharacters(),

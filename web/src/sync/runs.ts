@@ -127,7 +127,7 @@ export function difference(old: Span[], newer: Runs): { old: Range; newer: Range
 }
 
 /** The longest selection of `items` in which `value` rises. */
-function longestRising<T>(items: T[], value: (item: T) => number): T[] {
+export function longestRising<T>(items: T[], value: (item: T) => number): T[] {
   type Chain = { item: T; earlier?: Chain };
   const bestByLength: Chain[] = [];
   for (const item of items) {

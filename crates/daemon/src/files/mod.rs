@@ -6,7 +6,6 @@
 
 mod base;
 mod bases;
-mod common;
 pub mod decoding;
 mod diff;
 mod edit;
@@ -40,6 +39,7 @@ use crate::client::{Client, document_path};
 use crate::http::documents::{Compare, Compared};
 use anyhow::Result;
 use base::Base;
+use driftline_protocol::common;
 use std::io::Write;
 
 /// Enough for the peer to commit them in groups.

@@ -4,7 +4,7 @@
 //! run, or a base, which belongs to one run, takes effect only in that. Any other leaves a stub with the fleet.
 
 use super::lines::on_a_new_line;
-use super::rebase::{Rebased, ids_at, rebase};
+use super::rebase::{Rebased, ids_at, rebase, without_the_unchanged};
 use super::retry::{Attempt, answer_retry, deny, refuse};
 use crate::api::{Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
@@ -14,7 +14,7 @@ use crate::first::First;
 use crate::naming::Identity;
 use crate::recovery::Recovery;
 use crate::reports::Reports;
-use crate::seals::Issuer;
+use crate::seals::{Intent, Issuer};
 use crate::stub::{RequestHash, Stub};
 use driftline_text::Splice;
 use serde::Serialize;
@@ -74,9 +74,12 @@ pub fn save<'a>(
     let is_bare = run.is_none() && draft.base().is_none();
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
-    let patches = patches_of(env, documents, doc, draft);
+    // Any other edit is a program's, which has chosen what to type anew.
+    let issuer = issuer.into();
+    let may_be_a_paste = issuer.author.is_some() && matches!(issuer.intent, Intent::Plain);
+    let patches = patches_of(env, documents, doc, draft, may_be_a_paste);
     let patches = patches.map_err(|why| if is_bare { refuse(env, reports, why) } else { why })?;
-    let (revision, ids) = issuer.into().issue(env, documents, doc, patches, &id)?;
+    let (revision, ids) = issuer.issue(env, documents, doc, patches, &id)?;
     reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
@@ -88,7 +91,13 @@ pub fn save<'a>(
 }
 
 /// The draft as it applies to the visible text.
-fn patches_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft) -> Result<Patches, Rejection> {
+fn patches_of(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    draft: Draft,
+    may_be_a_paste: bool,
+) -> Result<Patches, Rejection> {
     match draft {
         Draft::Append(text) => {
             Ok(vec![Splice { position: documents.view(env, doc)?.document.len(), deleted: 0, inserted: text.into() }]
@@ -96,7 +105,7 @@ fn patches_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft
         }
         Draft::Lines(text) => {
             let text = on_a_new_line(&documents.view(env, doc)?.document, text);
-            patches_of(env, documents, doc, Draft::Append(text))
+            patches_of(env, documents, doc, Draft::Append(text), false)
         }
         Draft::Patches(_, patches) if patches.len() > MAX_PATCHES => Err(Rejection::TooLarge),
         Draft::Patches(base, patches) => {
@@ -106,6 +115,8 @@ fn patches_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft
                 Some(base) => view.history.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
                 None => Vec::new(),
             };
+            let patches =
+                if may_be_a_paste { without_the_unchanged(patches, &unseen, &view.document)? } else { patches };
             let rebased = rebase(patches, &unseen, view.document.len()).map(|Rebased { splices, gone }| Patches {
                 splices,
                 gone: ids_at(gone, view.history.removed_since(base.unwrap_or(current))),

@@ -6,6 +6,7 @@
 
 pub mod edit;
 mod lines;
+mod paste;
 pub mod read;
 mod rebase;
 pub mod restore;

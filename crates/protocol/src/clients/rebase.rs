@@ -4,9 +4,10 @@
 //! move along this peer's side, the patches along the client's. An insert stays by its left neighbour, and a delete
 //! takes only what the client saw. Neither can follow a character that was re-anchored, so the client must read again.
 
+use super::paste;
 use crate::api::Rejection;
 use crate::documents::Shift;
-use driftline_text::{Span, Splice, Version};
+use driftline_text::{Document, Span, Splice, Version};
 use std::ops::Range;
 
 const CLIENT: usize = 0;
@@ -38,6 +39,33 @@ pub(super) struct Rebased {
 struct Pieces(Vec<Piece>);
 
 impl Pieces {
+    /// Before any patch.
+    fn of(unseen: &[Shift], len_then: usize) -> Option<Pieces> {
+        let mut pieces = Pieces(vec![Piece::new(len_then, [true, true])]);
+        let mut removed = 0;
+        for shift in unseen {
+            let start = pieces.boundary(PEER, shift.position as usize)?;
+            let end = pieces.boundary(PEER, (shift.position + shift.deleted) as usize)?;
+            for piece in pieces.0[start..end].iter_mut().filter(|piece| piece.seen_by[PEER]) {
+                (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
+                if shift.is_named {
+                    (piece.removed_at, removed) = (Some(removed), removed + piece.len as u64);
+                }
+            }
+            if shift.displaces && shift.inserted > 0 {
+                // This may be deleted text coming back, because its delete was withdrawn.
+                pieces.0.iter_mut().for_each(|piece| piece.displaced |= !piece.seen_by[PEER]);
+            }
+            // A piece for each keystroke would make a client that has fallen behind cost the square of its lag.
+            let typed = Piece::new(shift.inserted as usize, [false, true]);
+            match pieces.0[..start].last_mut() {
+                Some(before) if before.seen_by == typed.seen_by => before.len += typed.len,
+                _ => pieces.0.insert(start, typed),
+            }
+        }
+        Some(pieces)
+    }
+
     /// The index at which `position` begins on one side, as far left as can be. None if it is past the end.
     fn boundary(&mut self, side: usize, mut position: usize) -> Option<usize> {
         let mut at = 0;
@@ -59,9 +87,38 @@ impl Pieces {
     }
 }
 
+fn len_before(unseen: &[Shift], len: usize) -> usize {
+    unseen.iter().rev().fold(len, |len, shift| len + shift.deleted as usize - shift.inserted as usize)
+}
+
+/// The patches as [`paste`] narrows them, still for the client's text. `now` is this peer's.
+pub(super) fn without_the_unchanged(
+    patches: Vec<Splice>,
+    unseen: &[Shift],
+    now: &Document,
+) -> Result<Vec<Splice>, Rejection> {
+    if !patches.iter().any(paste::is_a_replacement) || !fit(&patches, len_before(unseen, now.len())) {
+        return Ok(patches);
+    }
+    let mut pieces = Pieces::of(unseen, len_before(unseen, now.len())).ok_or(Rejection::BaseTooOld)?;
+    paste::narrowed(patches, |range| {
+        let (start, end) = (pieces.boundary(CLIENT, range.start)?, pieces.boundary(CLIENT, range.end)?);
+        let (mut position, mut seen) = (pieces.peer_position(start), String::new());
+        for piece in &pieces.0[start..end] {
+            match piece.seen_by {
+                [true, true] => seen += &now.slice(position..position + piece.len).ok()?,
+                [true, false] => seen.extend(std::iter::repeat_n(paste::GONE, piece.len)),
+                [false, _] => {}
+            }
+            position += if piece.seen_by[PEER] { piece.len } else { 0 };
+        }
+        Some(seen)
+    })
+}
+
 /// The patches as they apply to the current text of `len` code points.
 pub(super) fn rebase(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Result<Rebased, Rejection> {
-    let len_then = unseen.iter().rev().fold(len, |len, shift| len + shift.deleted as usize - shift.inserted as usize);
+    let len_then = len_before(unseen, len);
     if !fit(&patches, len_then) {
         Err(Rejection::OutOfRange)
     } else if unseen.is_empty() {
@@ -72,28 +129,7 @@ pub(super) fn rebase(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Resu
 }
 
 fn rebase_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option<Rebased> {
-    let mut pieces = Pieces(vec![Piece::new(len_then, [true, true])]);
-    let mut removed = 0;
-    for shift in unseen {
-        let start = pieces.boundary(PEER, shift.position as usize)?;
-        let end = pieces.boundary(PEER, (shift.position + shift.deleted) as usize)?;
-        for piece in pieces.0[start..end].iter_mut().filter(|piece| piece.seen_by[PEER]) {
-            (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
-            if shift.is_named {
-                (piece.removed_at, removed) = (Some(removed), removed + piece.len as u64);
-            }
-        }
-        if shift.displaces && shift.inserted > 0 {
-            // This may be deleted text coming back, because its delete was withdrawn.
-            pieces.0.iter_mut().for_each(|piece| piece.displaced |= !piece.seen_by[PEER]);
-        }
-        // A piece for each keystroke would make a client that has fallen behind cost the square of its lag.
-        let typed = Piece::new(shift.inserted as usize, [false, true]);
-        match pieces.0[..start].last_mut() {
-            Some(before) if before.seen_by == typed.seen_by => before.len += typed.len,
-            _ => pieces.0.insert(start, typed),
-        }
-    }
+    let mut pieces = Pieces::of(unseen, len_then)?;
     let mut rebased = Rebased::default();
     for Splice { position, deleted, inserted } in patches {
         let (start, end) = (pieces.boundary(CLIENT, position)?, pieces.boundary(CLIENT, position + deleted)?);

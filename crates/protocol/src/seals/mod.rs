@@ -57,3 +57,4 @@ pub use reader::{Settlement, sealed_docs};
 pub use sections::are_one_section;
 pub use state::Seals;
 pub use successor::carry_over;
+pub use text::ends_word;

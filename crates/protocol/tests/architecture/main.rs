@@ -24,7 +24,7 @@ const LAYERS: &[&[&str]] = &[
     &["ledger", "disk_age"],
     &["archive"],
     &["store", "codec"],
-    &["config", "lulls"],
+    &["common", "config", "lulls"],
     &["selection"],
     &["naming"],
     &["change", "counts", "first", "identity", "job", "time"],

@@ -32,14 +32,18 @@ pub struct Ask {
 
 impl Ask {
     pub(super) fn is_met_by(&self, edits: &[Edit]) -> bool {
-        let (mut rest, mut deleted) = (Some(self.inserted.as_str()), 0);
+        // A replacement leaves the words that both have. The clients check the text that it gives.
+        let (mut rest, mut deleted, mut left) = (Some(self.inserted.as_str()), 0, self.inserted.chars().count());
         for edit in edits {
             match edit {
-                Edit::Insert { text, .. } => rest = rest.and_then(|rest| rest.strip_prefix(text.as_str())),
+                Edit::Insert { text, .. } => {
+                    rest = rest.and_then(|rest| Some(rest.split_once(text.as_str())?.1));
+                    left = left.saturating_sub(text.chars().count());
+                }
                 Edit::Delete { targets, .. } => deleted += targets.iter().map(|span| span.len as usize).sum::<usize>(),
             }
         }
-        rest == Some("") && (deleted == self.deleted || self.has_base && deleted < self.deleted)
+        rest.is_some() && (deleted + left == self.deleted || self.has_base && left == 0 && deleted < self.deleted)
     }
 }
 

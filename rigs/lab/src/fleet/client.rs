@@ -539,7 +539,18 @@ impl Fleet {
         self.log(peer).text
     }
 
+    /// Deletes all of `range` and types all of `text`, in one edit.
     pub fn splice(&mut self, peer: usize, range: Range<usize>, text: &str) {
+        if range.is_empty() || text.is_empty() {
+            return self.paste(peer, range, text);
+        }
+        let patch = |deleted, text: &str| Splice { position: range.start, deleted, inserted: text.into() };
+        let (now, patches) = (self.log(peer), vec![patch(range.len(), ""), patch(0, text)]);
+        assert!(self.edit(peer, &now, patches), "peer {peer} did not save the edit");
+    }
+
+    /// The same as one patch, which leaves the words that both have.
+    pub fn paste(&mut self, peer: usize, range: Range<usize>, text: &str) {
         let (now, patch) =
             (self.log(peer), Splice { position: range.start, deleted: range.len(), inserted: text.into() });
         assert!(self.edit(peer, &now, vec![patch]), "peer {peer} did not save the edit");

@@ -1,6 +1,6 @@
 //! Listing and settling conflicts, as a peer's user does.
 
-use super::Fleet;
+use super::{Fleet, Reading};
 use driftline_protocol::Conflicts;
 use driftline_protocol::api::{Conflict, Passage, Rejection, Reply, Request};
 use driftline_text::Splice;
@@ -62,7 +62,15 @@ impl Fleet {
         ));
     }
 
-    /// The same, as an undo. The checker is not told.
+    /// Replaces all the text of an earlier reading. The checker is not told.
+    pub fn paste_from(&mut self, peer: usize, old: &Reading, text: &str) -> Result<(), Rejection> {
+        let patches = vec![Splice { position: 0, deleted: old.text.chars().count(), inserted: text.into() }];
+        let (doc, id, base) = (Fleet::LOG.into(), format!("paste-{}", old.revision.0), Some(old.revision));
+        let [reply] = self.call(peer, [&Request::Edit { doc, id, base, patches }]).expect("the peer is awake");
+        reply.map(drop)
+    }
+
+    /// Like [`Fleet::restore_text`], as an undo. The checker is not told.
     pub fn undo_to(&mut self, peer: usize, old: Range<usize>, text: &str) {
         let base = self.read(peer, Fleet::LOG).expect("the peer has the log").revision;
         let patches = vec![Splice { position: old.start, deleted: old.len(), inserted: text.into() }];

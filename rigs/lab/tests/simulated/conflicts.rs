@@ -2,6 +2,7 @@
 
 mod crossings;
 mod erasures;
+mod marks;
 mod neighbours;
 mod sides;
 

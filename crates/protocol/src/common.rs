@@ -19,11 +19,14 @@ pub type Pair = (usize, usize);
 /// A part of the old sequence, and the part of the new one that stands in its place.
 #[derive(Clone, Debug)]
 pub struct Stretch {
+    /// Indexes into the old sequence.
     pub old: Range<usize>,
+    /// Indexes into the new one.
     pub new: Range<usize>,
 }
 
 impl Stretch {
+    /// All of two sequences that have these lengths.
     pub fn whole(old: usize, new: usize) -> Stretch {
         Stretch { old: 0..old, new: 0..new }
     }

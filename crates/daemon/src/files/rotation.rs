@@ -35,7 +35,8 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
     let is_held_open = save.is_unfinished && save.stage != Some(Stage::Saved) && !text.is_empty();
     let is_a_log = is_a_log(base);
     let is_its_archive = |other: &Path| {
-        (is_an_archive_of(file, other) || is_a_log && (is_held_open || is_moved_to(other))) && has(bases, other, base)
+        (is_an_archive_of(file, other) || is_a_log && (is_held_open || is_moved_to(other)))
+            && has(bases, other, (file, base))
     };
     // The other's base may have moved on already, but its versions remember the lines.
     let has_taken_its_place = |other: &Path| {
@@ -64,7 +65,7 @@ pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path) -> io::Resul
     };
     let is_a_log = is_a_log(&base);
     let is_its_archive = |other: &PathBuf| {
-        (is_an_archive_of(file, other) || is_a_log && !bases.knows(other)) && has(bases, other, &base)
+        (is_an_archive_of(file, other) || is_a_log && !bases.knows(other)) && has(bases, other, (file, &base))
     };
     match others(bases, walk, file).into_iter().find(is_its_archive) {
         Some(archive) => bases.create_like(file, &archive).map(|_| true),
@@ -108,8 +109,8 @@ fn is_an_archive_of(file: &Path, other: &Path) -> bool {
     log_of(other).is_some_and(|log| file.file_name().is_some_and(|it| it == log) || log_of(file) == Some(log))
 }
 
-/// Whether `other` begins with all of `base`, and is not the file of that document.
-fn has(bases: &Bases, other: &Path, base: &Base) -> bool {
+/// Whether `other` begins with all of the `base` of `file`, and is not the file of that document.
+fn has(bases: &Bases, other: &Path, (file, base): (&Path, &Base)) -> bool {
     /// Of an archive. The rest cannot matter, unless the log began with a larger hole.
     const MAX_BYTES: u64 = 256 << 20;
     let unpack = |bytes: Vec<u8>| {
@@ -121,6 +122,12 @@ fn has(bases: &Bases, other: &Path, base: &Base) -> bool {
         };
         Ok(unpacked)
     };
-    peek(&bases.root, other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes))
+    // A short log may begin as an earlier one did.
+    let is_an_earlier_one = |bytes: &[u8]| {
+        let rest = String::from_utf8_lossy(bytes.strip_prefix(base.text.as_bytes()).unwrap_or_default());
+        base.versions.as_ref().is_some_and(|it| it.has_had_most_of(&rest))
+            && bases.root.metadata(other).and_then(|it| it.modified()).ok() <= bases.written(file)
+    };
+    peek(&bases.root, other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes) && !is_an_earlier_one(&bytes))
         && bases.get(other).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
 }

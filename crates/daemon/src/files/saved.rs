@@ -5,10 +5,11 @@ use super::diff::hunks;
 use super::lines::{Line, Lines};
 use super::versions::Reads;
 use super::writes::{Stage, peek};
-use crate::platform::has_writer;
+use crate::platform::{has_writer, save_mark};
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 /// A write to a full disk stops at the end of one.
@@ -22,6 +23,10 @@ const LINES_OF_AN_ENDING: usize = 3;
 #[derive(Default)]
 pub struct Save {
     pub(super) bytes: Vec<u8>,
+    /// When it was written, since 1970.
+    pub(super) time: Option<Duration>,
+    /// The file was changed after that, as by a tool that copies it with its time.
+    pub(super) is_backdated: bool,
     /// Its writer may have more to write.
     pub(super) is_unfinished: bool,
     /// It has not been written anew since its base, as an editor would have done.
@@ -46,7 +51,12 @@ impl Save {
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
         let (had_writer, bytes) = (has_writer(root, file), peek(root, file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
-        Ok(Save { bytes, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
+        let it = root.metadata(file)?;
+        let time = it.modified().ok().and_then(|it| it.into_std().duration_since(UNIX_EPOCH).ok());
+        let [_, seconds, nanoseconds] = save_mark(root, file, &it);
+        let is_backdated =
+            time.is_some_and(|it| (it.as_secs() as i64, it.subsec_nanos().into()) < (seconds, nanoseconds));
+        Ok(Save { bytes, time, is_backdated, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
     }
 }
 

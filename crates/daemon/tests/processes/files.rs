@@ -361,7 +361,7 @@ async fn an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest
 }
 
 #[tokio::test]
-async fn an_entry_that_another_laptop_or_a_copy_of_the_file_has_too_stands_twice() {
+async fn an_entry_that_another_laptop_or_a_copy_without_its_time_has_too_stands_twice() {
     let [ada, bo] = fleet(["ada", "bo"], "Fuel\n").await;
     ada.says("export out");
     put_file(&ada, "out/log", "Fuel\nTook 1 drum.\n");
@@ -375,6 +375,7 @@ async fn an_entry_that_another_laptop_or_a_copy_of_the_file_has_too_stands_twice
     put_file(&ada, "out/log", text);
     copy(&ada, "out", "stick");
     ada.says("import out");
+    put_file(&ada, "stick/log", text);
     assert!(warnings(&ada, "import stick").contains("look at line 4"));
     assert_eq!(ada.read("log").await.unwrap().text, format!("{text}Took the last.\n"));
 }

@@ -1,7 +1,7 @@
 //! What people and their other programs do in a folder that is exported or mirrored.
 
 use crate::editors::{Running, has, mirror};
-use crate::files::{close, everything, put_file, write};
+use crate::files::{close, copy, everything, put_file, write};
 use crate::station::{Station, fleet, found, until};
 use driftline::Client;
 use driftline::files::Watch;
@@ -408,20 +408,42 @@ async fn a_new_file_from_the_template_of_a_renamed_one_is_edited_with_no_conflic
 }
 
 #[tokio::test]
-async fn lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict() {
+async fn lines_that_come_again_from_a_backup_of_the_folder_stand_once_or_are_a_conflict() {
+    for first in ["work", "backup"] {
+        let [ada] = fleet(["ada"], "Fuel\n").await;
+        ada.says("export work");
+        put_file(&ada, "work/log", "Fuel\nTook 1 drum.\n");
+        // It lets the clock tick.
+        ada.says("conflicts");
+        ["backup", "spare"].into_iter().for_each(|to| copy(&ada, "work", to));
+        [first, "work"].into_iter().for_each(|folder| drop(ada.says(&format!("import {folder}"))));
+        copy(&ada, "spare/.", "work");
+        ada.says("import work");
+        ada.says("export work");
+        assert_documents(&ada, &[("log", "Fuel\nTook 1 drum.\n")]).await;
+        // With another time it may be another person's entry.
+        put_file(&ada, "spare/log", "Fuel\nTook 1 drum.\n");
+        ada.says("import spare");
+        assert!(ada.says("conflicts").contains("Took 1 drum."));
+    }
+}
+
+#[tokio::test]
+async fn one_entry_that_is_written_to_two_copies_in_one_moment_stands_twice() {
     let [ada] = fleet(["ada"], "Fuel\n").await;
-    let copy = |from: &str, to: &str| {
-        assert!(
-            std::process::Command::new("cp").arg("-a").args([ada.path(from), ada.path(to)]).status().unwrap().success()
-        );
-    };
     ada.says("export work");
-    put_file(&ada, "work/log", "Fuel\nTook 1 drum.\n");
-    copy("work", "backup");
-    ada.says("import work");
-    copy("backup/.", "work");
-    ada.says("import work");
-    assert!(ada.says("conflicts").contains("Took 1 drum."));
+    copy(&ada, "work", "other");
+    let files = ["work/log", "other/log"];
+    let times = |file| fs::metadata(ada.path(file)).map(|it| it.modified().unwrap()).unwrap();
+    // Where the clock is too fine for that, they are two saves anyway.
+    for _ in 0..100 {
+        files.into_iter().for_each(|file| fs::write(ada.path(file), "Fuel\nTook 1 drum.\n").unwrap());
+        if times(files[0]) == times(files[1]) {
+            break;
+        }
+    }
+    ["import work", "import other"].into_iter().for_each(|command| drop(ada.says(command)));
+    assert_documents(&ada, &[("log", "Fuel\nTook 1 drum.\nTook 1 drum.\n")]).await;
 }
 
 #[tokio::test]

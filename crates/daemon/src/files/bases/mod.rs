@@ -246,6 +246,11 @@ impl Bases {
         self.read(&key(file, VACATED)).ok()?
     }
 
+    /// When `file` got its base.
+    pub fn written(&self, file: &Path) -> Option<cap_std::time::SystemTime> {
+        self.dir.metadata(self.key(file, "base")).and_then(|it| it.modified()).ok()
+    }
+
     pub fn reports(&self) -> io::Result<Vec<Report>> {
         Ok(self.entries()?.iter().filter(|name| name.ends_with(REPORTS)).flat_map(|it| self.read_reports(it)).collect())
     }

@@ -1,5 +1,6 @@
 //! Deciding whether one file may go into its document, and against which base.
 
+use super::backups::Earlier;
 use super::kinship::has_most_of;
 use super::{Destination, Options, warnings};
 use crate::cli::{create, give_up_if_hopeless};
@@ -39,6 +40,8 @@ pub(super) struct Contents {
     pub text: String,
     pub digest: [u8; blake3::OUT_LEN],
     pub is_utf8: bool,
+    /// Of its edit, if every copy of this save gets the same.
+    pub id: Option<String>,
     /// What it must not undo.
     pub doubts: Doubts,
     /// With this as the last.
@@ -50,7 +53,7 @@ impl Contents {
         let is_utf8 = str::from_utf8(bytes).is_ok_and(|raw| {
             raw.chars().rfind(|c| !c.is_ascii()).is_some_and(|c| text.chars().rfind(|c| !c.is_ascii()) == Some(c))
         });
-        Contents { text, digest: digest(bytes), is_utf8, doubts: Doubts::default(), versions: None }
+        Contents { text, digest: digest(bytes), is_utf8, id: None, doubts: Doubts::default(), versions: None }
     }
 }
 
@@ -191,6 +194,15 @@ impl Importer<'_> {
         ensure!(held.name.is_some(), "{name} is in the trash; restore it with `driftline trash`, or rename the file");
         if !self.options.is_edit && self.part_from_a_stale_base(&base, &held, &contents.text)? {
             return self.add(save, None).await;
+        }
+        match self.earlier_import(&base, save).await? {
+            Earlier::Never(id) => contents.id = id,
+            Earlier::Saved(ids) => {
+                base.edition.ids.push(ids);
+                let base = Base { text: contents.text, digest: contents.digest, origins: Default::default(), ..base };
+                note(&format!("this save of {} has been imported before, from a copy", self.file.display()));
+                return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
+            }
         }
         let (mut whole, mut overruled, mut replaced) = (None, Vec::new(), Vec::new());
         let mut known = if base.is_mirrored { Known::Nothing } else { Known::Exported };

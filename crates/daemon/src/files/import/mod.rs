@@ -1,6 +1,7 @@
 //! `import`. A file's changes are one edit, unless they are more than an edit can hold. Then they are several, and the
 //! base moves on with each. So an import that is stopped, or run twice at once, loses and doubles nothing.
 
+mod backups;
 mod destination;
 mod importer;
 mod kinship;

@@ -67,6 +67,7 @@ impl Importer<'_> {
             let (is_last, is_change) = (text == file.text, !patches.is_empty() || !passages.is_empty());
             let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
             edition.ids.extend(&held.edition.ids);
+            let own_id = file.id.clone().filter(|_| is_last && parts.is_empty());
             let mut next = Base {
                 fleet: self.destination.fleet.id.clone(),
                 peer: self.destination.key.clone(),
@@ -81,7 +82,7 @@ impl Importer<'_> {
                 origins,
                 edition,
                 sent: is_change.then(|| Sent {
-                    id: unused_id.take().unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
+                    id: unused_id.take().or(own_id).unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
                     run: Some(self.destination.run.get()),
                     inserted: patches.iter().map(|Patch(_, _, inserted)| inserted.chars().count() as u64).sum(),
                     unix_seconds: since_1970().as_secs(),

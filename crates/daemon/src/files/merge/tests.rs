@@ -343,9 +343,3 @@ fn what_both_added_is_a_conflict_across_a_blank_line_and_at_the_end_unless_it_ma
 fn two_equal_entries_in_the_place_of_one_line_both_stay() {
     check("Fuel\n{(none yet)|Took 1.}\n", "Fuel\nTook 1.\n", "Fuel\nTook 1.\nTook 1.\n", &[(Conflict, 2)]);
 }
-
-#[test]
-#[should_panic(expected = "Beside")]
-fn known_issue_an_entry_from_two_copies_of_one_file_stands_once() {
-    check("Fuel\n{|Took 1.\n}", "Fuel\nTook 1.\n", "Fuel\nTook 1.\n", &[]);
-}

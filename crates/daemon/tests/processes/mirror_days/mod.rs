@@ -73,6 +73,10 @@ async fn days_that_once_went_wrong_go_well() {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(false).await, Ok(()), "seed {seed}:\n{}", day.story());
     }
+    for seed in [920000568, 920002901, 930001592, 940000738] {
+        let mut day = Day::begin(&ada, seed).await;
+        assert_eq!(day.live(true).await, Ok(()), "seed {seed}:\n{}", day.story());
+    }
 }
 
 /// Nobody's buffer is ever stale here, so every conflict is needless.

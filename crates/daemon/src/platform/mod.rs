@@ -10,13 +10,13 @@ mod windows;
 mod writers;
 
 #[cfg(target_os = "linux")]
-pub use notices::{Notices, unnoticed};
+pub use notices::{Notices, make_room_for_notices, unnoticed};
 #[cfg(unix)]
 pub use unix::*;
 #[cfg(windows)]
 pub use windows::*;
 #[cfg(not(target_os = "linux"))]
-pub use writers::{Notices, unnoticed};
+pub use writers::{Notices, make_room_for_notices, unnoticed};
 pub use writers::{Tripwire, has_writer};
 
 use std::path::PathBuf;

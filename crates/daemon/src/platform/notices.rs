@@ -43,14 +43,17 @@ impl Notices {
     /// The files right inside `folder`. Returns whether that is new. Fails if the system has no watch to spare.
     pub fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
         let path = Path::new("/proc/self/fd").join(root.as_raw_fd().to_string()).join(folder);
-        if is_on_a_network(&rustix::fs::statfs(&path)?) {
+        let kinds = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::MODIFY | WatchFlags::CLOSE | WatchFlags::MOVE;
+        let mut queue = self.0.borrow_mut();
+        let watch = inotify::add_watch(&queue.inotify, &path, kinds | WatchFlags::DONT_FOLLOW)?;
+        if queue.folders.get(&watch).is_some_and(|known| known == folder) {
+            return Ok(false);
+        } else if is_on_a_network(&rustix::fs::statfs(&path)?) {
             // What other machines do there is not announced.
             return Err(io::ErrorKind::Unsupported.into());
         }
-        let kinds = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::MODIFY | WatchFlags::CLOSE | WatchFlags::MOVE;
-        let mut queue = self.0.borrow_mut();
-        let watch = inotify::add_watch(&queue.inotify, path, kinds | WatchFlags::DONT_FOLLOW)?;
-        Ok(queue.folders.insert(watch, folder.into()).is_none_or(|old| old != folder))
+        queue.folders.insert(watch, folder.into());
+        Ok(true)
     }
 
     /// All since the last call, in order.
@@ -77,6 +80,11 @@ pub fn unnoticed<T>(file: &Path, call: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Empties the kernel's queue. To read a folder is announced too, so a walk through thousands would make that overflow.
+pub fn make_room_for_notices() {
+    CURRENT.with_borrow(Weak::upgrade).inspect(|queue| _ = queue.borrow_mut().fetch());
+}
+
 /// Whether a write to `file` has been announced, and no close since.
 pub(super) fn is_left_open(file: &Path) -> bool {
     CURRENT.with_borrow(Weak::upgrade).is_some_and(|queue| {
@@ -93,6 +101,9 @@ impl Queue {
         let (mut events, mut left, mut displaced) = (inotify::Reader::new(&self.inotify, &mut buffer), None, None);
         while let Ok(event) = events.next() {
             let (kind, name) = (event.events(), event.file_name().map(|name| OsStr::from_bytes(name.to_bytes())));
+            if kind.contains(ReadFlags::ISDIR) {
+                continue;
+            }
             let Some(file) = self.folders.get(&event.wd()).zip(name).map(|(folder, name)| folder.join(name)) else {
                 if kind.contains(ReadFlags::QUEUE_OVERFLOW) {
                     self.open.clear();

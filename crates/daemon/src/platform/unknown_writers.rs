@@ -51,6 +51,8 @@ impl Notices {
     }
 }
 
+pub fn make_room_for_notices() {}
+
 pub fn unnoticed<T>(_: &Path, call: impl FnOnce() -> T) -> T {
     call()
 }

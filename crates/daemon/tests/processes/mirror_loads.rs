@@ -47,6 +47,17 @@ async fn the_same_saves_are_plain_edits_of_one_editor_and_a_conflict_of_two() {
 }
 
 #[tokio::test]
+async fn thousands_of_folders_do_not_hide_who_reads() {
+    let mut it = Stepped::of("Log\n").await;
+    (0..3000).for_each(|n| std::fs::create_dir(it.0.path(&format!("work/{n}"))).unwrap());
+    it.look().await;
+    it.load();
+    it.save("Log\nAnna\n").await;
+    it.save("Log\nBoris\n").await;
+    it.shows("Log\nBoris\n").await;
+}
+
+#[tokio::test]
 async fn either_wording_of_a_conflict_can_be_deleted_in_the_file() {
     for wanted in ["Tank\nFill to 62 l\n", "Tank\nFill to 71 l\n"] {
         let mut it = Stepped::of("Tank\nFill to 80 l\n").await;

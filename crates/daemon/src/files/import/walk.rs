@@ -4,12 +4,15 @@ use super::litter::is_litter;
 use crate::files::bases::{BASES, Bases};
 use crate::files::names::ODDMENTS;
 use crate::files::rotation::{is_an_archive, is_packed};
+use crate::platform::make_room_for_notices;
 use cap_std::fs::Dir;
 use std::io;
 use std::path::{Path, PathBuf};
 
 /// 64 hex digits and a line break.
 const KEY_FILE_BYTES: u64 = 65;
+/// Each makes about ten notices, and Linux queues 16,384.
+const FOLDERS_AT_ONCE: usize = 256;
 const LITTER: &str = "an editor or a system leaves such things; import it by itself if it is wanted";
 
 /// Paths are those below the root.
@@ -39,6 +42,9 @@ impl Walk {
         // A document may be called anything, so a file that has a base is no litter.
         let has_base = |file: &Path| bases.is_some_and(|bases| bases.knows(file));
         self.folders.push(folder.into());
+        if self.folders.len().is_multiple_of(FOLDERS_AT_ONCE) {
+            make_room_for_notices();
+        }
         for entry in root.read_dir(Path::new(".").join(folder))? {
             let entry = entry?;
             let (name, kind) = (entry.file_name(), entry.file_type()?);

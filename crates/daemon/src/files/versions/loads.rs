@@ -76,13 +76,16 @@ impl Loads {
         let Some(oldest) = oldest else {
             return self.push(Load { first: version - 1, last: version, count: u8::MAX, kind: Kind::Unseen });
         };
-        let sources = Vec::from_iter(self.all.iter_mut().filter(|it| it.last >= oldest));
-        let is_clear = sources.is_sorted_by(|a, b| (a.first, a.last) == (b.first, b.last));
-        if let Some(source) = sources.into_iter().filter(|it| it.count < u8::MAX).max_by_key(|it| (it.last, it.kind)) {
+        let sources = self.all.iter_mut().filter(|it| it.last >= oldest && it.count < u8::MAX);
+        if let Some(source) = sources.max_by_key(|it| (it.last, it.kind)) {
             source.count -= 1;
-            // If loads of different versions could have made it, the newest may still be as it was.
-            let spent = Load { count: u8::from(!is_clear), kind: Kind::Spent, ..*source };
-            self.push(spent);
+            // If a load of another version could have made the save, this one may still be as it was. That is only as
+            // likely as the other.
+            let source = *source;
+            let others =
+                self.all.iter().filter(|it| it.last >= oldest && (it.first, it.last) != (source.first, source.last));
+            let kind = others.map(|it| it.kind.min(Kind::Spent)).max();
+            kind.into_iter().for_each(|kind| self.push(Load { count: 1, kind, ..source }));
         }
         self.push(Load { first: version, last: version, count: 1, kind: Kind::Spent });
     }

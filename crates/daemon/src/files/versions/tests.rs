@@ -239,6 +239,13 @@ fn a_value_that_is_read_and_rewritten_again_and_again_makes_no_conflict() {
 }
 
 #[test]
+fn nor_does_one_that_an_open_editor_corrects_after_a_start() {
+    let mut mirrored = Mirrored::of("Log\n");
+    mirrored.versions.note(Reads::UNSEEN);
+    (10..20).fold(mirrored, |it, knots| it.plain_save(&format!("Log\nWind {knots} kn\n")));
+}
+
+#[test]
 fn a_log_can_be_trimmed_to_its_last_rows() {
     Mirrored::of("").append("1\n").append("2\n3\n4\n").plain_save("3\n4\n").append("5\n").plain_save("4\n5\n");
 }

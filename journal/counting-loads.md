@@ -55,5 +55,7 @@ What each step gained for the writer who reopens, in the 240 saves that `make te
 
 - That a load is an open. vim opens each file twice, and reads once.
 - That a save may use a load up only if no other could be its source. The load of the version before is always one coincidence away, so after one backup no save ever used one up again.
+- That the load which a save may have left behind is as likely as any. After a start, one unseen load then made a conflict of a lone vim's second correction. It is now only as likely as the load that could have made the save instead.
+- That the mirror's own walk is free. Reading 3,000 folders filled inotify's queue at every look, so the walk now empties it as it goes. At rest that folder takes 33% of a core, where 1018d544 took 26%, in one run each on a busy machine.
 - That a line which comes back in another place is pasted, and not stale. After a rotation no line has a place.
 - That the first attempt's 18 doubled lines were the mirror's. Six like them, on other seeds, were archives that rightly copied a log with a marked double.

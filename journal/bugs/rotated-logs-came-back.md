@@ -11,7 +11,9 @@ After `copytruncate`, a logger that does not append left NULs, and its file was 
 
 **Cause.** A rotation was known only by an open logger or by the old file's number, and only once lines had been seen to be appended.
 
-**Fix.** `files/rotation.rs` looks for an archive by its name, unpacks gzip and zstd, and demands that it begins with all of the base. A moved log gets an empty file. NULs at the start are skipped once an archive has what stood there.
+**Fix.** `files/rotation.rs` looks for an archive by its name, unpacks gzip and zstd, and demands that it begins with all of the base, and was made or moved since. A moved log gets an empty file. NULs at the start are skipped once an archive has what stood there.
 The oldest archive loses its lines when it has come to hold those of a newer one. The test runs the real `logrotate` in eight set-ups, for five days each.
+
+**Wrong guess.** That an archive which begins with the base is enough. A log of one line began as an older archive did, so a stale save passed for a rotation: seeds 940000738 and 950001799.
 
 An archive outside the folder, or in another format, proves nothing. The lines then stay, as a conflict.

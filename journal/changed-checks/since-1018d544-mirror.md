@@ -10,3 +10,4 @@
 | `lines_that_come_again_from_a_backup_of_the_folder_…` | The backup's line must stand once. With a new time it is a conflict, as before. | The bug is mended. |
 | `known_issue_an_entry_from_two_copies_of_one_file_stands_once` | Removed. | It asked the merge to drop an equal entry, which `an_entry_that_both_added_stands_twice` forbids. The row above tests the bug. |
 | `an_entry_that_another_laptop_or_a_copy_of_the_file_has_too_stands_twice` | The copy is written again before its import, and the test's name says so. | With its own time kept, it is one save, and to double it was the bug. |
+| The judge, after a rename | A common line such as `---` that was typed and not yet imported may come to two documents. | Other lines had that excuse already: the editor saves under the old name too. |

@@ -63,6 +63,8 @@ pub struct Watch {
 #[derive(Default)]
 struct File {
     stamp: Option<Stamp>,
+    /// The last that it had with the text of its base.
+    former_stamp: Option<Stamp>,
     /// At how many looks in a row that had changed.
     restless: u32,
     /// The document has all that was saved in it.
@@ -168,7 +170,9 @@ impl Watch {
         let mut walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
         let gone = self.files.iter().filter(|(path, it)| it.stamp.is_some() && walk.files.binary_search(path).is_err());
         // One that cannot be begun is put back.
-        if gone.filter(|(path, _)| begin_anew_if_moved(&bases, &walk, path).unwrap_or(false)).count() > 0 {
+        if gone.filter(|(path, it)| begin_anew_if_moved(&bases, &walk, path, it.former_stamp).unwrap_or(false)).count()
+            > 0
+        {
             walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
         }
         let notes = HashSet::from_iter(walk.notes());
@@ -191,6 +195,7 @@ impl Watch {
                 let (was_gone, unfinished_since) = (file.was_gone || stamp.is_none(), file.unfinished_since);
                 *file = File {
                     stamp,
+                    former_stamp: file.former_stamp,
                     restless,
                     tripwire,
                     was_found,
@@ -225,6 +230,7 @@ impl Watch {
                     file.is_imported = false;
                 } else {
                     (file.tripwire, file.unfinished_since) = (tripwire, None);
+                    file.former_stamp = file.stamp.or(file.former_stamp);
                     file.has_missed_a_save |= file.stage == Some(Stage::WrittenAgain);
                 }
             }
@@ -241,7 +247,7 @@ impl Watch {
         let (options, bases) = (&self.options, &Bases::open(&self.root)?);
         let writes = &RefCell::new(&mut self.writes);
         let import = async |(path, file, tripwire): (&PathBuf, &mut File, Option<Tripwire>)| {
-            let mut is_whole = false;
+            let (mut is_whole, old_base) = (false, bases.stamp_of(path));
             let import = async {
                 let name = &document_of(&bases.spelling(path)).context("its name is not UTF-8")?;
                 let Some(save) = file.read(bases, path, tripwire.is_some(), self.patience, &mut is_whole)? else {
@@ -252,7 +258,11 @@ impl Watch {
             if let Some(outcome) = import.await.with_context(|| format!("cannot import {}", path.display())).transpose()
                 && file.tell(outcome)
             {
-                writes.borrow_mut().has_a_new_base(path);
+                if bases.stamp_of(path) != old_base {
+                    // An export may follow in this look.
+                    file.reads = writes.borrow_mut().has_a_new_base(path);
+                }
+                file.former_stamp = file.stamp;
                 // A file that is begun anew is not from that editor.
                 file.has_missed_a_save &= file.was_gone;
                 (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire, false);
@@ -336,7 +346,7 @@ impl Watch {
             file.is_imported &= has_succeeded || exporter.bases.knows(&path);
             if has_succeeded && is_as_written {
                 (file.stamp, file.version, file.is_imported) = (stamp, Some(version), true);
-                (file.was_gone, file.unfinished_since) = (false, None);
+                (file.was_gone, file.unfinished_since, file.former_stamp) = (false, None, stamp);
             }
         }
         Ok(())
@@ -405,6 +415,7 @@ impl File {
             || save.is_unfinished
             || self.has_missed_a_save
             || root.metadata(path).is_ok_and(|it| has_other_names(&it));
+        save.former_stamp = self.former_stamp;
         save.former_file = self.tripwire.as_ref().map(Tripwire::file_number);
         save.may_be_appended = self.tripwire.is_none() && (takes_a_tripwire || save.is_unfinished);
         if self.restless == 0 && Stamp::of(root, path) != self.stamp {

@@ -5,6 +5,7 @@ use super::base::Base;
 use super::bases::{Bases, has_a_kept_name};
 use super::import::Walk;
 use super::saved::Save;
+use super::stamp::Stamp;
 use super::writes::{Stage, peek};
 use crate::platform::file_number;
 use std::collections::HashSet;
@@ -36,7 +37,8 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
     let is_a_log = is_a_log(base);
     let is_its_archive = |other: &Path| {
         (is_an_archive_of(file, other) || is_a_log && (is_held_open || is_moved_to(other)))
-            && has(bases, other, (file, base))
+            && is_recent(bases, other, file, save.former_stamp)
+            && has(bases, other, base)
     };
     // The other's base may have moved on already, but its versions remember the lines.
     let has_taken_its_place = |other: &Path| {
@@ -59,13 +61,15 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
 
 /// Gives a log that has been moved to its archive an empty file, or `mirror` would put the old one back. Returns whether
 /// it has.
-pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path) -> io::Result<bool> {
+pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path, former: Option<Stamp>) -> io::Result<bool> {
     let Some(base) = bases.get(file)?.filter(|it| !it.text.is_empty() && !has_a_kept_name(file)) else {
         return Ok(false);
     };
     let is_a_log = is_a_log(&base);
     let is_its_archive = |other: &PathBuf| {
-        (is_an_archive_of(file, other) || is_a_log && !bases.knows(other)) && has(bases, other, (file, &base))
+        (is_an_archive_of(file, other) || is_a_log && !bases.knows(other))
+            && is_recent(bases, other, file, former)
+            && has(bases, other, &base)
     };
     match others(bases, walk, file).into_iter().find(is_its_archive) {
         Some(archive) => bases.create_like(file, &archive).map(|_| true),
@@ -76,6 +80,12 @@ pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path) -> io::Resul
 /// A logger that does not append goes on at its old place after `copytruncate`, and all before that reads as NULs.
 pub fn past_the_hole(bytes: &[u8]) -> &[u8] {
     &bytes[bytes.iter().take_while(|&&byte| byte == 0).count()..]
+}
+
+/// Whether `other` was made or moved after `file` had its `former` stamp. A short log may begin as an earlier one did.
+fn is_recent(bases: &Bases, other: &Path, file: &Path, former: Option<Stamp>) -> bool {
+    // The base is only second best, since it may have been written just after the rotation.
+    Stamp::of(&bases.root, other).map(Stamp::changed) >= former.or_else(|| bases.stamp_of(file)).map(Stamp::changed)
 }
 
 fn is_a_log(base: &Base) -> bool {
@@ -109,8 +119,8 @@ fn is_an_archive_of(file: &Path, other: &Path) -> bool {
     log_of(other).is_some_and(|log| file.file_name().is_some_and(|it| it == log) || log_of(file) == Some(log))
 }
 
-/// Whether `other` begins with all of the `base` of `file`, and is not the file of that document.
-fn has(bases: &Bases, other: &Path, (file, base): (&Path, &Base)) -> bool {
+/// Whether `other` begins with all of `base`, and is not the file of that document.
+fn has(bases: &Bases, other: &Path, base: &Base) -> bool {
     /// Of an archive. The rest cannot matter, unless the log began with a larger hole.
     const MAX_BYTES: u64 = 256 << 20;
     let unpack = |bytes: Vec<u8>| {
@@ -122,12 +132,6 @@ fn has(bases: &Bases, other: &Path, (file, base): (&Path, &Base)) -> bool {
         };
         Ok(unpacked)
     };
-    // A short log may begin as an earlier one did.
-    let is_an_earlier_one = |bytes: &[u8]| {
-        let rest = String::from_utf8_lossy(bytes.strip_prefix(base.text.as_bytes()).unwrap_or_default());
-        base.versions.as_ref().is_some_and(|it| it.has_had_most_of(&rest))
-            && bases.root.metadata(other).and_then(|it| it.modified()).ok() <= bases.written(file)
-    };
-    peek(&bases.root, other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes) && !is_an_earlier_one(&bytes))
+    peek(&bases.root, other).and_then(unpack).is_ok_and(|bytes| base.is_start_of(&bytes))
         && bases.get(other).is_ok_and(|other| other.is_none_or(|it| it.identity != base.identity))
 }

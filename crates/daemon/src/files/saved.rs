@@ -3,9 +3,10 @@
 use super::common::{Stretch, common};
 use super::diff::hunks;
 use super::lines::{Line, Lines};
+use super::stamp::Stamp;
 use super::versions::Reads;
 use super::writes::{Stage, peek};
-use crate::platform::{has_writer, save_mark};
+use crate::platform::has_writer;
 use anyhow::{Result, bail};
 use cap_std::fs::Dir;
 use std::path::Path;
@@ -43,6 +44,8 @@ pub struct Save {
     pub(super) is_new_work: bool,
     /// Its path has been empty since its base, so its writer may have begun with nothing.
     pub(super) was_gone: bool,
+    /// Of its path when that got its base.
+    pub(super) former_stamp: Option<Stamp>,
     /// The number of the file that its path had at its base.
     pub(super) former_file: Option<u64>,
 }
@@ -51,11 +54,8 @@ impl Save {
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
         let (had_writer, bytes) = (has_writer(root, file), peek(root, file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
-        let it = root.metadata(file)?;
-        let time = it.modified().ok().and_then(|it| it.into_std().duration_since(UNIX_EPOCH).ok());
-        let [_, seconds, nanoseconds] = save_mark(root, file, &it);
-        let is_backdated =
-            time.is_some_and(|it| (it.as_secs() as i64, it.subsec_nanos().into()) < (seconds, nanoseconds));
+        let time = root.metadata(file)?.modified().ok().and_then(|it| it.into_std().duration_since(UNIX_EPOCH).ok());
+        let is_backdated = time.is_some() && time < Stamp::of(root, file).map(Stamp::changed);
         Ok(Save { bytes, time, is_backdated, is_unfinished, reads: Reads::UNSEEN, ..Save::default() })
     }
 }

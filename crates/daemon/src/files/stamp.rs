@@ -21,4 +21,10 @@ impl Stamp {
         let it = root.symlink_metadata(file).ok().filter(|it| it.is_file())?;
         Some(Stamp { bytes: it.len(), mark: save_mark(root, file, &it) })
     }
+
+    /// When it was last written or renamed, since 1970. No tool can set that.
+    pub fn changed(self) -> Duration {
+        let [_, seconds, nanoseconds] = self.mark;
+        Duration::new(seconds.try_into().unwrap_or(0), nanoseconds.try_into().unwrap_or(0))
+    }
 }

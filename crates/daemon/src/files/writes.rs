@@ -151,11 +151,12 @@ impl Writes {
         self.files.get(file).map(|it| it.reads).unwrap_or_default()
     }
 
-    /// It has got a new base, which knows of the [reads](Writes::reads_of) of the old one.
-    pub fn has_a_new_base(&mut self, file: &Path) {
+    /// It has got a new base, which knows of the [reads](Writes::reads_of) of the old one. Returns those that are left.
+    pub fn has_a_new_base(&mut self, file: &Path) -> Reads {
         if let Some(it) = self.files.get_mut(file) {
             it.reads = it.later_reads.take().unwrap_or_default();
         }
+        self.reads_of(file)
     }
 
     pub fn forget(&mut self, is_imported: impl Fn(&Path) -> bool) {

@@ -10,6 +10,7 @@ pub use replacing::{Replaced, has_a_kept_name, is_a_draft, is_kept};
 use super::base::Base;
 use super::names::composed;
 use super::replaced::Report;
+use super::stamp::Stamp;
 use super::versions::Versions;
 use crate::files::probe::change;
 use crate::platform::{creating, file_number, permission_bits, rename_to_new, sync_folder};
@@ -246,9 +247,9 @@ impl Bases {
         self.read(&key(file, VACATED)).ok()?
     }
 
-    /// When `file` got its base.
-    pub fn written(&self, file: &Path) -> Option<cap_std::time::SystemTime> {
-        self.dir.metadata(self.key(file, "base")).and_then(|it| it.modified()).ok()
+    /// Of the entry that has the base of `file`.
+    pub fn stamp_of(&self, file: &Path) -> Option<Stamp> {
+        Stamp::of(&self.dir, self.key(file, "base").as_ref())
     }
 
     pub fn reports(&self) -> io::Result<Vec<Report>> {

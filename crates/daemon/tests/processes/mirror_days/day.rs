@@ -294,8 +294,7 @@ impl<'a> Day<'a> {
         if answer.is_ok() {
             self.record(format!("a colleague {what} {name}"));
             self.at_desk(|desk| desk.judge.has_unseen_loads = true);
-            // Their editor may save them under the old name, before their file is imported under the new.
-            self.at_desk(|Desk { judge, .. }| judge.revived.extend(judge.awaited.iter().cloned()));
+            self.at_desk(|desk| desk.judge.refiled());
             self.read_documents(false).await.unwrap();
         }
     }

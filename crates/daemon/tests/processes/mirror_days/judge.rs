@@ -30,6 +30,8 @@ pub struct Judge {
     typed: BTreeSet<String>,
     /// They were put in a file, and no document has had them yet.
     pub awaited: BTreeSet<String>,
+    /// How many copies of each common line have been typed, and have not come yet.
+    awaited_common: BTreeMap<String, usize>,
     /// How many copies of each line may go. A common line uses one up when it does.
     deleted: BTreeMap<String, usize>,
     /// How many copies of each common line may come with no conflict.
@@ -113,7 +115,18 @@ impl Judge {
 
     pub fn typed(&mut self, line: &str) {
         self.typed.insert(line.into());
+        if COMMON.contains(&line) {
+            *self.awaited_common.entry(line.into()).or_default() += 1;
+        }
         *self.added.entry(line.into()).or_default() += 1;
+    }
+
+    /// An editor may save its new lines under the old name, before its file is imported under the new.
+    pub fn refiled(&mut self) {
+        self.revived.extend(self.awaited.iter().cloned());
+        for (line, copies) in std::mem::take(&mut self.awaited_common) {
+            *self.added.entry(line).or_default() += copies;
+        }
     }
 
     /// Another file has this `text` now.
@@ -181,6 +194,7 @@ impl Judge {
             let gone = was.saturating_sub(is).saturating_sub(offered(line));
             *may_go = may_go.checked_sub(gone).ok_or(format!("a {line:?} too many is gone"))?;
             let (more, may_come) = (is.saturating_sub(was), self.added.entry(line.into()).or_default());
+            self.awaited_common.entry(line.into()).and_modify(|copies| *copies = copies.saturating_sub(more));
             if more > *may_come + now.marked(line) && !line.is_empty() {
                 return Err(format!("a {line:?} too many has come, with no conflict"));
             }

@@ -186,6 +186,11 @@ impl Effects {
         !self.events.is_empty()
     }
 
+    /// Whether all of that, if anything, are new changes.
+    pub fn has_only_changes(&self) -> bool {
+        self.events.iter().all(|event| matches!(event, DocEvent::Change(..)))
+    }
+
     /// Oldest first. Give the list back to [`Effects::reuse`].
     pub fn take_events(&mut self) -> Vec<DocEvent> {
         std::mem::take(&mut self.events)

@@ -14,7 +14,8 @@ use tokio::sync::{mpsc, oneshot};
 pub type Answer<T> = oneshot::Sender<Result<T, Problem>>;
 
 /// Looks at the peer, and returns what hands over its findings. That is called only if no read failed meanwhile.
-pub type Look = Box<dyn FnOnce(Result<&mut NodeView, Problem>) -> Box<dyn FnOnce() + Send> + Send>;
+pub type Look = Box<dyn FnOnce(Result<&mut NodeView, Problem>) -> Findings + Send>;
+pub type Findings = Box<dyn FnOnce() + Send>;
 
 /// It is made only of what is on disk, so a sync that fails leaves it to the stand-in.
 pub struct Inspection {

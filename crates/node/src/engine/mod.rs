@@ -48,10 +48,10 @@ use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, PeerId, Profile};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::network::named_shipmates;
-use driftline_protocol::store::DiskError;
+use driftline_protocol::store::{DiskError, Mark};
 use driftline_protocol::wait::{Cause, Wait, Work};
 use driftline_protocol::{Inspector, Peer, review_load, take_capture};
-use handle::{Command, Inspection};
+use handle::{Command, Findings, Inspection};
 use history::History;
 use pacing::{Admission, Pacing};
 use saturation::Saturation;
@@ -65,6 +65,9 @@ use wire::Wire;
 
 /// Also the most that one turn takes.
 const MAX_WAITING_COMMANDS: usize = 1024;
+/// Under a steady stream of saves some are always unsynced. After so long the peer is inspected all the same, and the
+/// findings wait for those.
+const INSPECTIONS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// One peer with its socket, its disk and its clients. Nothing happens until it is [run](Engine::run).
 pub struct Engine {
@@ -88,6 +91,10 @@ pub struct Engine {
     /// The data could not be set aside, so this peer stays forked.
     stays_captured: bool,
     inspections: Vec<Inspection>,
+    /// When the oldest of those came.
+    inspections_came: Instant,
+    /// What hands over the findings of inspections, each once the disk has got so far.
+    findings: Vec<(Mark, Findings)>,
     /// The state and epoch that were last logged.
     logged: Option<(State, u64)>,
     /// The stable checkpoint that the observation file last named.
@@ -248,6 +255,8 @@ impl Engine {
             own_handle: sender.downgrade(),
             stays_captured: false,
             inspections: Vec::new(),
+            inspections_came: Instant::now(),
+            findings: Vec::new(),
             logged: None,
             observed_stable: None,
             other_versions: OtherVersions::default(),
@@ -326,7 +335,8 @@ impl Engine {
     }
 
     fn may_inspect(&self) -> bool {
-        !self.inspections.is_empty() && !self.supervisor.awaits_a_promise()
+        let is_overdue = || self.inspections_came.elapsed() > INSPECTIONS_PATIENCE;
+        !self.inspections.is_empty() && (!self.supervisor.awaits_a_promise() || is_overdue())
     }
 
     fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
@@ -355,7 +365,10 @@ impl Engine {
         }
         self.leave_a_thief(now);
         let lives_on = self.supervisor.working().is_ok();
-        match self.supervisor.retry(now, &self.clock)? {
+        let is_reopened = self.supervisor.retry(now, &self.clock)?;
+        // Their marks mean nothing to the new store.
+        self.findings.retain(|_| !is_reopened);
+        match is_reopened {
             true if lives_on => self.clients.dismiss_subscribers(&mut self.supervisor, self.clock.now()),
             true => self.abandon(&Code::Busy.because("the disk was opened again; ask again")),
             false => {}
@@ -471,7 +484,12 @@ impl Engine {
             }
             Command::Request(request, answer) => self.clients.request(supervisor, now, request, Waiter::Caller(answer)),
             Command::Submit(motion, answer) => self.clients.submit(supervisor, now, motion, answer),
-            Command::Inspect(inspection) => self.inspections.push(inspection),
+            Command::Inspect(inspection) => {
+                if self.inspections.is_empty() {
+                    self.inspections_came = Instant::now();
+                }
+                self.inspections.push(inspection);
+            }
             Command::Subscribe(outbox, answer) => drop(answer.send(Ok(self.clients.subscribers.add(outbox)))),
             Command::Live(subscriber, doc, request, done) => {
                 self.clients.live_request(supervisor, now, subscriber, (doc, request), done)
@@ -507,6 +525,7 @@ impl Engine {
 
     /// For when the peer has been dropped.
     fn hand_out_last_outputs(&mut self) {
+        self.findings.clear();
         let outputs = std::mem::take(&mut self.supervisor.last_outputs);
         self.hand_out(outputs);
     }
@@ -631,10 +650,12 @@ impl Engine {
         // Before any further sync, which would let news overtake the outputs that it frees.
         let durable = self.supervisor.durable();
         self.clients.subscribers.release(durable, || self.supervisor.mark_for_showing());
-        if may_inspect {
+        if may_inspect && !self.supervisor.awaits_a_promise() {
             self.supervisor.keep_promises()?;
         }
-        findings.into_iter().for_each(|hand_over| hand_over());
+        let (promised, durable) = (self.supervisor.promised(), self.supervisor.durable());
+        self.findings.extend(findings.into_iter().map(|it| (promised, it)));
+        self.findings.extract_if(.., |(mark, _)| *mark <= durable).for_each(|(_, hand_over)| hand_over());
         Ok(())
     }
 

@@ -151,7 +151,7 @@ impl Supervisor {
 
     /// Whether the last poll has left one unsynced.
     pub fn awaits_a_promise(&self) -> bool {
-        matches!(&self.mode, Mode::Working(peer) if peer.gate.holds_packets())
+        matches!(&self.mode, Mode::Working(peer) if peer.gate.awaits_a_promise())
     }
 
     /// Waits for the disk if an inspection has written to it.
@@ -165,6 +165,11 @@ impl Supervisor {
     pub fn mark_for_showing(&mut self) -> Mark {
         let Mode::Working(peer) = &mut self.mode else { return Mark::default() };
         peer.space().syncs().hurry(Urgency::Shown)
+    }
+
+    pub fn promised(&mut self) -> Mark {
+        let Mode::Working(peer) = &mut self.mode else { return Mark::default() };
+        peer.space().syncs().promised()
     }
 
     pub fn durable(&mut self) -> Mark {

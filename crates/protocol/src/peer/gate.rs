@@ -3,7 +3,7 @@
 //! | What leaves | Waits for |
 //! |---|---|
 //! | Whatever a client hears | All earlier writes, so nothing is shown that a crash could take back. |
-//! | Packets, and observations | All earlier promises. So another's change is passed on before it is durable here. |
+//! | Packets, and observations | All earlier promises, but for [changes made here](super::own_changes) that no link has been given. So another's change is passed on before it is durable here. |
 //!
 //! A crash loses only the end of the log, and ends every link. To the fleet, a change that was lost so went round this peer.
 
@@ -36,11 +36,17 @@ pub struct Gate {
     for_clients: VecDeque<(Mark, Output)>,
     /// Since when packets have been held, and for which promise at first.
     shut: Option<(Time, Mark)>,
+    awaits_a_promise: bool,
     must_wait: bool,
 }
 
 impl Gate {
     /// Whether the last poll has left a promise unsynced.
+    pub fn awaits_a_promise(&self) -> bool {
+        self.awaits_a_promise
+    }
+
+    /// Whether packets and observations wait for that promise.
     pub fn holds_packets(&self) -> bool {
         self.shut.is_some()
     }
@@ -74,10 +80,10 @@ impl Gate {
         env.store.syncs.hurry(env.effects.outputs().iter().map(urgency_of).max().unwrap_or_default());
         let committed = if how == Commit::AndWait { env.store.commit() } else { env.store.commit_in_time(env.now) };
         env.chronicler.note_generation(env.store.generation());
-        let promised = env.store.syncs.promised();
+        let (promised, with_packets) = (env.store.syncs.promised(), env.store.syncs.packets_wait_for());
         let written = if Rule::SyncBeforeShowing.holds() { env.store.syncs.written() } else { promised };
         env.effects.drain_outputs(|output| match output {
-            Output::Observation(_) => self.observations.push_back((promised, output)),
+            Output::Observation(_) => self.observations.push_back((with_packets, output)),
             _ if committed.is_ok() => self.for_clients.push_back((written, output)),
             _ => {}
         });
@@ -92,8 +98,9 @@ impl Gate {
                 held.shrink_to(USUAL_HELD);
             }
         }
-        let is_open = syncs.promised() <= syncs.durable() || !Rule::PromiseBeforePacket.holds();
-        self.shut = self.shut.or(Some((now, syncs.promised()))).filter(|_| !is_open);
+        self.awaits_a_promise = syncs.promised() > syncs.durable() && Rule::PromiseBeforePacket.holds();
+        let is_open = syncs.packets_wait_for() <= syncs.durable() || !Rule::PromiseBeforePacket.holds();
+        self.shut = self.shut.or(Some((now, syncs.packets_wait_for()))).filter(|_| !is_open);
         is_open
     }
 
@@ -104,7 +111,7 @@ impl Gate {
             return Some(Time::default());
         }
         let (since, first) = self.shut?;
-        Some(if syncs.promised() <= syncs.durable() {
+        Some(if syncs.packets_wait_for() <= syncs.durable() {
             Time::default()
         } else if first <= syncs.durable() {
             syncs.deadline().min(since + PACKETS_PATIENCE)

@@ -26,6 +26,7 @@ mod listed;
 mod lookup;
 mod mail;
 mod overload;
+mod own_changes;
 mod own_tickets;
 mod poll;
 mod profile;
@@ -100,6 +101,7 @@ pub struct Peer {
     filling: Filling,
     departures: departures::Departures,
     submissions: Submissions,
+    own_changes: own_changes::OwnChanges,
     own_profile: OwnProfile,
     own_tickets: OwnTickets,
 
@@ -162,7 +164,7 @@ impl Peer {
         if let Some(deadline) = self.gate.deadline(&self.env.store.syncs) {
             return deadline;
         }
-        if self.links.iter().any(|link| link.intake.can_resume()) {
+        if self.own_changes.are_due(&self.env.store.syncs) || self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;
         }
         let seals = self
@@ -209,6 +211,7 @@ impl Peer {
     /// Tells every link what has happened to the documents.
     fn spread_events(&mut self) {
         self.replica.reports.listen(&mut self.env, &self.replica.documents);
+        offer_own_changes(self);
         if !self.env.effects.has_events() {
             return;
         }
@@ -257,6 +260,19 @@ impl Peer {
             && members.next().is_none()
             && self.council.status().confirmed
     }
+}
+
+/// Runs `work`, which must use no link. Unless it spreads events itself, the changes that it makes hold up no packet.
+fn make_own_changes(peer: &mut Peer, work: impl FnOnce(&mut Peer)) {
+    peer.spread_events();
+    peer.own_changes.begin(&peer.env.store.syncs);
+    work(peer);
+    peer.own_changes.take_new(&mut peer.env, &mut peer.replica);
+    peer.spread_events();
+}
+
+fn offer_own_changes(Peer { own_changes, env, replica, links, network, .. }: &mut Peer) {
+    own_changes.offer_due(env, replica, links, network);
 }
 
 /// A newcomer that was [vouched for](vouching) has no number to write under until it is admitted. Cleanup may have passed

@@ -160,10 +160,11 @@ impl DocAccess<'_> {
     }
 }
 
-/// What a neighbour is sent.
+/// What a neighbour is sent. Whatever is read of a document may have a change of this peer's that is not durable yet.
 impl DocAccess<'_> {
     /// The journal's changes that are not `known`, or the first few megabytes of them.
     pub(super) fn replay(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Replay {
+        self.env.store.syncs.hold_packets_for(doc);
         let (journal, cut) = (&self.documents.catalog[doc].journal, &self.documents.shown(doc).cut);
         journal.replay(&mut self.env.store, doc, known, cut, self.env.thresholds.replay_bytes)
     }
@@ -175,6 +176,7 @@ impl DocAccess<'_> {
 
     /// For a base that brings the changes that are `new`.
     pub(super) fn stubs_of(&mut self, doc: DocId, new: impl Fn(Span) -> bool) -> Vec<Stub> {
+        self.env.store.syncs.hold_packets_for(doc);
         let is_new = |ids| new(self.documents.renumberings.current(ids));
         self.reports.stubs.of_base(&mut self.env.store, self.documents.identity(doc), is_new)
     }
@@ -184,19 +186,23 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn shared_copy(&mut self, doc: DocId) -> SharedCopy {
+        self.env.store.syncs.hold_packets_for(doc);
         let (store, seen) = (&mut self.env.store, self.documents.stranded[doc].provenance.seen.clone());
         SharedCopy { copy: stranded::old_copy(store, doc), changes: stranded::changes(store, doc), seen }
     }
 
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
+        self.env.store.syncs.hold_packets_for(doc);
         self.net_changes.encoder.image(self.env, self.documents, doc)
     }
 
     pub(super) fn segments(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        self.env.store.syncs.hold_packets_for(doc);
         of_segments(self.env, self.documents, doc, recipient)
     }
 
     pub(super) fn remnant(&mut self, doc: DocId) -> Option<NetChange> {
+        self.env.store.syncs.hold_packets_for(doc);
         Remnant::encode(self.env, self.documents, doc)
     }
 
@@ -205,6 +211,7 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        self.env.store.syncs.hold_packets_for(doc);
         // A copy that cleanup has passed by can be told which characters are left, even if its own ids were not kept.
         let is_passed_by = (Index(1)..self.documents.purge_level(doc).index).contains(&recipient.level.index);
         let unknown = Version::default();

@@ -1,10 +1,12 @@
 //! When the open frame goes to the disk, and how far the disk has got. The peer goes on while it syncs.
 //!
 //! Every write is a **promise**, unless it only keeps what another peer has sent. A promise is synced at once, and no packet
-//! leaves until then. The rest wait a little, so that a relay makes a few syncs a second however many neighbours it has.
+//! leaves until then, unless it only has [changes made here](Syncs::let_packets_pass). The rest wait a little,
+//! so that a relay makes a few syncs a second however many neighbours it has.
 
 use super::disk::{Disk, DiskError, LogProgress};
 use super::log::Wal;
+use crate::change::DocId;
 use crate::time::Time;
 use driftline_rules::Rule;
 use std::time::Duration;
@@ -40,6 +42,9 @@ pub struct Syncs {
     begun: Mark,
     durable: Mark,
     promised: Mark,
+    packets_wait_for: Mark,
+    /// The documents of the changes that packets may pass, each with the end of its writes. Some may be durable by now.
+    passed: Vec<(Mark, DocId)>,
     urgency: Urgency,
     /// When the open frame goes at the latest.
     due_by: Time,
@@ -53,9 +58,23 @@ pub struct Syncs {
 
 impl Syncs {
     pub(super) fn new() -> Syncs {
-        let (written, begun, durable, promised, urgency, may_show_at, busy_since, usual_time) = Default::default();
+        let (written, begun, durable, promised, packets_wait_for, urgency, may_show_at, busy_since, usual_time) =
+            Default::default();
         let (due_by, is_relaying) = (Time::NEVER, false);
-        Syncs { written, begun, durable, promised, urgency, due_by, may_show_at, busy_since, usual_time, is_relaying }
+        Syncs {
+            written,
+            begun,
+            durable,
+            promised,
+            packets_wait_for,
+            passed: Vec::new(),
+            urgency,
+            due_by,
+            may_show_at,
+            busy_since,
+            usual_time,
+            is_relaying,
+        }
     }
 
     /// The end of all writes so far.
@@ -84,6 +103,31 @@ impl Syncs {
     /// Makes a promise of all writes so far, for a message that tells another peer what this one holds.
     pub(crate) fn promise(&mut self) {
         self.promised = self.hurry(Urgency::Now);
+        self.hold_packets();
+    }
+
+    /// No packet leaves until this is durable.
+    pub(crate) fn packets_wait_for(&self) -> Mark {
+        self.packets_wait_for
+    }
+
+    /// Sets [`Syncs::packets_wait_for`] back to what it was. The caller keeps the changes since then, to these `docs`, off the links.
+    pub(crate) fn let_packets_pass(&mut self, earlier: Mark, docs: impl Iterator<Item = DocId>) {
+        self.passed.retain(|&(mark, _)| mark > self.durable);
+        self.passed.extend(docs.map(|doc| (self.promised, doc)));
+        self.packets_wait_for = earlier;
+    }
+
+    /// Has packets wait for every promise so far, also those that they were let pass.
+    pub(crate) fn hold_packets(&mut self) {
+        self.packets_wait_for = self.promised;
+    }
+
+    /// The same, if this document has a change that they were let pass. Call it before a link reads the document.
+    pub(crate) fn hold_packets_for(&mut self, doc: DocId) {
+        if self.passed.iter().any(|&(mark, of)| of == doc && mark > self.durable) {
+            self.hold_packets();
+        }
     }
 
     /// When the open frame is to go.

@@ -383,7 +383,7 @@ impl Fleet {
         outputs.iter().for_each(|output| client.hear(self.now, output, &mut host.record));
         self.machines[peer].unchecked.extend(outputs);
         // Until then, the checker would see in the peer what its observations have yet to tell of.
-        if !self.machines[peer].host.awaits_a_promise() {
+        if !self.machines[peer].host.holds_packets() {
             self.check_what_was_said(peer);
         }
         self.notice_crash(peer);

@@ -137,6 +137,23 @@ fn promise_before_packet_when_a_document_is_owed() {
 }
 
 #[test]
+fn a_relay_passes_edits_on_while_its_own_is_synced() {
+    let (mut fleet, [base, gateway, laptop]) = Fleet::with_text([0, 1, 1], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.isolate(&[laptop]);
+    fleet.connect(&[gateway, laptop]);
+    fleet.append(gateway, " 4");
+    fleet.settle();
+    fleet.set_sync_time(gateway, SLOW_SYNC);
+    fleet.send_append(gateway, "0");
+    fleet.insert_after(base, "wind", " NW");
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!([base, laptop].map(|peer| fleet.text(peer)), ["wind NW 4"; 2]);
+    fleet.run_to_the_moment(|fleet| fleet.text(laptop) == "wind NW 40");
+    assert!(text_after_a_power_cut(&mut fleet, gateway).ends_with("40"));
+}
+
+#[test]
 fn sync_before_showing() {
     the_story_needs(Rule::SyncBeforeShowing, || {
         let (mut fleet, [base, ship, _]) = hasty_fleet("wind");

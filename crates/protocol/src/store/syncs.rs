@@ -11,12 +11,13 @@ use crate::time::Time;
 use driftline_rules::Rule;
 use std::time::Duration;
 
-/// The longest that a write waits for its sync to begin.
-const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// The longest that a write waits for its sync to begin, if nobody is to be shown it.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// The least time between two syncs that are made only to show others' edits.
 const SHOWING_PACE: Duration = Duration::from_millis(100);
 /// Such a sync also lets a slow disk rest for so many times as long as it takes, since each may hold up a save.
 const SHOWING_REST: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_millis(250);
 
 /// A point in a peer's writes. It is durable once all writes before it are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -154,8 +155,7 @@ impl Syncs {
         }
         if self.deadline() <= now {
             let least = if self.urgency == Urgency::Shown { SHOWING_PACE } else { Duration::ZERO };
-            self.may_show_at =
-                self.may_show_at.max(now + least.max(self.usual_time * SHOWING_REST).min(2 * LONGEST_WAIT));
+            self.may_show_at = self.may_show_at.max(now + least.max(self.usual_time * SHOWING_REST).min(LONGEST_REST));
             self.busy_since.get_or_insert(now);
             wal.append_frame(disk)?;
             if Rule::SyncFirst.holds() {
@@ -168,7 +168,7 @@ impl Syncs {
 
     fn time_the_disk(&mut self, now: Time) {
         if let Some(since) = self.busy_since.take_if(|_| self.durable == self.begun) {
-            self.usual_time = (self.usual_time + (now - since).min(LONGEST_WAIT)) / 2;
+            self.usual_time = (self.usual_time + (now - since).min(LONGEST_REST)) / 2;
         }
     }
 

@@ -27,7 +27,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use twins::{Twins, write_page};
 
-/// The files grow by so many pages of zeros at a time, which spares most syncs the writing of a new length and blocks.
+/// The files grow by up to so many pages of zeros at a time, which spares most syncs the writing of a new length and blocks.
 const STRETCH_PAGES: usize = 64;
 
 /// What marks one commit's pages.
@@ -122,7 +122,8 @@ impl Log {
         let ((full, tail), slot) = (self.tail.as_chunks::<BODY_BYTES>(), 1 - self.slot);
         (self.last.pages()..).zip(full).try_for_each(|(at, body)| self.twins.write(at, &header.page(at, body)))?;
         if header.pages() > self.room.max(SLOTS) {
-            self.room = header.pages().next_multiple_of(STRETCH_PAGES);
+            // All peers log the same edits, and those that share a disk should not all write their zeros at once.
+            self.room = header.pages() + STRETCH_PAGES / 2 + storage_id as usize % (STRETCH_PAGES / 2);
             (header.pages()..self.room).try_for_each(|at| self.twins.write(at, &ZEROS))?;
         }
         // Only the file system knows which time it gives a write: on NFS, that is another machine's.

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 /// History leaves this much of the volume free, which is well above where the peer stops taking edits.
 const KEPT_FREE_BYTES: u64 = 64 << 20;
+const PAGE_BYTES: usize = 4096;
 
 pub trait Folder {
     /// None if there is no such file.
@@ -38,6 +39,18 @@ pub trait Folder {
         drop(file);
         self.rename(&draft, name)?;
         if durable { self.sync() } else { Ok(()) }
+    }
+
+    /// Like an unsynced [`Folder::replace`], for a text that spaces may follow. No kill tears a write of one page, so a
+    /// short text is written in place. To replace the file would free a block, which can wait for a busy disk.
+    fn overwrite(&self, name: &str, text: &str) -> io::Result<()> {
+        let page = text.to_owned() + &" ".repeat(PAGE_BYTES.saturating_sub(text.len()));
+        let is_one_page =
+            |file: &dyn File| page.len() == PAGE_BYTES && file.bytes().is_ok_and(|it| it == PAGE_BYTES as u64);
+        match self.open(name) {
+            Ok(Some(file)) if is_one_page(&*file) && file.write(0, page.as_bytes()).is_ok() => Ok(()),
+            _ => self.replace(name, page.as_bytes(), false),
+        }
     }
 
     /// Whether history may write so much.

@@ -141,7 +141,7 @@ impl Files {
             self.save_all(now, bill)?;
         } else if is_due(self.recent, RECENT_EVERY) {
             let recent = Checked::new(bill.usage.since(Day::of(wall).plus(-1)));
-            self.disk.replace(RECENT_USAGE, self.json(&recent).as_bytes(), false)?;
+            self.disk.overwrite(RECENT_USAGE, &self.json(&recent))?;
             self.recent = (bill.revision, now);
         }
         Ok(())

@@ -62,7 +62,9 @@ pub(super) fn compact_into_snapshot(env: &mut Env, documents: &mut Documents, do
     let mut changed = old.changed;
     let rest = journal::split(env, doc, documents.parts.me, &at.cut, |change| {
         change.apply_to(&mut base);
-        changed = at.index;
+        // The level is always newer than the stable checkpoint. A base that was dated by it would not count as clean.
+        let is_stable = old.at < purge.index && purge.index < at.index && purge.cut.covers(change.span());
+        changed = changed.max(if is_stable { purge.index } else { at.index });
     });
     let purges = old.purged < purge.index && old.purged < changed;
     if changed == old.changed && !purges {

@@ -266,3 +266,16 @@ fn known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past() {
     assert!(reads_soon(0));
     assert!(reads_soon(100_000), "it waits for the past");
 }
+
+#[test]
+fn a_base_is_not_read_again_once_its_edits_are_stable_and_compacted() {
+    let mut fleet = fleet_after(0, Thresholds::USUAL);
+    fleet.delete(SHORE, "1");
+    fleet.settle();
+    for _ in 0..5 {
+        // A view that goes idle brings a review.
+        fleet.text(LAPTOP);
+        fleet.run_for(Duration::from_secs(600));
+    }
+    assert_eq!((fleet.markers(LAPTOP), count(&mut fleet, "compacted in vain")), (0, 0));
+}

@@ -7,6 +7,7 @@ use super::read::look_at;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::codec::JournalReader;
+use crate::documents::packing::stored_snapshot;
 use crate::documents::{Documents, Renumberings, has_many_deletes, journal};
 use crate::env::Env;
 use crate::store::Kind;
@@ -99,6 +100,6 @@ fn as_stored(env: &mut Env, documents: &Documents, doc: DocId) -> Option<Source>
         return None;
     }
     let (store, has_base) = (&mut env.store, meta.base.at > Index(0));
-    let base = if has_base { Some(store.try_read(Kind::Base.slot(doc.0)).ok()??.into_owned()) } else { None };
+    let base = if has_base { Some(stored_snapshot(store, doc).ok()??.into_owned()) } else { None };
     Some(Source::Stored { base, journal: store.read(Kind::Journal.slot(doc.0)).unwrap_or_default() })
 }

@@ -4,6 +4,7 @@ use super::catalog::BaseInfo;
 use super::chapters;
 use super::display::refresh_view;
 use super::journal;
+use super::packing::pack;
 use super::segments::delete_unlisted;
 use super::state::Documents;
 use super::view::View;
@@ -41,7 +42,7 @@ impl Documents {
         self.parts.catalog.create(&mut env.store, doc);
     }
 
-    /// Brings the catalog in line with a new base, and returns its snapshot.
+    /// Brings the catalog in line with a new base, and returns what to store of it.
     fn adopt(&mut self, env: &mut Env, doc: DocId, base: Cow<Document>, info: BaseInfo) -> Vec<u8> {
         let (live_bytes, markers) = (base.live_bytes() as u64, base.markers());
         env.chronicler.emptyings += u64::from(live_bytes == 0 && env.chronicler.follows(self.identity(doc)));
@@ -51,7 +52,7 @@ impl Documents {
         };
         let info = BaseInfo { bytes: snapshot.len() as u64, live_bytes, markers, ..info };
         self.parts.catalog[doc].set_base(env.now, info);
-        snapshot
+        pack(snapshot)
     }
 }
 

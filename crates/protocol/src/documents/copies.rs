@@ -1,6 +1,7 @@
 //! Loading a document from the store. This is where a damaged base is noticed, and each `None` here means that.
 
 use super::catalog::Condition;
+use super::packing::stored_snapshot;
 use super::segments::Segments;
 use super::state::Documents;
 use super::stranded::Fidelity;
@@ -10,7 +11,7 @@ use super::{journal, preview, stranded};
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
-use crate::store::{Damaged, Kind, Slot, Store};
+use crate::store::{Damaged, Slot, Store};
 use driftline_text::{Document, Version};
 use std::borrow::Cow;
 use std::time::Duration;
@@ -118,7 +119,7 @@ impl Documents {
         if self.is_large(doc, &env.thresholds) {
             self.shed_views(env);
         }
-        let base = env.store.try_read(Kind::Base.slot(doc.0)).ok().flatten().and_then(read);
+        let base = stored_snapshot(&mut env.store, doc).ok().flatten().and_then(read);
         if base.is_none() {
             self.parts.catalog.mark_damaged(env, doc);
         }

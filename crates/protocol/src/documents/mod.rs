@@ -56,6 +56,7 @@ pub mod journal;
 mod loading;
 mod manifest;
 mod notes;
+pub mod packing;
 mod presence;
 pub mod preview;
 mod progress;

@@ -9,6 +9,7 @@ use super::copies::{load_root, with_segments};
 use super::display::refresh_view;
 use super::journal::{self, Rest};
 use super::manifest::SegmentInfo;
+use super::packing::pack;
 use super::segments::{SegmentMaker, Segments, ThinCopy, delete_unlisted};
 use super::state::Documents;
 use crate::api::Observation;
@@ -205,7 +206,7 @@ fn settle(
     let (old, nothing) = (documents.catalog[doc].base, Version::default());
     let (root, info) = with_segments(env, documents, doc, |store, segments| {
         let root = segments.settle(store, root, count)?;
-        store.rearrange(Kind::Base.slot(doc.0), root.snapshot_fast());
+        store.rearrange(Kind::Base.slot(doc.0), pack(root.snapshot_fast()));
         let thin = segments.thin(store, root.clone(), &nothing, &nothing)?;
         let info = measured(old, &root, segments, &thin);
         Ok((root, info))
@@ -251,7 +252,7 @@ fn adopt_segments(
     info: BaseInfo,
     rest: Rest,
 ) {
-    new_root.into_iter().for_each(|root| env.store.rearrange(Kind::Base.slot(doc.0), root.snapshot_fast()));
+    new_root.into_iter().for_each(|root| env.store.rearrange(Kind::Base.slot(doc.0), pack(root.snapshot_fast())));
     segments.save(&mut env.store, doc);
     let meta = &mut documents.parts.catalog[doc];
     meta.set_base(env.now, info);

@@ -8,6 +8,7 @@
 //! left, the base is one snapshot again.
 
 use super::manifest::{Keep, Manifest, SegmentInfo, Stop, StoredSegment};
+use super::packing::stored_snapshot;
 use crate::change::{Change, DocId, Index};
 use crate::codec::encode_version;
 use crate::ledger::Checkpoint;
@@ -159,7 +160,7 @@ impl Segments {
 
 /// As much of a base as can be read, whatever is damaged. The document need not be in the catalog.
 pub fn readable_base(store: &mut Store, doc: DocId) -> Document {
-    let root = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
+    let root = stored_snapshot(store, doc).ok().flatten();
     let root = root.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
     let Ok(Segments { mut manifest, .. }) = Segments::load(store, doc) else { return root };
     let (count, nothing) = (manifest.count(), Version::default());

@@ -299,7 +299,9 @@ fn a_document_that_is_repaired_after_the_last_checkpoint_loses_its_markers() {
     let before = newest(&mut fleet);
     fleet.run_to_the_moment(|fleet| newest(fleet) != before);
     // The delete becomes stable while a base that still has its markers is crossing the thin link.
-    fleet.flip_a_bit(ada, "wind");
+    let base = Kind::Base.slot(fleet.number_on_disk(ada, Fleet::LOG));
+    fleet.stop(ada);
+    assert!(fleet.damage(ada, Harm::FlipBit, &[Region::Slot(base)]));
     fleet.start(ada);
     assert!(fleet.read(ada, Fleet::LOG).is_none());
     fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("base by snapshot"));

@@ -6,6 +6,7 @@ use super::timeline::{Timeline, era_of};
 use crate::files::{File, Folder};
 use crate::random;
 use driftline_protocol::change::Index;
+use driftline_protocol::codec::{pack, unpack};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
 use std::rc::Rc;
@@ -75,7 +76,7 @@ impl Intake {
                         intake.timeline = Timeline::unbroken(intake.begun_ms, intake.complete_ms);
                     }
                     intake.timeline.extend_to(intake.complete_ms);
-                } else if let Ok(record) = postcard::from_bytes::<Record>(contents) {
+                } else if let Some(record) = decode(contents) {
                     record.parts().iter().flat_map(Record::times).for_each(|time| intake.timeline.witness(time));
                     record.parts().iter().for_each(|it| visit(key, it));
                     if is_read_back(&record) {
@@ -148,7 +149,7 @@ impl Intake {
 
     pub fn push(&mut self, key: DocKey, record: &Record) {
         let start = self.unwritten.len();
-        frames::push_with(&mut self.unwritten, key, |out| encode_onto(out, record));
+        frames::push_with(&mut self.unwritten, key, |out| pack_onto(out, record));
         let place = Place { offset: self.written + start as u64, len: (self.unwritten.len() - start) as u32 };
         if is_read_back(record) {
             self.places.entry(key).or_default().push(place);
@@ -170,7 +171,7 @@ impl Intake {
         let mut records = FxHashMap::<DocKey, Vec<Record>>::default();
         let mut visit = |key: DocKey, _: Place, contents: &[u8]| {
             if keys.contains(&key) {
-                records.entry(key).or_default().extend(postcard::from_bytes(contents));
+                records.entry(key).or_default().extend(decode(contents));
             }
         };
         if !keys.is_empty() {
@@ -181,7 +182,7 @@ impl Intake {
 
     /// Those that readers and shelves need, oldest first.
     pub fn records(&self, key: DocKey) -> Vec<Record> {
-        let decode = |frame: &[u8]| postcard::from_bytes(frames::parse(frame)?.1).ok();
+        let decode = |frame: &[u8]| decode(frames::parse(frame)?.1);
         let read = |&place: &Place| match place.offset.checked_sub(self.written) {
             Some(start) => decode(&self.unwritten[start as usize..][..place.len as usize]),
             None => decode(&frames::read(self.file.as_deref()?, place).ok()?),
@@ -255,6 +256,19 @@ fn is_read_back(record: &Record) -> bool {
             | Record::Expired(..)
             | Record::Together(_)
     )
+}
+
+/// The first chapter of a document has its whole text, so a cleanup brings as many bytes as there are in the bases.
+fn pack_onto(out: &mut Vec<u8>, record: &Record) {
+    let start = out.len();
+    encode_onto(out, record);
+    if let Some(packed) = pack(&out[start..]) {
+        out.splice(start.., packed);
+    }
+}
+
+pub fn decode(contents: &[u8]) -> Option<Record> {
+    postcard::from_bytes(&unpack(contents.into()).ok()?).ok()
 }
 
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

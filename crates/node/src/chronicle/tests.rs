@@ -1,7 +1,8 @@
 //! The recorder and its readers on real files, against a list of every text.
 
 use super::frames::scan;
-use super::record::Record;
+use super::intake::Intake;
+use super::record::{Chapter, Record};
 use super::recorder::{CALM, Recorder};
 use super::timeline::Reading;
 use super::{Chronicle, Kind, Obstacle, Past, Point, VersionId};
@@ -512,10 +513,11 @@ fn a_cleanup_is_written_as_it_comes_and_shelved_once_it_is_over() {
     let started = Reading { wall_ms: 1_800_000_000_000, uptime_ms: 0 };
     let mut recorder = Recorder::open(folder, Box::new(move || its_clock.get()), 1 << 30, started).unwrap();
     let mut copy = Recording::default();
-    copy.start.insert(Id { stream: PeerId(1).stream(1), counter: 0 }, 0, &"ice ".repeat(1 << 16)).unwrap();
+    // Too large to be packed.
+    copy.start.insert(Id { stream: PeerId(1).stream(1), counter: 0 }, 0, &"ice ".repeat(1 << 17)).unwrap();
     let mut next = copy.clone();
     next.start.insert(Id { stream: PeerId(2).stream(1), counter: 0 }, 0, "thin ").unwrap();
-    for doc in 0..80 {
+    for doc in 0..40 {
         let shown = Shown {
             doc: doc.to_string().into(),
             copy: copy.clone(),
@@ -536,4 +538,16 @@ fn a_cleanup_is_written_as_it_comes_and_shelved_once_it_is_over() {
     clock.set(clock.get() + CALM);
     recorder.write(false);
     assert_eq!((intake_mib(), recorder.deadline()), (0, None));
+}
+
+#[test]
+fn the_intake_keeps_a_whole_text_in_under_half_its_bytes() {
+    let home = tempfile::tempdir().unwrap();
+    let open = || Intake::open(Rc::new(OnDisk(home.path().into())), 1_800_000_000_000, |_| Ok(()), |_, _| ()).unwrap();
+    let text = String::from_iter((0..2000).map(|it| format!("wind {it} kn\n")));
+    let mut intake = open();
+    intake.push(7, &Record::Chapter(Chapter { text: Some(text.clone()), ..Chapter::default() }, Default::default()));
+    intake.write().unwrap();
+    assert!(fs::metadata(home.path().join("intake")).unwrap().len() < text.len() as u64 / 2);
+    assert!(matches!(&open().records(7)[..], [Record::Chapter(it, _)] if it.text == Some(text)));
 }

@@ -8,6 +8,7 @@ mod bits;
 mod bytes;
 mod coded;
 mod journal;
+mod packing;
 mod ranges;
 mod record;
 mod version;
@@ -17,6 +18,7 @@ mod tests;
 
 pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
 pub use journal::{JournalReader, JournalWriter};
+pub use packing::{pack, unpack};
 pub use record::{EncodedChange, read_change, write_change};
 pub use version::{VersionDecoder, VersionEncoder, decode_version, encode_version};
 

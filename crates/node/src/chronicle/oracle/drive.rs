@@ -1,8 +1,10 @@
 //! A folder in memory, whose calls fail on request, and which a power cut takes back to what was synced.
 
 use crate::chronicle::frames;
+use crate::chronicle::intake;
 use crate::chronicle::record::{DocKey, Record};
 use crate::files::{File, Folder};
+use driftline_protocol::codec::unpack;
 use rand::{Rng, rngs::SmallRng};
 use std::collections::BTreeMap;
 use std::io;
@@ -88,7 +90,9 @@ impl Drive {
     /// What all the files say. Compressed bytes would hide some characters, and spell others by chance.
     pub fn unpacked(&self) -> Vec<u8> {
         let shelved = self.frames("shelf").into_iter().flat_map(|(_, it)| zstd::decode_all(&it[8..]).unwrap());
-        shelved.chain(self.state().bytes("intake")).collect()
+        let records = self.frames("intake").into_iter().filter(|(key, _)| *key != 0);
+        let packed = Vec::from_iter(records.flat_map(|(_, it)| unpack(it.into()).unwrap().into_owned()));
+        shelved.chain(packed).chain(self.state().bytes("intake")).collect()
     }
 
     /// The sound ones of the files whose names begin so.
@@ -104,7 +108,7 @@ impl Drive {
     /// Those of one document in such frames, oldest first.
     pub fn records(&self, prefix: &str, key: DocKey) -> Vec<Record> {
         let decode = |(_, contents): (_, Vec<u8>)| match prefix {
-            "intake" => postcard::from_bytes::<Record>(&contents).unwrap().parts().to_vec(),
+            "intake" => intake::decode(&contents).unwrap().parts().to_vec(),
             _ => postcard::from_bytes(&zstd::decode_all(&contents[8..]).unwrap()).unwrap(),
         };
         // A shelving that has failed can leave the batch that is still in the intake.

@@ -39,6 +39,8 @@ const CHECKPOINT_WAIT: Range<Duration> = Duration::from_secs(8)..Duration::from_
 const STEP_BYTES: u64 = 128 << 10;
 const STEP_RUNS: usize = 20_000;
 const PAUSE: Duration = Duration::from_millis(25);
+/// Under load, saves have a swamped disk to themselves.
+const SWAMPED_PAUSE: Duration = Duration::from_secs(2);
 
 /// Whether memory has room for a large base.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,6 +150,9 @@ impl Compactor {
                 if documents.views.get(doc).is_some_and(|view| view.purging.is_some()) {
                     self.to_purge.push(doc);
                 }
+            } else if self.was_busy && !self.to_compact.is_empty() && env.store.syncs.is_swamped() {
+                self.step_at = env.now + SWAMPED_PAUSE;
+                return;
             } else if let Some(doc) = self.to_compact.pop() {
                 spent += self.compact(env, documents, doc, large);
             } else {

@@ -103,8 +103,9 @@ impl Store {
         // The log is longer than what is in memory, since each write names its slot. It takes no memory, so it counts
         // for less.
         let gathered = self.contents.unflushed_bytes().max(self.wal.bytes * 2 / 3);
-        // A disk that is still at the last flush is better served by fewer and larger ones.
-        let patience = || if self.contents.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
+        // A disk that is swamped, or still at the last flush, is better served by fewer and larger ones.
+        let is_busy = || self.syncs.is_swamped() || self.contents.disk.is_writing_blobs();
+        let patience = || if is_busy() { 3 } else { 1 + u64::from(self.is_typed_on) };
         gathered > self.flush_at_bytes && gathered > MOST_GATHERED_BYTES.min(self.flush_at_bytes * patience())
     }
 

@@ -228,6 +228,9 @@ impl Store {
 
     /// Reads a little cold data in search of damage, if that is due.
     pub(crate) fn scrub(&mut self, now: Time) {
+        if self.syncs.is_swamped() {
+            return self.scrub.put_off(now);
+        }
         // All that a damaged log says is in memory too, so a flush mends it.
         if self.scrub.advance(now, &mut self.contents) == LogHealth::Damaged {
             self.flush = self.flush.max(Flush::Now);

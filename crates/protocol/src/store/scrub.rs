@@ -8,6 +8,7 @@ use std::time::Duration;
 
 /// With the size of a step, this makes 750 MB a day.
 const PAUSE: Duration = Duration::from_secs(30);
+const PUT_OFF: Duration = Duration::from_secs(5);
 const STEP_BYTES: usize = 256 << 10;
 /// What a slot counts for, however small it is.
 const LEAST_SLOT_BYTES: usize = 1 << 10;
@@ -43,6 +44,11 @@ impl Scrub {
         // A large slot is read in one step, and paid for with a longer pause.
         self.due = Some(now + PAUSE * (read_bytes / STEP_BYTES).max(1) as u32);
         health
+    }
+
+    /// Has the next step wait a little, if it is due.
+    pub fn put_off(&mut self, now: Time) {
+        self.due = self.due.map(|due| if due <= now { now + PUT_OFF } else { due });
     }
 
     pub fn deadline(&self) -> Time {

@@ -9,6 +9,7 @@ use super::log::Wal;
 use crate::change::DocId;
 use crate::time::Time;
 use driftline_rules::Rule;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The longest that a write waits for its sync to begin, if nobody is to be shown it.
@@ -18,6 +19,11 @@ const SHOWING_PACE: Duration = Duration::from_millis(100);
 /// Such a sync also lets a slow disk rest for so many times as long as it takes, since each may hold up a save.
 const SHOWING_REST: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_millis(250);
+/// A disk is swamped while its syncs take so long, until it has had none for a while.
+const SWAMPED_SYNC: Duration = Duration::from_millis(80);
+const SWAMPED_AFTERWARDS: Duration = Duration::from_secs(3);
+/// A disk that is swamped for longer is simply slow, and nothing waits for it to get better.
+const LONGEST_SWAMPING: Duration = Duration::from_secs(60);
 
 /// A point in a peer's writes. It is durable once all writes before it are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +59,9 @@ pub struct Syncs {
     /// Since when syncs have been under way, and how long that has lasted of late.
     busy_since: Option<Time>,
     usual_time: Duration,
+    /// From the first to the last of the slow syncs that have followed each other closely.
+    slow_spell: Option<RangeInclusive<Time>>,
+    is_swamped: bool,
     /// The writes that are being made only keep what another peer has sent.
     pub(crate) is_relaying: bool,
 }
@@ -74,6 +83,8 @@ impl Syncs {
             may_show_at,
             busy_since,
             usual_time,
+            slow_spell: None,
+            is_swamped: false,
             is_relaying,
         }
     }
@@ -166,7 +177,18 @@ impl Syncs {
         self.note_progress(disk).map(|()| self.time_the_disk(now))
     }
 
+    /// Whether the disk has lately become slow. Work that would hold up a turn for it should wait, if it can: a long turn
+    /// makes neighbours patient with this peer for minutes, and so slow to notice a real failure.
+    pub(crate) fn is_swamped(&self) -> bool {
+        self.is_swamped
+    }
+
     fn time_the_disk(&mut self, now: Time) {
+        self.slow_spell.take_if(|spell| now - *spell.end() > SWAMPED_AFTERWARDS);
+        if self.busy_since.is_some_and(|since| self.usual_time.max((now - since) / 4) >= SWAMPED_SYNC) {
+            self.slow_spell = Some(self.slow_spell.as_ref().map_or(now, |spell| *spell.start())..=now);
+        }
+        self.is_swamped = self.slow_spell.as_ref().is_some_and(|spell| now - *spell.start() < LONGEST_SWAMPING);
         if let Some(since) = self.busy_since.take_if(|_| self.durable == self.begun) {
             self.usual_time = (self.usual_time + (now - since).min(LONGEST_REST)) / 2;
         }

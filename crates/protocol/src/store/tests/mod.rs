@@ -1,5 +1,6 @@
 mod damage;
 mod forged;
+mod pace;
 
 use super::log::Frame;
 use super::*;

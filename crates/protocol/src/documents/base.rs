@@ -59,7 +59,7 @@ impl Documents {
 pub(super) fn compact_into_snapshot(env: &mut Env, documents: &mut Documents, doc: DocId, mut base: Document) {
     let (at, purge, old) =
         (documents.level(doc).clone(), documents.purge_level(doc).clone(), documents.parts.catalog[doc].base);
-    chapters::tell_of_compaction(env, documents, doc);
+    chapters::tell_of_compaction(env, documents, doc, Some(&base));
     let mut changed = old.changed;
     let rest = journal::split(env, doc, documents.parts.me, &at.cut, |change| {
         change.apply_to(&mut base);

@@ -9,7 +9,7 @@ use crate::change::{DocId, Index};
 use crate::chronicle::{Note, Recording, Shown};
 use crate::codec::write_change;
 use crate::env::Env;
-use driftline_text::{Id, Version};
+use driftline_text::{Document, Id, Version};
 use std::collections::BTreeMap;
 
 /// See [`Recording::level`].
@@ -32,11 +32,18 @@ pub fn tips_of_visible(documents: &Documents, doc: DocId) -> Vec<Id> {
 
 /// None if it cannot be read.
 fn recording(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Recording> {
+    recording_with(env, documents, doc, None)
+}
+
+fn recording_with(env: &mut Env, documents: &mut Documents, doc: DocId, base: Option<&Document>) -> Option<Recording> {
     let mut it = Recording { level: level_of_visible(documents, doc), ..Recording::default() };
     match documents.visible(doc) {
         Visible::Damaged => return None,
         Visible::Base => {
-            it.start = thin_base(env, documents, doc, &Version::default())?.document;
+            it.start = match base {
+                Some(base) => base.clone(),
+                None => thin_base(env, documents, doc, &Version::default())?.document,
+            };
             it.lists[0] = journal::records_beyond(&mut env.store, doc, &Version::default());
         }
         Visible::Preview(preview) => {
@@ -79,8 +86,8 @@ pub fn shown_now(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option
     Some(shown(env, documents, doc, copy, None))
 }
 
-/// Must come before a compaction.
-pub(super) fn tell_of_compaction(env: &mut Env, documents: &mut Documents, doc: DocId) {
+/// Must come before a compaction. If the caller has the whole `base`, that spares loading it again.
+pub(super) fn tell_of_compaction(env: &mut Env, documents: &mut Documents, doc: DocId, base: Option<&Document>) {
     let is_unseen = documents.catalog[doc].journal.is_empty() || documents.visible(doc).covers_the_base();
     if is_unseen || !env.chronicler.follows(documents.identity(doc)) {
         return;
@@ -88,7 +95,7 @@ pub(super) fn tell_of_compaction(env: &mut Env, documents: &mut Documents, doc: 
     let reach = documents.level(doc).index;
     if env.chronicler.set_told(doc, true) {
         env.chronicler.tell(Note::Compacted(documents.identity(doc).text(), level_of_visible(documents, doc), reach));
-    } else if let Some(copy) = recording(env, documents, doc) {
+    } else if let Some(copy) = recording_with(env, documents, doc, base) {
         let shown = Shown { reach, ..shown(env, documents, doc, copy, None) };
         env.chronicler.tell(Note::Shown(shown.into()));
     }

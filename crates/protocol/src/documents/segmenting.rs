@@ -164,7 +164,7 @@ pub(super) fn compact_into_segments(
 /// Makes segments of the journal's changes that the document's level covers, if there are any.
 fn add_segments(env: &mut Env, documents: &mut Documents, doc: DocId, root: &Document) -> Option<()> {
     let (at, old) = (documents.level(doc).clone(), documents.catalog[doc].base);
-    chapters::tell_of_compaction(env, documents, doc);
+    chapters::tell_of_compaction(env, documents, doc, None);
     let mut segments = segments_or_none_yet(env, documents, doc)?;
     let (held, mut maker) = (segments.manifest.count(), SegmentMaker::new(at.index, env.thresholds.segment_changes()));
     let rest = journal::split(env, doc, documents.parts.me, &at.cut, |change| maker.take(change));

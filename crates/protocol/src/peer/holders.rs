@@ -83,9 +83,11 @@ pub(super) fn carries_for(peer: &Peer) -> Vec<PeerId> {
         // Nor need any other disk have them but those at the author's site, which may all have gone with it.
         !is_cut || is_by_itself && !is_cut_beyond_both(ledger, &author.profile.site, me.unwrap_or(author.id))
     };
-    // Of all an author's stable edits the answer is the same, and it is no unless this peer is by itself.
+    // Of all an author's stable edits the answer is the same, and it is no unless this peer is by itself and the
+    // keepers share one site. An old fleet has millions of those streams.
+    let may_be_last_of_old = is_by_itself && keepers.iter().all(|it| it.profile.site == keepers[0].profile.site);
     let (have, stable, mut asked) = (documents.have(), &ledger.stable().cut, BTreeSet::new());
-    let old = have.spans().take_while(|_| is_by_itself);
+    let old = have.spans().take_while(|_| may_be_last_of_old);
     let old = old.filter(|&ids| {
         !asked.contains(&ids.start.stream.author()) && stable.covers(ids) && asked.insert(ids.start.stream.author())
     });

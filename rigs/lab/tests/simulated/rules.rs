@@ -7,6 +7,7 @@ use driftline_protocol::api::Reach;
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::store::Room;
 use driftline_rules::Rule;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use rayon::prelude::*;
 use std::fs;
 use std::panic::catch_unwind;
@@ -15,19 +16,31 @@ use std::time::Duration;
 
 /// The most seeds to try for a failure. The search stops at the first.
 const SEEDS: u64 = 20_000;
+const NUDGES: u64 = 200;
+
+/// Makes one step wait up to a second longer.
+fn nudge(mut history: History, seed: u64) -> History {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let wait = history.steps.iter_mut().filter_map(|step| step.wait_millis.as_mut()).choose(&mut rng);
+    wait.into_iter().for_each(|wait| *wait += rng.random_range(1..1000));
+    history
+}
 
 /// A kept history shows the need. If a change to the protocol has ended that, `make histories` searches for another.
 fn the_fuzzer_needs(rule: Rule) {
     let fails = |history: &History| !fuzz::replay(history, false).failures.is_empty();
     let shows_it = |history: &History| rule.dropped(|| fails(history)) && !fails(history);
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("histories/needs-{rule:?}.txt"));
-    if fs::read_to_string(&path).is_ok_and(|kept| shows_it(&kept.parse().unwrap())) {
+    let kept = fs::read_to_string(&path).ok().map(|kept| kept.parse::<History>().unwrap());
+    if kept.as_ref().is_some_and(shows_it) {
         return;
     }
     assert!(std::env::var_os("RENEW_HISTORIES").is_some(), "no kept history needs {rule:?}: run `make histories`");
     let caught =
         (0..SEEDS).par_bridge().filter(|&seed| rule.dropped(|| !fuzz::run_seed(seed, false).failures.is_empty()));
-    let history = caught.map(|seed| rule.dropped(|| fuzz::record(seed, false))).find_any(shows_it);
+    // Some rules are needed by one seed in hundreds, and far more often by the old steps at slightly other times.
+    let nudged = (0..NUDGES).par_bridge().filter_map(|seed| Some(nudge(kept.clone()?, seed))).find_any(shows_it);
+    let history = nudged.or_else(|| caught.map(|seed| rule.dropped(|| fuzz::record(seed, false))).find_any(shows_it));
     fs::write(path, history.unwrap_or_else(|| panic!("no seed needs {rule:?}")).to_string()).unwrap();
 }
 

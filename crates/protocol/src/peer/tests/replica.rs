@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::first::First;
 use crate::identity::PeerId;
 use crate::ledger::tests::{found, profile};
-use crate::ledger::{Checkpoint, Claim, Ledger};
+use crate::ledger::{Checkpoint, Claim, Ledger, Record};
 use crate::naming::Identity;
 use crate::peer::replica::Replica;
 use crate::recovery::ParentLocation;
@@ -398,6 +398,38 @@ fn an_edit_is_judged_by_its_first_anchor_though_its_old_copy_was_refreshed() {
     assert_eq!(shelf.claim(FRESH), None);
     assert_eq!(shelf.peek(), "ice floe");
     assert_eq!(shelf.outcomes(), [(ours, Outcome::Exact)]);
+}
+
+#[test]
+fn only_the_markers_say_whether_a_write_off_has_taken_an_edit_that_a_preview_lacks() {
+    for is_kept in [true, false] {
+        let mut shelf = Shelf::new();
+        let ours = shelf.append(" floe");
+        shelf.kill(ours);
+        assert!(shelf.claim(FRESH).is_some());
+        shelf.replica.recovery.allow(ours);
+        assert_eq!(shelf.claim(FRESH), None);
+        let mut fleets = shelf.replica.documents.fleet_copy(&mut shelf.env, LOG).unwrap();
+        shelf.ledger.record(0, shelf.ledger.all_in(&Version::from_iter([ours])));
+        shelf.read_ledger();
+        shelf.replica.hold(&mut shelf.env, shelf.ledger.newest().clone());
+        assert_eq!(shelf.outcomes(), [(ours, Outcome::Exact)]);
+
+        let (after, ids) = (shelf.ledger.newest().index, Version::from_iter([ours]));
+        shelf.ledger.record(0, Record::WriteOff { after, ids });
+        shelf.read_ledger();
+        let at = shelf.ledger.newest().clone();
+        let image = |form, copy: &Document| {
+            let (since, purged) = Default::default();
+            NetChange { since, at: at.clone(), purged, form, bytes: copy.snapshot_fast().into() }
+        };
+        shelf.install(image(Form::PreviewImage, &text_by(PeerId(0), "ice"))).unwrap();
+        assert_eq!((shelf.peek(), shelf.outcomes()), ("ice".into(), vec![(ours, Outcome::Exact)]));
+
+        fleets.delete(Id { stream: OTHER.stream(0), counter: 0 }, 3, 5).unwrap();
+        shelf.install(image(Form::Image, &if is_kept { fleets } else { text_by(PeerId(0), "ice") })).unwrap();
+        assert_eq!(shelf.outcomes(), [(ours, if is_kept { Outcome::Exact } else { Outcome::Absent })]);
+    }
 }
 
 #[test]

@@ -1,10 +1,10 @@
 # After a takeover, the cursor stood in front of the user's own last words
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `woken_tab_types_before_its_own_words`, `woken_tab_types_before_its_words_return`
-- Test: `woken_tab_types_before_its_own_words` in `rigs/cases/page.mjs`, `keys that come before the text go behind the listed typing, if the text has %s` in `web/src/sync/tab.test.ts`
+- Test: `a woken tab types behind its own words, though another tab's edit of them is on its way`, `woken_tab_types_before_its_own_words` in `rigs/cases/page.mjs`, `keys that come before the text go behind the listed typing, if the text has %s` in `web/src/sync/tab.test.ts`
 
 **How it showed.** Another tab saved a paused tab's "Day 2.". The user typed on, and got "XYZDay 2.".
 
@@ -19,4 +19,7 @@
 **Independent reading.** Both cases hold in Chromium, and reading found no way to lose a key. A second takeover before the text is back was not tried.
 
 **Since then** the cursor and early keys also go behind the typing if a colleague's words stand beside it, and the cursor does if it comes later than the text.
-Left: a key that is saved while the other tab's edit is still on its way can land in front of it. To hold keys back for that edit would leave them unsaved if it never came.
+
+**An edit that is still on its way.** A key could be saved behind it, on a text that lacked it, and so land in front. To hold keys back for that edit would leave them unsaved if it never came.
+So the woken tab reads the request from the other's draft or mark, and sends it too, before it asks for the text. The peer saves an id once. It does not if its user has taken that typing back.
+If the peer refuses the edit's base, the other tab places it anew, and only the cursor follows it.

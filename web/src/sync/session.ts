@@ -8,7 +8,8 @@ import { computed, signal } from "@preact/signals";
 import type { LiveMessage, Watched } from "../peer/types";
 import { Copy } from "./copy";
 import { areUntouched, endOfOwn, type Hunk, type Typing } from "./hunks";
-import type { Answer, Effect, Replica } from "./replica";
+import { insertedBy } from "./patches";
+import type { Answer, Effect, Replica, Sent } from "./replica";
 import type { Reason } from "./unsaved";
 
 const RECONNECT_MS = 500;
@@ -32,6 +33,8 @@ export interface Owner {
   noteSaved(): void;
   /** Looks whether another tab has written the draft. */
   heed(): Claim;
+  /** When that was last "shared": the edit to which the other tab had no answer yet. */
+  sentElsewhere?(): Sent | undefined;
   /** The replica's pending typing may have changed. Nothing is sent until this has returned. */
   keep(): void;
   setAside(typing: Typing[], reason: Reason): void;
@@ -73,8 +76,10 @@ export class Session {
   private mayLackIds = false;
   /** Shared typing that has left the editor, and may come back with the next text. */
   private listed: Hunk[] = [];
-  /** What has yet to come back of it. The other tab's edit can be later than that text. */
+  /** What has yet to come back of it. If the other tab had to place it anew, that can be later than the text. */
   private returning: string[] = [];
+  /** The other tab's edit. It is sent from here too, so that the next text has it, and new keys can go behind it. */
+  private theirs?: Sent;
 
   constructor(
     private readonly doc: string,
@@ -167,6 +172,10 @@ export class Session {
     this.reconnect(0);
     this.listed.push(...this.replica.hunks());
     this.returning = this.listed.map(({ text }) => text);
+    const theirs = this.owner.sentElsewhere?.() ?? this.theirs;
+    const typed = theirs && insertedBy(theirs.request.patches);
+    // What the user has taken back here is not sent from here.
+    this.theirs = typed && this.returning.some((text) => text.includes(typed)) ? theirs : undefined;
     this.isGuarded.value = this.listed.length > 0;
     this.show(this.replica.giveUp(true), null, "unknown");
     this.flush();
@@ -202,6 +211,7 @@ export class Session {
   private askAgain(): void {
     const sent = this.replica.unanswered;
     this.isRetry = true;
+    if (this.theirs && this.isRemembered(this.theirs.at)) this.send({ type: "edit", ...this.theirs.request });
     if (!sent || this.answer) this.watch();
     else if (this.isRemembered(sent.at)) this.send({ type: "edit", ...sent.request });
     else this.send({ type: "recall", id: sent.request.id });
@@ -259,6 +269,7 @@ export class Session {
         this.isCalledFresh.value = message.fresh && message.confirmed;
         break;
       case "error":
+        if (this.theirs && message.id === this.theirs.request.id) break;
         if (replica.idAfterDraft && message.id === replica.idAfterDraft.id) {
           // A draft of the first release names no run, so the peer's doubt need not be of its time.
           const isVague = message.code === "no-such-edit" && !replica.idAfterDraft.run;
@@ -296,6 +307,7 @@ export class Session {
     }
     this.show(replica.reset(text, answer, this.listed), null, answer === "forgotten" ? "unknown" : "no-place");
     [this.isLive, this.answer, this.listed] = [true, undefined, []];
+    this.theirs = undefined;
     this.isGuarded.value = false;
   }
 

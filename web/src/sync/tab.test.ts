@@ -357,23 +357,35 @@ test.each([
   expect(session.replica.shown.toString()).toBe(wanted);
 });
 
-test.fails(
-  "known issue: keys go behind the listed typing, though the other tab's edit is still on its way",
-  async () => {
-    const { owner, heir, session, type } = await shared();
-    heir.connect().tell("Log: ", "a:0:5");
-    owner.tab.refresh();
+test.each([false, true])(
+  "keys go behind the listed typing, though the other tab's edit is still on its way (its draft wiped out: %s)",
+  async (isUnseen) => {
+    const { owner, heir, session, type, catchUp } = await shared({ isUnseen });
+    const theirs = heir.connect();
+    theirs.tell("Log: ", "a:0:5");
+    catchUp();
     type("!");
     const socket = owner.connect();
-    socket.tell("Log: ", "a:0:5");
-    // The two were made on one text, so the peer may put either first.
-    for (const { id, patches } of socket.edits)
-      socket.say({ type: "change", id, patches, ids: "a:5:1", runs: ["a:5:1"], version: "2", author: "me" });
-    const patches = [[5 + socket.edits.length, 0, "Day 2."]];
-    socket.say({ type: "change", id: "heir", patches, ids: "a:6:6", runs: ["a:6:6"], version: "3", author: "me" });
+    // The peer saves an id once, whichever tab's request comes first.
+    expect(socket.sent.map(({ type }) => type)).toEqual(["edit", "watch"]);
+    expect(socket.edits).toEqual(theirs.edits);
+    socket.say({ type: "saved", id: socket.edits[0].id, ids: "a:5:6" });
+    socket.tell("Log: Day 2.", "a:0:11");
     expect(session.replica.shown.toString()).toBe("Log: Day 2.!");
+    expect(socket.edits[1].patches).toEqual([[11, 0, "!"]]);
   },
 );
+
+test("a refusal of the other tab's edit costs no new key", async () => {
+  const { owner, heir, type } = await shared();
+  heir.connect().tell("Log: ", "a:0:5");
+  owner.tab.refresh();
+  type("!");
+  const socket = owner.connect();
+  socket.say({ type: "error", id: socket.edits[0].id, code: "too-large", status: 413 });
+  socket.tell("Log: ", "a:0:5");
+  expect(socket.edits[1].patches).toEqual([[5, 0, "!"]]);
+});
 
 test("the cursor is told of listed typing that comes back later than the text, and in parts", async () => {
   const { owner, heir, session } = await shared();

@@ -13,7 +13,7 @@ import { freshId } from "../peer/api";
 import { Shelf, type Store } from "../storage";
 import type { Typing } from "./hunks";
 import type { Locks } from "./locks";
-import { type Draft, Replica } from "./replica";
+import { type Draft, Replica, type Sent } from "./replica";
 import { type Claim, type Owner, Session } from "./session";
 import { UnsavedList } from "./unsaved";
 
@@ -49,6 +49,8 @@ interface Mark extends Pick<Draft, "nextId" | "takeBacks"> {
   typing: Typing[];
   /** That is only the end of it. */
   isCut: boolean;
+  /** The first edit that it has made of that. */
+  sent?: Sent;
 }
 
 export class Tab {
@@ -128,17 +130,24 @@ export class Tab {
     const found = this.drafts.json(key);
     this.known.set(key, found);
     let needsMark = found !== null && !browser.locks.areSure;
+    let sentElsewhere: Sent | undefined;
     const owner: Owner = {
       openSocket: browser.openSocket,
       now: browser.now,
       noteSaved: browser.noteSaved,
-      heed: () => this.heed(key, session.name.peek(), replica),
+      heed: () => {
+        const sent = this.isOverwritten(key) ? this.drafts.get(key)?.sent : this.markOn(key)?.sent;
+        const claim = this.heed(key, session.name.peek(), replica);
+        if (claim === "shared") sentElsewhere = sent;
+        return claim;
+      },
+      sentElsewhere: () => sentElsewhere,
       keep: () => {
         this.keep(key, { doc: session.name.peek(), identity: session.identity, peerKey }, replica);
         // Once it has placed the draft it goes on with it, even if there was no room to write that anew.
         if (!needsMark || (this.known.get(key) === found && replica.idAfterDraft)) return;
         needsMark = false;
-        this.leaveMark(key, found!);
+        this.leaveMark(key, found!, replica.unanswered);
       },
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
@@ -157,10 +166,10 @@ export class Tab {
     return session;
   }
 
-  private leaveMark(key: string, draft: string): void {
+  private leaveMark(key: string, draft: string, sent?: Sent): void {
     const { nextId, takeBacks, hunks }: Draft = JSON.parse(draft);
     const put = (typing: Typing[], isCut: boolean) =>
-      this.marks.put(key, { at: this.browser.now(), nextId, takeBacks, typing, isCut });
+      this.marks.put(key, { at: this.browser.now(), nextId, takeBacks, typing, isCut, sent: isCut ? undefined : sent });
     this.rooms.remove(key);
     if (draft.length > MARK.mostUnits || !put(hunks, false)) put(hunks.slice(-1).map(endOf), true);
   }

@@ -1,10 +1,10 @@
 # Undo made "45." of a colleague's "5.5"
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent test of the page
 - Cases: a colleague corrects a number by typing alone
-- Test: `undo and redo put nothing beside %s`, and in a browser `undo and redo leave a number alone that a colleague has made longer`
+- Test: `undo and redo put nothing beside %s`, `undo leaves a lengthened word alone, also one %s`, and in a browser `undo and redo leave a number alone that a colleague has made longer`
 
 **Cause.** Only a colleague's delete counted as a change to the word.
 
@@ -19,8 +19,11 @@ undo gets past what a colleague's text read while it was marked, and past their 
 **Cost.** An undo in the moment between the merged text and its conflict is left out, and the conflict is then settled in its panel. Three browser tests [now wait for the mark](../changed-checks/undo-waits-for-the-conflict.md).
 A step that cannot go without cutting a changed word leaves the rest of that run of typing too. Each key keeps the words beside it in the history.
 
-**Left.** Undo still takes the user's part out of a word that a colleague has lengthened, if the word has over 40 characters, or is in a script without spaces. So it does under the mark of a conflict about something else,
-though in a number only if they added as many digits as the user had replaced: see `known issue: undo leaves a lengthened number alone under the mark of another conflict`.
+**Long words, and scripts without spaces.** These have no ends to compare. So each step also remembers the character on each side of it, and is left out if another letter has come to touch its own.
+A colleague who adds the very letter that already stood there is not noticed.
+
+**Under a mark.** A mark excuses a colleague's text only if it came after the user's edit, and one of its wordings has that text without the user's, or they are not known yet.
+We first demanded that the mark cover no other words. But a true rival's mark takes in all that its author had just typed.
 Letters that come in one change with a line break pass for a logger's line.
 
 **Redo.** An undo that was left out stayed in the history, so its redo made "558" of a colleague's "58". That redo is now left out too.

@@ -141,6 +141,32 @@ test("undo and redo leave a number alone that a colleague has made longer", asyn
   await peer.comesToShow(DOC, "5500 psi!");
 });
 
+test.each([
+  ["in a script without spaces", "还有", "五", "十"],
+  ["of over 40 characters", "7".repeat(50), "5", "0"],
+])("undo leaves a word alone that a colleague has made longer, also one %s", async (_, text, mine, theirs) => {
+  const peer = await peerWith(text);
+  const page = await openDoc(peer, DOC);
+  await page.keyboard.insertText(mine);
+  await peer.comesToShow(DOC, text + mine);
+  await peer.edit(DOC, [text.length + 1, 0, theirs]);
+  await comesToShow(page, text + mine + theirs);
+  await press(page, "ControlOrMeta+z");
+  await comesToSay(page, "A colleague has changed that text since");
+  expect(await shown(page)).toBe(text + mine + theirs);
+});
+
+test("undo takes back a sentence that a colleague's has run into", async () => {
+  const peer = await peerWith("Day 1. ");
+  const page = await openDoc(peer, DOC);
+  await page.keyboard.insertText("Plane lands at noon");
+  await peer.comesToShow(DOC, "Day 1. Plane lands at noon");
+  await peer.edit(DOC, [26, 0, "Boat is in the water"]);
+  await comesToShow(page, "Day 1. Plane lands at noonBoat is in the water");
+  await press(page, "ControlOrMeta+z");
+  await peer.comesToShow(DOC, "Day 1. Boat is in the water");
+});
+
 test("Find's “Select all” selects every match", async () => {
   const peer = await peerWith("ice, ice and more ice");
   const page = await openDoc(peer, DOC);

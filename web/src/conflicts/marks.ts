@@ -11,6 +11,7 @@ import { parseSpan, type Range } from "../sync/runs";
 interface Mark extends Range {
   /** From 1, in the order of the text. */
   number: number;
+  wordings: string[];
 }
 
 /** Stands for a passage of which nothing visible is left. */
@@ -37,7 +38,7 @@ export const conflictMarks = StateField.define<Mark[]>({
   update(marks, { changes, effects }) {
     for (const effect of effects) if (effect.is(setMarks)) return effect.value;
     if (changes.empty || marks.length === 0) return marks;
-    return marks.map(({ from, to, number }) => ({ from: changes.mapPos(from, -1), to: changes.mapPos(to, 1), number }));
+    return marks.map((it) => ({ ...it, from: changes.mapPos(it.from, -1), to: changes.mapPos(it.to, 1) }));
   },
   provide: (field) =>
     EditorView.decorations.compute([field], (state) => {
@@ -52,10 +53,10 @@ export const conflictMarks = StateField.define<Mark[]>({
 /** They are placed by id, since the editor may be a few changes ahead of the list, or behind it. */
 export function showMarks(view: EditorView, replica: Replica, conflicts: Conflict[]): void {
   const { length } = view.state.doc;
-  const marks = conflicts.flatMap(({ after, text }, index) => {
+  const marks = conflicts.flatMap(({ after, text, sides }, index) => {
     const from = after === null ? 0 : replica.locate([parseSpan(after)])?.to;
     if (from === undefined || from > length) return [];
-    return { from, to: Math.min(from + text.length, length), number: index + 1 };
+    return { from, to: Math.min(from + text.length, length), number: index + 1, wordings: sides.map((it) => it.text) };
   });
   if (JSON.stringify(marks) !== JSON.stringify(view.state.field(conflictMarks)))
     view.dispatch({ effects: setMarks.of(marks) });

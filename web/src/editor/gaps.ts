@@ -23,6 +23,8 @@ export interface Gap extends Range {
   isUndone: boolean;
   /** What `byOthers` last read under a conflict's mark: their own replacement of the same text, made unseen. */
   rival?: string;
+  /** The user made it under a mark, which is therefore about something else. */
+  wasMarked: boolean;
 }
 
 export interface Part extends Range {
@@ -73,15 +75,21 @@ export const gaps = StateField.define<Gap[]>({
       // So must the earlier steps at that place, though a conflict is marked there meanwhile.
       const keepsOwnText = (part: Part) => touch(part, gap) && part.after.from < part.after.to && byOthers.length > 0;
       const isCancelled = !isOwn && !isRemote && parts.some((part) => putsItBack(part) || keepsOwnText(part));
+      const mark = gap.wasMarked ? undefined : marks.find((mark) => touch(mark, { from, to }));
+      const theirs = mark && textsOf(byOthers, newDoc).join("");
+      const isDisputed =
+        mark &&
+        (gap.rival !== undefined || (theirs && showsApart(mark.wordings, theirs, newDoc.sliceString(from, to))));
       return {
         from,
         to,
+        wasMarked: gap.wasMarked,
         deleted: gap.deleted,
         // Putting the text back takes no more changes than it has characters.
         byOthers: byOthers.slice(-Math.max(WORD_LENGTH, gap.deleted.length)),
         edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
         isUndone: isOwn && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
-        rival: marks.some((mark) => touch(mark, { from, to })) ? textsOf(byOthers, newDoc).join("") : gap.rival,
+        rival: isDisputed ? theirs : gap.rival,
         isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
         isRewritten:
           gap.isRewritten || isCancelled || (!!isRemote && parts.some((part) => rewrites(part, gap, transaction))),
@@ -94,6 +102,11 @@ export const gaps = StateField.define<Gap[]>({
       return transaction.state.field(field).some(({ edits }) => edits.at(-1) === name) ? [takesBack.of(name)] : [];
     }),
 });
+
+/** Whether a conflict's `wordings` show `theirs` without the user's part of `both`. Until two are known, they may. */
+function showsApart(wordings: string[], theirs: string, both: string): boolean {
+  return wordings.length < 2 || wordings.some((it) => it.includes(theirs) && (theirs === both || !it.includes(both)));
+}
 
 const takesBack = StateEffect.define<symbol>();
 
@@ -150,6 +163,8 @@ function withDeleted(old: Gap[], parts: Part[], transaction: Transaction): Gap[]
       isFilled: false,
       isRewritten: false,
       isUndone: false,
+      wasMarked:
+        !isFromHistory(transaction) && transaction.startState.field(conflictMarks).some((it) => touch(it, part)),
     });
   }
   return all.slice(-DEPTH);

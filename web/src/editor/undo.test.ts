@@ -6,7 +6,7 @@ import { setMarks } from "../conflicts/marks";
 import { correctionOf, crossedDoubles, fromPeer, ownHistory } from "./undo";
 
 /**
- * A step is "undo", "redo", "conflict|from|to", "settled" or "WHO|from|to|insert", where "key" is the user typing on without
+ * A step is "undo", "redo", "conflict|from|to|wording/wording", "settled" or "WHO|from|to|insert", where "key" is the user typing on without
  * a pause. Returns the text, which must also be what the peer was told.
  */
 function after(doc: string, steps: string[]): string {
@@ -26,7 +26,9 @@ function after(doc: string, steps: string[]): string {
     }
     const [start, end] = [from, to].map((it) => Math.min(Number(it), state.doc.length));
     if (who === "conflict" || who === "settled") {
-      state = state.update({ effects: setMarks.of(from ? [{ from: start, to: end, number: 1 }] : []) }).state;
+      state = state.update({
+        effects: setMarks.of(from ? [{ from: start, to: end, number: 1, wordings: insert?.split("/") ?? [] }] : []),
+      }).state;
       continue;
     }
     const changes = state.changes({ from: start, to: end, insert });
@@ -152,6 +154,28 @@ test("undo and redo leave out nothing of what a lone writer did", () => {
   }
 });
 
-test.fails("known issue: undo leaves a lengthened number alone under the mark of another conflict", () => {
-  expect(after("45 psi", "conflict|0|6,me|0|2|55,bo|2|2|00,undo".split(","))).toBe("5500 psi");
+const LONG = "7".repeat(50);
+
+test.each([
+  ["under the mark of another conflict", "45 psi", "conflict|0|6,me|0|2|55,bo|2|2|00", "5500 psi"],
+  ["under an earlier mark of its own", "45 psi", "conflict|0|2,me|0|2|55,bo|2|2|00", "5500 psi"],
+  ["that a wider mark has come over", "45 psi", "me|0|2|55,bo|2|2|00,conflict|0|8|5500 psi/45 bar", "5500 psi"],
+  ["of letters under a mark", "45 psi", "conflict|0|6,me|3|6|bar,bo|6|6|rel", "45 barrel"],
+  ["of over 40 characters", `a${LONG}`, "me|51|51|b,key|52|52|c,bo|53|53|d", `a${LONG}bcd`],
+  ["that they have made that long", "45 psi", `me|3|6|bar,bo|6|6|${"l".repeat(50)}`, `45 bar${"l".repeat(50)}`],
+  ["in Chinese", "还有三桶", "me|2|3|五,bo|3|3|十", "还有五十桶"],
+  ["in Japanese, at its start", "残り三本", "me|2|3|五,bo|2|2|十", "残り十五本"],
+  ["in Thai", "มีถัง", "me|2|2|ห้า,bo|5|5|สิบ", "มีห้าสิบถัง"],
+])("undo leaves a lengthened word alone, also one %s", (_, doc, steps, text) => {
+  for (const more of ["", ",redo", ",redo,undo"])
+    expect(after(doc, `${steps},undo${more}`.split(",")), more).toBe(text);
+});
+
+test.each([
+  ["a change elsewhere in a sentence without spaces", "还有三桶燃油", "me|2|3|五,bo|6|6|了", "还有三桶燃油了"],
+  ["their words on my line, whose break stays", "", "me|0|0|Fog\n,bo|4|4|Ice\n,bo|3|3| at noon", " at noon\nIce\n"],
+  ["a sentence that they began behind mine", "", "me|0|0|Plane at noon,bo|13|13|Boat is in", "Boat is in"],
+  ["one that they began before mine", "", "me|0|0|Plane at noon,bo|0|0|In the water", "In the water"],
+])("undo still works after %s", (_, doc, steps, text) => {
+  expect(after(doc, `${steps},undo`.split(","))).toBe(text);
 });

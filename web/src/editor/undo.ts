@@ -18,7 +18,8 @@ import { signal } from "@preact/signals";
 import { conflictMarks } from "../conflicts/marks";
 import type { Range } from "../sync/runs";
 import { DEPTH, type Gap, gaps, gapsOf, isFromHistory, partsOf, textsOf, touch } from "./gaps";
-import { changedWords, wordsAlteredBy, wordsLeft } from "./words";
+import { splitsLineEnd } from "./line-ends";
+import { changedWords, endsAnothersLine, joinsTwoSentences, newSeams, wordsAlteredBy, wordsLeft } from "./words";
 
 export const ownHistory = [history({ minDepth: DEPTH }), conflictMarks, gaps, wordsLeft];
 
@@ -54,10 +55,13 @@ export function correctionOf(step: Transaction): Correction | undefined {
     const isFollowed = filled && /^\s/.test(piecesOf(filled)[0]) && !/^\s/.test(filled.deleted);
     // The history would join it to the end of the words that were written to follow it.
     const ownPlace = filled?.deleted === insert && filled.from < part.from ? filled.from : undefined;
-    const garbles = wordsAlteredBy(
-      { from: ownPlace ?? part.from, to: ownPlace ?? part.to, insert },
-      startState.doc,
-    ).some((word) => changed.has(word) && !here.some((gap) => hasRival(gap) || endsInLine(gap, word)));
+    const place = { from: ownPlace ?? part.from, to: ownPlace ?? part.to };
+    const words = wordsAlteredBy({ ...place, insert }, startState.doc).filter(
+      (word) => changed.has(word) && (insert || !joinsTwoSentences(word, place, startState.doc)),
+    );
+    const garbles = [...words, ...newSeams(step, place)].some(
+      (word) => !here.some((gap) => hasRival(gap) || endsInLine(gap, word)),
+    );
     const isOvertaken =
       garbles ||
       here.some((gap) => gap.isRewritten || hasGainedDigits(gap, startState.doc)) ||
@@ -77,6 +81,10 @@ export function correctionOf(step: Transaction): Correction | undefined {
     } else if (ownPlace !== undefined) {
       made.push({ from: ownPlace, insert }, { from, to });
       mending.push({ from: step.changes.mapPos(ownPlace), insert }, after);
+    } else if (!insert && endsAnothersLine(step, { from, to })) {
+      const end = to - (splitsLineEnd(startState.doc, to - 1) ? 2 : 1);
+      made.push({ from, to: end });
+      mending.push({ ...after, insert: startState.doc.slice(end, to) });
     } else made.push({ from, to, insert });
   }
   if (mending.length === 0) return undefined;

@@ -149,7 +149,7 @@ test("nothing that the browser sends or stores while the peer is stopped is of u
   await peer.start();
   for (const token of heard) await expect(askAt({ ...peer, token }, "GET", "/status")).rejects.toThrow();
   await page.keyboard.type("Still signed in.");
-  await peer.comesToShow("log.md", "Still signed in.");
+  await peer.comesToShow("log.md", "Still signed in.\n");
 });
 
 test.fails("known issue: a page that was loaded from an impostor learns nothing of a later sign-in", async () => {

@@ -165,7 +165,7 @@ test.each(["ada", "bo"])("undo after settling with the wording of %s adds no dig
   await comesToShow(page, settled);
   for (const key of ["ControlOrMeta+z", "ControlOrMeta+z", "ControlOrMeta+End", "!"])
     await page.locator(".cm-content").press(key);
-  await ship.comesToShow(DOC, `${settled}!`);
+  await ship.comesToShow(DOC, `${settled}!\n`);
 });
 
 test("a wording that is being typed outlasts other conflicts, a colleague's key and their settlement", async () => {

@@ -39,14 +39,14 @@ test("a line that was deleted does not come back", async () => {
   const { peer, page } = await drag([0, 10, ""], "Radio\n", ".cm-line");
   await page.locator(".cm-content").press("ControlOrMeta+End");
   await page.keyboard.type("!");
-  await peer.comesToShow(DOC, "Radio\n!");
+  await peer.comesToShow(DOC, "Radio\n!\n");
 });
 
 test("nor does text that was replaced with all around it", async () => {
   const { peer, page } = await drag([0, 15, "Off"], "Off\n", ".cm-line", 1);
   await page.locator(".cm-content").press("ControlOrMeta+End");
   await page.keyboard.type("!");
-  await peer.comesToShow(DOC, "Off\n!");
+  await peer.comesToShow(DOC, "Off\n!\n");
 });
 
 test("text from elsewhere is dropped though the end of such a drag was never announced", async () => {
@@ -64,7 +64,7 @@ test("text from elsewhere is dropped though the end of such a drag was never ann
     const place = { clientX: x + 100, clientY: y + height / 2 };
     content.dispatchEvent(new DragEvent("drop", { dataTransfer, ...place }));
   });
-  await peer.comesToShow(DOC, "Off\nCrevasse");
+  await peer.comesToShow(DOC, "Off\nCrevasse\n");
 });
 
 test("a line that is dragged out of the editor stays in the document", async () => {
@@ -72,5 +72,5 @@ test("a line that is dragged out of the editor stays in the document", async () 
   await expect.poll(() => page.locator("input[name=replace]").inputValue()).toContain("Pump");
   await page.locator(".cm-content").press("ControlOrMeta+End");
   await page.keyboard.type("!");
-  await peer.comesToShow(DOC, "Pump 3 on\nRadio\n!");
+  await peer.comesToShow(DOC, "Pump 3 on\nRadio\n!\n");
 });

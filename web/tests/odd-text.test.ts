@@ -24,7 +24,7 @@ test.each([
   const page = await openDoc(peer, DOC);
   await page.keyboard.press("F2");
   await page.keyboard.type("Calm.");
-  await expect.poll(async () => (await peer.text(DOC)).slice(-5)).toBe("Calm.");
+  await expect.poll(async () => (await peer.text(DOC)).slice(-6)).toBe("Calm.\n");
   expect(await page.locator(".cm-specialChar").count()).toBeLessThanOrEqual(1000);
 });
 

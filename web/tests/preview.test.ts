@@ -87,6 +87,24 @@ test("a box that two sites ticked while apart is still a ticked box", async () =
   await station.comesToShow(DOC, "- [ ] Fuel hose");
 });
 
+test("two people who tick one box while apart leave one tick, and no conflict", async () => {
+  const { station, ship, link } = await stationAndShip();
+  await station.create(DOC, "- [ ] Fuel\n");
+  await ship.comesToShow(DOC, "- [ ] Fuel\n");
+  link.isCut = true;
+  for (const peer of [station, ship]) {
+    await box(await visit(peer, previewLink(DOC)), "Fuel").click();
+    await peer.comesToShow(DOC, "- [x] Fuel\n");
+  }
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+  link.isCut = false;
+  for (const peer of [station, ship]) await expect.poll(async () => (await peer.status()).reach).toBe("everyone");
+  for (const peer of [station, ship]) {
+    await peer.comesToShow(DOC, "- [x] Fuel\n");
+    await expect.poll(() => peer.ask("GET", "/conflicts")).toEqual([]);
+  }
+});
+
 testInChromium("paper has the document in black, who printed it and when, and where its links lead", async () => {
   const peer = await lonePeer();
   await peer.create(DOC, "# Cargo\n\n[Tides](https://example.org/tides), or https://example.org\n\n- [x] Fuel");

@@ -97,7 +97,7 @@ test("typing is kept when its user leaves the document, and no other tab takes i
   await comesToSay(page, "Not yet saved");
   await peer.start();
   await becomesSaved(page);
-  expect(await peer.text(DOC)).toBe("Seals on the floe.");
+  expect(await peer.text(DOC)).toBe("Seals on the floe.\n");
 });
 
 test("a peer that hangs is noticed, and so is its recovery", async () => {

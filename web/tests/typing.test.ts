@@ -16,13 +16,13 @@ const DOC = "logs/ice 🧊.md";
 
 test("two people type at the same place at once, and each sentence stays whole", async () => {
   const { station, ship } = await stationAndShip();
-  await station.create(DOC, "🐧 Log\n");
-  await ship.comesToShow(DOC, "🐧 Log\n");
+  await station.create(DOC, "🐧 Log: ");
+  await ship.comesToShow(DOC, "🐧 Log: ");
   const pages = [await openDoc(station, DOC), await openDoc(ship, DOC)];
   const sentences = ["Wind NW 40 kn and rising, drift 🌬 to the east. ", "Leads open to the south; café is served. "];
   await Promise.all(pages.map((page, index) => page.keyboard.type(sentences[index], { delay: 25 })));
 
-  const orders = [sentences.join(""), sentences.toReversed().join("")].map((text) => `🐧 Log\n${text}`);
+  const orders = [sentences.join(""), sentences.toReversed().join("")].map((text) => `🐧 Log: ${text}`);
   await expect.poll(() => station.text(DOC)).toBeOneOf(orders);
   const text = await station.text(DOC);
   await ship.comesToShow(DOC, text);
@@ -34,7 +34,7 @@ test("two people type at the same place at once, and each sentence stays whole",
   await expect.poll(() => writtenBy("bo")).toBe(sentences[1]);
   await pages[1].keyboard.type("More.");
   await expect.poll(() => writtenBy("bo")).toBe(`${sentences[1]}More.`);
-  expect(await writtenBy("ada")).toBe(`🐧 Log${sentences[0]}`);
+  expect(await writtenBy("ada")).toBe(`🐧 Log: ${sentences[0]}`);
 });
 
 test("two tabs type at once, among a script's edits", async () => {
@@ -61,16 +61,16 @@ test("a ship writes offline, is told so calmly, and merges when its link is back
   link.isCut = true;
   await page.keyboard.type("Fog at noon.");
   await station.edit(DOC, [0, 0, "Dawn.\n"]);
-  await ship.comesToShow(DOC, "Morning.\nFog at noon.");
+  await ship.comesToShow(DOC, "Morning.\nFog at noon.\n");
   await comesToSay(page, "Offline");
   await comesToSay(page, "May be out of date");
   await expect.poll(() => page.locator(".save-state").textContent()).toBe("Saved on this laptop");
   expect(await page.locator("dialog").count()).toBe(0);
 
   link.isCut = false;
-  await comesToShow(page, "Dawn.\nMorning.\nFog at noon.");
+  await comesToShow(page, "Dawn.\nMorning.\nFog at noon.\n");
   await page.keyboard.type(" Clear.");
-  await station.comesToShow(DOC, "Dawn.\nMorning.\nFog at noon. Clear.");
+  await station.comesToShow(DOC, "Dawn.\nMorning.\nFog at noon. Clear.\n");
   await comesToSay(page, "Held by everyone");
   await page.getByText("May be out of date").waitFor({ state: "detached" });
 });
@@ -188,7 +188,7 @@ async function interrupted(text: string, patch: Patch, lastWord = "") {
     await compose(lastWord, { replacementStart: text.length - lastWord.length, replacementEnd: text.length });
   else await compose("こお");
   await page.locator("body[data-composing]").waitFor();
-  await peer.comesToShow(DOC, lastWord ? text : `${text}こお`);
+  await peer.comesToShow(DOC, lastWord ? text : `${text}こお${text.endsWith("\n") ? "\n" : ""}`);
   await peer.edit(DOC, patch);
   await page.locator("body[data-heard]").waitFor();
   return { peer, page, compose, finish: (text: string) => inputMethod.send("Input.insertText", { text }) };
@@ -199,9 +199,9 @@ testInChromium.each<[string, Patch, string]>([
   ["ice: ", [5, 0, "¶"], "ice: ¶氷!"],
   ["ice: ", [7, 0, "¶"], "ice: 氷!¶"],
   ["ice: ", [0, 5, "¶"], "¶氷!"],
-  ["ice:\n", [5, 0, "¶"], "ice:\n¶氷!"],
-  ["ice:\n", [4, 1, "¶"], "ice:¶氷!"],
-  ["ice:\n", [2, 0, "¶\n"], "ic¶\ne:\n氷!"],
+  ["ice:\n", [5, 0, "¶"], "ice:\n¶氷!\n"],
+  ["ice:\n", [4, 1, "¶"], "ice:¶氷!\n"],
+  ["ice:\n", [2, 0, "¶\n"], "ic¶\ne:\n氷!\n"],
 ])("a composition is replaced by its result, though a colleague has written beside it: %j, %j", async (...story) => {
   const [text, patch, merged] = story;
   const { peer, page, compose, finish } = await interrupted(text, patch);

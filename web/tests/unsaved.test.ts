@@ -65,7 +65,7 @@ test("undo after a catch-up leaves alone a sentence that shares letters with the
   );
   const page = await openDoc(ship, DOC, profile);
   await page.keyboard.insertText("Safe to land.");
-  await station.comesToShow(DOC, "Runway:\nSafe to land.");
+  await station.comesToShow(DOC, "Runway:\nSafe to land.\n");
   link.isCut = true;
   await station.command("remove", "bo");
   await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
@@ -75,12 +75,12 @@ test("undo after a catch-up leaves alone a sentence that shares letters with the
   // Once cleanup has passed the ship by, it can catch up only by taking a whole copy.
   await expect.poll(async () => (await station.status()).markers).toBe(0);
   link.isCut = false;
-  await comesToShow(page, "Runway:\nSoft snow, do not land.");
+  await comesToShow(page, "Runway:\nSoft snow, do not land.\n");
   expect(heard.find((message) => message.includes("Soft snow"))).toContain('"ids":null');
   await press(page, "Control+z", "Control+Home", "#");
   await expect.poll(() => station.text(DOC)).toContain("#");
   await becomesSaved(page);
-  expect(await ship.text(DOC)).toBe("#Runway:\nSoft snow, do not land.");
+  expect(await ship.text(DOC)).toBe("#Runway:\nSoft snow, do not land.\n");
 });
 
 test("a draft that was never sent is handed in after a weekend", async () => {
@@ -93,7 +93,7 @@ test("a draft that was never sent is handed in after a weekend", async () => {
   await profile.clock.setSystemTime(Date.now() + 2 * DAY_MS);
   await peer.start();
   await visit(peer, "#/", profile);
-  await peer.comesToShow(DOC, "# Ice log\n\n## Friday\nCalm.\nCrevasse at marker 12.");
+  await peer.comesToShow(DOC, "# Ice log\n\n## Friday\nCalm.\nCrevasse at marker 12.\n");
 });
 
 test("an unanswered edit of two days ago is asked about, and listed if something stands in its place", async () => {
@@ -199,7 +199,7 @@ test("ten thousand replacements are saved, and so are their undoing and what is 
   await page.locator(".cm-content").press("Control+z");
   await press(page, "Control+End");
   await page.keyboard.insertText("Pump 2 failed.");
-  await peer.comesToShow(DOC, `${rows}Pump 2 failed.`);
+  await peer.comesToShow(DOC, `${rows}Pump 2 failed.\n`);
 });
 
 test("a paste that is more than one message can hold stops nothing from being saved", async () => {
@@ -214,7 +214,7 @@ test("a paste that is more than one message can hold stops nothing from being sa
   await press(page, "Control+z");
   await page.keyboard.insertText("Day 2.");
   await becomesSaved(page);
-  expect((await peer.text(DOC)).slice(0, 100)).toBe("Day 1.\nDay 2.");
+  expect((await peer.text(DOC)).slice(0, 100)).toBe("Day 1.\nDay 2.\n");
 });
 
 test("what a revoked laptop refuses is listed, and its editor takes no more", async () => {
@@ -231,7 +231,7 @@ test("what a revoked laptop refuses is listed, and its editor takes no more", as
   expect(await shown(page)).toBe("Day 1.\n");
   await page.close();
   const next = await visit(ship, "#/", page.context());
-  await expect.poll(() => listed(next)).toEqual(["Last reading: 4.2"]);
+  await expect.poll(() => listed(next)).toEqual(["Last reading: 4.2\n"]);
 });
 
 testInChromium("where a browser has no locks, a crashed tab's draft is handed in", async () => {
@@ -250,7 +250,7 @@ testInChromium("where a browser has no locks, a crashed tab's draft is handed in
   await comesToSay(witness, "Not yet saved");
   await Promise.all([page.waitForEvent("crash"), page.goto("chrome://crash").catch(() => {})]);
   await peer.start();
-  await comesToShow(await openDoc(fromAfar, DOC, profile), "Day 1.\nDay 2.");
+  await comesToShow(await openDoc(fromAfar, DOC, profile), "Day 1.\nDay 2.\n");
 });
 
 test("the editor of a retired laptop takes no more", async () => {

@@ -1,22 +1,26 @@
 // Away from the peer's own machine a browser has no locks, so a tab that is busy for long is taken for dead.
 
-import type { Page, Route } from "playwright-core";
+import type { Page, Route, WebSocketRoute } from "playwright-core";
 import { expect } from "vitest";
 import { comesToSay, comesToShow, newProfile, openDoc, testInChromium } from "./support/browser";
 import { lonePeer } from "./support/fleet";
 
 const DOC = "log.md";
 
-/** The edits of `page` that have these `words` stay on their way until the test sends them on. */
-async function holdEdits(page: Page, words: string): Promise<(() => void)[]> {
-  const held: (() => void)[] = [];
+/** The sockets of `page`. Its edits that have these `words` are `held` until the test sends them on. */
+async function wireOf(page: Page, words: string) {
+  const wire = { held: [] as (() => void)[], sockets: [] as WebSocketRoute[], isCut: false };
   await page.routeWebSocket(/./, (socket) => {
+    if (wire.isCut) return socket.close();
     const peer = socket.connectToServer();
-    socket.onMessage((it) => (it.includes(words) ? held.push(() => peer.send(it)) : peer.send(it)));
+    wire.sockets.push(socket);
+    // What is on its way arrives though its sender has hung up.
+    socket.onClose(() => {});
+    socket.onMessage((it) => (it.includes(words) ? wire.held.push(() => peer.send(it)) : peer.send(it)));
   });
   await page.reload();
   await page.locator(".cm-content").press("ControlOrMeta+End");
-  return held;
+  return wire;
 }
 
 testInChromium("a woken tab types behind its own words, though another tab's edit of them is on its way", async () => {
@@ -28,9 +32,9 @@ testInChromium("a woken tab types behind its own words, though another tab's edi
     ask: peer.ask.bind(peer),
   });
   const [heir, page] = [await openDoc(hut, DOC, profile), await openDoc(hut, DOC, profile)];
-  const [words, keys] = [await holdEdits(heir, "Day 2."), await holdEdits(page, "!")];
-  await peer.kill();
-  await comesToSay(page, "This browser keeps your typing");
+  const [{ held: words }, wire] = [await wireOf(heir, "Day 2."), await wireOf(page, "!")];
+  wire.isCut = true;
+  for (const socket of wire.sockets) await socket.close();
   await page.keyboard.type("Day 2.");
   await comesToSay(heir, "Not yet saved");
 
@@ -41,15 +45,16 @@ testInChromium("a woken tab types behind its own words, though another tab's edi
     request.send();
   });
   const block = await blocking;
-  await peer.start();
   await expect.poll(() => words.length).toBeGreaterThan(0);
   await block.fulfill();
   await task;
+  await comesToShow(page, "Day 1. ");
   await page.keyboard.type("!");
-  await expect.poll(() => keys.length).toBeGreaterThan(0);
+  wire.isCut = false;
+  await expect.poll(() => wire.held.length).toBeGreaterThan(0);
   words[0]();
   await peer.comesToShow(DOC, "Day 1. Day 2.");
-  keys[0]();
+  wire.held[0]();
   await peer.comesToShow(DOC, "Day 1. Day 2.!");
   await comesToShow(page, "Day 1. Day 2.!");
 });

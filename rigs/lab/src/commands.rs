@@ -80,6 +80,10 @@ pub struct Fuzz {
     // The only seeds with imports and settlements. Off, since it takes the place of the usual faults. Run it after a change to
     // `seals`. See journal/proof-in-conflicts.md.
     crossings: bool,
+    /// Has people and programs add entries to one log, through outages. None may conflict, split or run into another.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "readers", "folders", "bad_disks", "shrink"])]
+    // Off, since it takes the place of the usual faults. Run it after a change to `seals`. See journal/log-entries.md.
+    logs: bool,
     /// Has some members only read, while they carry the edits of others.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections"])]
     // The only seeds with readers. Off, since it takes the place of the usual faults. Run it too after a change to `recovery`
@@ -166,6 +170,7 @@ impl Fuzz {
             _ if self.corrections => fuzz::run_corrections,
             _ if self.deletions => fuzz::run_deletions,
             _ if self.crossings => fuzz::run_crossings,
+            _ if self.logs => fuzz::run_logs,
             _ if self.readers => fuzz::run_readers,
             _ => fuzz::run_seed,
         };

@@ -21,7 +21,7 @@ import { HeldChanges } from "./composition";
 import { controlCharacters } from "./control-characters";
 import { dragging } from "./dragging";
 import { lineEnds } from "./line-ends";
-import { addLogEntry } from "./log-entry";
+import { addLogEntry, logEntries } from "./log-entry";
 import { markdown } from "./markdown";
 import { pasting } from "./paste";
 import { pointing } from "./pointing";
@@ -69,6 +69,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       lineEnds,
       controlCharacters,
       wholeCharacters(),
+      logEntries,
       // Its filter must come first, and they run from the last.
       dragging,
       pointing,

@@ -1,6 +1,48 @@
+// An entry is typed in front of a line break of its own. At the very end of the text it would share its place with whatever
+// a colleague adds unseen, and the two would run together or split each other.
+
 import { isolateHistory } from "@codemirror/commands";
+import { EditorState, MapMode, StateEffect, StateField, Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { utc } from "../format";
+import { splitsLineEnd } from "./line-ends";
+
+const closedAt = StateEffect.define<number>({ map: (at, changes) => changes.mapPos(at, 1) });
+
+/** Where the line break stands that closes the user's last entry. */
+const closingBreak = StateField.define<number | null>({
+  create: () => null,
+  update: (at, { effects, changes }) =>
+    effects.find((it) => it.is(closedAt))?.value ?? (at === null ? null : changes.mapPos(at, 1, MapMode.TrackAfter)),
+});
+
+const closeTheLastLine = EditorState.transactionFilter.of((transaction) => {
+  const { startState, changes, newDoc, newSelection } = transaction;
+  const end = startState.doc.length;
+  const isInput = transaction.isUserEvent("input") && !transaction.isUserEvent("input.replace");
+  const onlyAdds = newDoc.length > end && changes.mapPos(end, -1) === end && !changes.touchesRange(-1, end - 1);
+  if (!isInput || !onlyAdds || startState.doc.lineAt(end).length > 0 || newSelection.ranges.length > 1)
+    return transaction;
+  const added = newDoc.sliceString(end);
+  const isOpen = !added.endsWith("\n");
+  // Behind the break that closes the user's own entry, it could land under a colleague's new heading. A draft cannot be moved.
+  if (startState.field(closingBreak) === end - 1 && !transaction.isUserEvent("input.type.compose")) {
+    const from = end - (splitsLineEnd(startState.doc, end - 1) ? 2 : 1);
+    const insert = `\n${added.replace(/\r?\n$/, "")}`;
+    return {
+      changes: { from, insert },
+      selection: { anchor: isOpen ? from + insert.length : end + insert.length },
+      userEvent: transaction.annotation(Transaction.userEvent),
+      scrollIntoView: true,
+    };
+  }
+  if (!isOpen) return transaction;
+  const closing = { changes: { from: newDoc.length, insert: "\n" }, effects: closedAt.of(newDoc.length) };
+  return [transaction, { ...closing, selection: newSelection, sequential: true }];
+});
+
+/** What is begun on the empty last line gets its closing line break with the first key. */
+export const logEntries = [closingBreak, closeTheLastLine];
 
 /** Starts an entry at the end of the document, headed with the time and the writer's name. */
 export function addLogEntry(view: EditorView, name: string): void {
@@ -17,8 +59,8 @@ export function addLogEntry(view: EditorView, name: string): void {
   const gap = doc.length === 0 ? "" : ending.endsWith("\n") && !isEntryEmpty ? "\n" : "\n\n";
   const insert = gap + heading;
   view.dispatch({
-    // The entry is typed in front of its own line break, so one that a colleague adds unseen cannot come into it.
-    changes: { from: doc.length, insert: doc.length === 0 || ending.endsWith("\n") ? `${insert}\n` : insert },
+    changes: { from: doc.length, insert: `${insert}\n` },
+    effects: closedAt.of(doc.length + insert.length),
     selection: { anchor: doc.length + insert.length },
     annotations: isolateHistory.of("full"),
     scrollIntoView: true,

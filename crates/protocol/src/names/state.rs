@@ -8,6 +8,7 @@ use crate::change::{DocId, is_valid_name};
 use crate::documents::{Catalog, Documents, look_at};
 use crate::env::Env;
 use crate::hidden;
+use crate::identity::PeerId;
 use crate::ledger::{Closings, Ledger};
 use crate::naming::{
     Identity, NAMES, has_the_names, identity_of, is_hidden, label_of, parts_of, pinned, sealed_by, unpinned,
@@ -210,6 +211,12 @@ impl Names {
         let identity = self.closings.current(sealed_by(identity).unwrap_or(identity));
         let label = is_hidden(identity).then(|| label_of(identity)).flatten();
         label.unwrap_or_else(|| self.place(identity).map_or(parts_of(identity).0, |place| &place.name))
+    }
+
+    /// Who has given a document its name, unless it was made under that.
+    pub fn renamer(&self, identity: &str) -> Option<PeerId> {
+        let place = self.place(identity).filter(|place| *place.wanted != *parts_of(identity).0)?;
+        place.entries.first().map(|(id, _)| PeerId::author_of(id.stream))
     }
 
     /// For a client to hold on to.

@@ -58,9 +58,8 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && is_crew(peer));
         let notes = editor.documents.catalog.find(names.closings().current(FORKS));
         seals.reviews.note_retyped(editor.documents, notes, editor.env.now);
-        seals.reviews.advance(&mut editor, &mut seals.author, is_crew, |doc| {
-            matches!(contact(doc), Contact::Fresh | Contact::Certain)
-        });
+        let is_fresh = |doc| matches!(contact(doc), Contact::Fresh | Contact::Certain);
+        seals.reviews.advance(&mut editor, &mut seals.author, is_crew, is_fresh, |identity| names.renamer(identity));
     }
     reports.listen(env, documents);
 }

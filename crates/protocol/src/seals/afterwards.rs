@@ -2,6 +2,7 @@
 //!
 //! That is right only while no rival has come, since the seals describe the text as it now is.
 
+use super::entries;
 use super::passage::Origins;
 use super::published::look_at;
 use super::seal::{Demand, Seal};
@@ -31,8 +32,7 @@ fn seals_of(text: Text, changes: &[Change]) -> Vec<Seal> {
     let seen = changes.iter().map(|change| change.basis).min().expect("there are some");
     let last = changes.iter().map(Change::span).max().map(|ids| ids.start.plus(ids.len - 1)).expect("there are some");
     let origins = Origins { typed: Version::from_iter(changes.iter().map(Change::span)), ..Origins::default() };
-    let (mut parts, mut is_first_text) =
-        (Vec::new(), text.ids(0..text.len()).iter().all(|&it| origins.typed.covers(it)));
+    let mut parts = Vec::new();
     for edit in changes.iter().flat_map(|change| &change.edits) {
         match edit {
             Edit::Insert { .. } => parts.extend(text.stretches(edit.span()).into_iter().map(|range| Part {
@@ -42,15 +42,17 @@ fn seals_of(text: Text, changes: &[Change]) -> Vec<Seal> {
             // No checkpoint has the delete, so its markers are still there.
             Edit::Delete { targets, .. } => targets.iter().for_each(|&ids| {
                 let only_adds = origins.typed.covers(ids);
-                is_first_text &= only_adds;
                 parts.extend(
                     text.document.position_of(ids.start).map(|at| Part { range: text.words_around(at..at), only_adds }),
                 );
             }),
         }
     }
-    let occasion = if is_first_text { Occasion::FirstText } else { Occasion::Edit };
-    let mut seals = sealing::seals_over(text, parts, &origins, occasion, last, seen);
+    let mut seals = sealing::seals_over(text, parts, &origins, Occasion::Edit, last, seen);
     seals.retain(|seal| seal.demand != Demand::Appended || !seal.passage.ends_its_line());
+    // Its author may type on without having seen the seal, and nobody else can come into an entry.
+    let is_in_an_entry =
+        |seal: &Seal| seal.place(text).is_some_and(|it| entries::ends_an_own_entry(text, seal.author(), it.end));
+    seals.retain(|seal| !seal.demand.only_adds() || !is_in_an_entry(seal));
     seals
 }

@@ -11,7 +11,7 @@ use super::seal::{Demand, Seal};
 use super::sealing::{Sealed, Sealing, Word, needs_distant_seals, sketch_of_edit};
 use super::sketch::Sketch;
 use super::text::Text;
-use super::{copies, disputes, dormant};
+use super::{copies, disputes, dormant, entering};
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, Patches, shows};
@@ -48,6 +48,8 @@ const SAME_TURN: Duration = Duration::from_millis(100);
 pub enum Intent<'a> {
     /// Nothing.
     Plain,
+    /// It is appended, so its lines belong wherever the end is.
+    Entry,
     /// Its author worked on an older text, and meant these passages to read so.
     Late(&'a [Passage]),
     /// It settles a conflict, whose wording will stand here. Another reader may be doing the same, so its seal is published at once.
@@ -194,6 +196,11 @@ impl Author {
         }
         let read = reading(&mut self.published, env, documents, doc);
         let changed = Changed::by(&patches.splices);
+        // Two who tick one box mean one tick, as two who restore one text mean one copy.
+        let is_tick = matches!(intent, Intent::Plain)
+            && changed.replaces_one()
+            && look_at(env, documents, doc, |text| copies::ticks_a_box(text, &changed, &patches.splices))?;
+        let intent = if is_tick { Intent::Restoring } else { intent };
         let sketch = match read.seals.len() > FEW_PUBLISHED {
             true => look_at(env, documents, doc, |text| sketch_of_edit(text, &changed))?,
             false => Sketch::ALL,
@@ -213,7 +220,7 @@ impl Author {
         let before = |text: Text| Sealing::before(text, changed, &own, &published);
         let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
         let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now);
-        let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain) {
+        let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
             env.now + TYPING_PAUSE
         } else {
             env.now
@@ -249,6 +256,8 @@ impl Author {
             new.extend(checked.into_iter().filter_map(Result::err));
             woken.retain(|old| dormant::wake(text, old, ids).map(|dispute| new.push(dispute)).is_some());
             let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
+            let earlier = continued.iter().map(|own| &own.seal).chain(removed.iter().map(|&at| published[at]));
+            entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids));
             // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let disputed = add_pending(pending, new, &continued, intent, is_late, [now, due]);
@@ -451,7 +460,7 @@ fn is_in_a_cut(documents: &Documents, ids: Span) -> bool {
 /// The last edits of others that `doc` shows, for a seal that is published though this peer may be in contact. No checkpoint need
 /// have them yet, and their authors would take it for a rival.
 fn last_seen(documents: &Documents, doc: DocId, intent: Intent, published: &[&Seal]) -> Vec<Id> {
-    if matches!(intent, Intent::Plain) {
+    if matches!(intent, Intent::Plain | Intent::Entry) {
         return Vec::new();
     }
     let is_cut = |tip: &Id| documents.shown(doc).cut.contains(*tip);

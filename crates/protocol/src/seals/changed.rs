@@ -42,6 +42,11 @@ impl Changed {
         self.0.iter().all(|it| it.old.is_empty() && it.new.len() <= 1)
     }
 
+    /// Whether it puts one character in the place of one, and does nothing else.
+    pub fn replaces_one(&self) -> bool {
+        matches!(&self.0[..], [it] if it.old.len() == 1 && it.new.len() == 1)
+    }
+
     /// From `margin` before the first to as much after the last, in the old text and in the new.
     pub fn surroundings(&self, margin: usize) -> Stretch {
         let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Stretch { old: 0..0, new: 0..0 } };

@@ -4,6 +4,7 @@
 //! restore typed in one place, by the word of its own seal. Neither author had the other's. They stand side by side, untouched,
 //! and read the same. The one with the lower ids stays, so peers that see them in different orders still leave one.
 
+use super::changed::Changed;
 use super::passage::Origin;
 use super::seal::{Demand, Seal};
 use super::text::{Text, hull};
@@ -59,6 +60,14 @@ pub fn chosen(text: Text, pairs: &[[Vec<Span>; 2]]) -> Vec<Splice> {
     places.dedup();
     let retype = |at: Range<usize>| Splice { position: at.start, deleted: at.len(), inserted: text.slice(at).into() };
     places.into_iter().map(retype).collect()
+}
+
+/// Whether the one character that an edit replaces ticks the box of a list item, or clears it.
+pub fn ticks_a_box(text: Text, changed: &Changed, splices: &[Splice]) -> bool {
+    let at = changed.0[0].old.start;
+    let was = text.slice(at.saturating_sub(2)..at + 2);
+    let typed = String::from_iter(splices.iter().map(|it| it.inserted.as_str()));
+    matches!((&*was, &*typed), (" [ ]", "x" | "X") | (" [x]" | " [X]", " "))
 }
 
 /// Those that nobody has touched.

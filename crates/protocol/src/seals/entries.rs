@@ -1,12 +1,63 @@
-//! Added lines mean what they do by the line or the heading above them. These are the ways in which a merge changes that.
+//! What added lines mean where they stand.
+//!
+//! An *entry* of a log stands by itself, so it may be like its neighbours, and land under any heading. Whole lines are one if they
+//! were appended, typed at the end of the text, or headed with a time of day. Any others mean what they do by the line or the
+//! heading above them, and a merge can change that.
 
-use super::passage::{Passage, Run};
-use super::text::{Text, hull};
+use super::passage::{Passage, Run, stand_in_a_row};
+use super::text::{LINE_REACH, Text, hull};
+use crate::identity::PeerId;
+use driftline_text::Id;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// How far others' lines are read, on each side of a passage.
 const REACH: usize = 20_000;
+
+/// How far above a line its heading is looked for.
+pub const LONGEST_ENTRY: usize = 4000;
+
+/// Whether a `passage` by this `author` is part of an entry.
+pub fn has_part_of_one(text: Text, passage: &Passage, author: PeerId) -> bool {
+    passage.remains(text).is_some_and(|it| is_under_a_time(text, it.end) || ends_an_own_entry(text, author, it.end))
+}
+
+/// Whether an `author` has typed up to this `end` in front of a line break that came with the first key of a line.
+pub fn ends_an_own_entry(text: Text, author: PeerId, end: usize) -> bool {
+    let closes = |at: usize| {
+        let id = text.ids(at..at + 1).pop().filter(|_| text.is_line_start(at + 1))?.start;
+        let first_key = text.position(Id { counter: id.counter.checked_sub(1)?, ..id })?;
+        let begins_a_line = text.is_line_start(first_key) || text.is_line_start(first_key + 1);
+        Some(PeerId::author_of(id.stream) == author && first_key + 1 < at && begins_a_line)
+    };
+    (end.saturating_sub(1)..=end).any(|at| closes(at) == Some(true))
+}
+
+/// The words of a `passage`, if they begin its `author`'s entry, and nothing has happened but that whole lines have come above them.
+pub fn below_others(text: Text, passage: &Passage, author: PeerId) -> Option<Range<usize>> {
+    let (first, words) = (passage.runs.first()?, passage.remains(text)?);
+    let closing = || text.position(first.ids.start.plus(1)).filter(|&at| words.end <= at);
+    let is_headed = || {
+        let start = text.slice(words.start..words.end.min(words.start + LINE_REACH));
+        first.is_added() && start.trim_start().lines().next().is_some_and(is_timed_heading)
+    };
+    (text.is_line_start(passage.start(text)?)
+        && text.is_line_start(words.start)
+        && (closing().is_some_and(|at| ends_an_own_entry(text, author, at)) || is_headed())
+        && stand_in_a_row(text, passage.runs.iter().chain(&passage.right), None))
+    .then_some(words)
+}
+
+pub fn is_under_a_time(text: Text, position: usize) -> bool {
+    let above = text.slice(position.saturating_sub(LONGEST_ENTRY)..position);
+    above.lines().rfind(|line| is_heading(line)).is_some_and(is_timed_heading)
+}
+
+/// Such as "## 2027-01-09 14:05 UTC, ada".
+pub fn is_timed_heading(line: &str) -> bool {
+    let is_a_time = |it: &[u8]| matches!(it, [b'0'..=b'2', b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9']);
+    is_heading(line) && line.as_bytes().windows(5).any(is_a_time)
+}
 
 /// A correction leaves a line the same item, as long as two of its three words stay.
 pub fn is_among(line: &str, lines: &str) -> bool {
@@ -37,6 +88,8 @@ pub fn without_subject(text: Text, above: &[Run], passage: &Passage, lines: &Ran
 
 /// The `lines` of a passage and others' beside them, if one author's lines have come to stand under the other's new heading.
 pub fn mixed(text: Text, passage: &Passage, lines: &Range<usize>) -> Option<Range<usize>> {
+    // Nothing stood above a first text, under which others' lines could have been meant.
+    passage.left.as_ref().or(passage.right.as_ref())?;
     let start = passage.start(text).unwrap_or(lines.start).clamp(lines.start.saturating_sub(REACH), lines.start);
     let end = if passage.right.is_none() { text.len() } else { passage.end(text).unwrap_or(lines.end) };
     // From one edge to the next, the text is in turn others' and its own.
@@ -58,6 +111,6 @@ pub fn mixed(text: Text, passage: &Passage, lines: &Range<usize>) -> Option<Rang
     hull([pairs, lines.clone()])
 }
 
-fn is_heading(line: &str) -> bool {
+pub fn is_heading(line: &str) -> bool {
     line.starts_with('#') && line.trim_start_matches('#').starts_with(' ')
 }

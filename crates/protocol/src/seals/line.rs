@@ -134,6 +134,7 @@ pub fn write(seal: &Seal) -> String {
         names_the_seen,
         has_sequel,
         has_cut_its_last_line,
+        is_entry,
     } = seal.bounds;
     let flags = [
         seal.was_unique,
@@ -144,6 +145,7 @@ pub fn write(seal: &Seal) -> String {
         names_the_seen,
         has_sequel,
         has_cut_its_last_line,
+        is_entry,
     ];
     let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
     out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
@@ -192,6 +194,7 @@ pub fn read(line: &str) -> Option<Seal> {
         names_the_seen,
         has_sequel,
         has_cut_its_last_line,
+        is_entry,
     ] = std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
@@ -208,6 +211,7 @@ pub fn read(line: &str) -> Option<Seal> {
             names_the_seen,
             has_sequel,
             has_cut_its_last_line,
+            is_entry,
         },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })

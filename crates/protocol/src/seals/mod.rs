@@ -18,6 +18,7 @@ mod copies;
 mod crossing;
 mod disputes;
 mod dormant;
+mod entering;
 mod entries;
 mod kept;
 mod latest;

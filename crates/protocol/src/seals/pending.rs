@@ -10,10 +10,10 @@
 //! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
 use super::crossing::{Crossing, Trace};
-use super::line;
 use super::passage::{Origins, stand_in_a_row};
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
 use super::text::{Text, touch};
+use super::{entering, line};
 use crate::api::Revision;
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
@@ -128,9 +128,12 @@ impl Own {
         self.is_in_doubt =
             Some(self.is_in_doubt.unwrap_or(contact == Contact::Behind) || contact == Contact::Interrupted);
         self.may_have_left |= self.is_live();
-        // Others may have seen it and gone on with it, which could not be told from a first text of their own.
-        if self.is_live() && self.seal.demand == Demand::FirstText {
+        // Whoever goes on with a first text must have its seal, or that could not be told from a first text of their own. So the
+        // seal leaves with the text or never.
+        if self.seal.demand == Demand::FirstText && self.is_live() {
             self.change_to(Seal { demand: Demand::Appended, ..self.seal.clone() });
+        } else if self.seal.demand == Demand::FirstText {
+            (self.due, self.is_late) = (now, true);
         }
     }
 
@@ -281,6 +284,7 @@ impl Pending {
         let seals = lines
             .iter()
             .filter_map(|it| line::read(it))
+            .map(entering::after_its_text)
             .map(|seal| Own { lacks_context: true, ..Own::new(seal, now, now, true) });
         Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() }
     }

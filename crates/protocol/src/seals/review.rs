@@ -16,13 +16,14 @@ use super::reader::sealed_docs;
 use super::retyping::Gone;
 use super::seal::{Demand, Seal};
 use super::text::Text;
-use super::{answers, conflicts, copies, dormant, line, put_back};
+use super::{answers, conflicts, copies, dormant, entering, line, put_back};
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, shows};
 use crate::env::Env;
 use crate::first::First;
 use crate::identity::PeerId;
+use crate::naming::Identity;
 use crate::time::Time;
 use driftline_text::Id;
 use rand::Rng;
@@ -132,6 +133,7 @@ impl Reviews {
         author: &mut Author,
         is_crew: impl Fn(PeerId) -> bool,
         is_fresh: impl Fn(DocId) -> bool,
+        renamer: impl Fn(&Identity) -> Option<PeerId>,
     ) {
         let now = editor.env.now;
         if self.next > now {
@@ -146,7 +148,8 @@ impl Reviews {
             let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));
             published.refresh(editor.env, editor.documents, doc);
             let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
-            let due = review.run(editor, author, doc, &published, [is_fresh(doc), is_busy], is_crew);
+            let is_renamed = renamer(editor.documents.identity(doc)).is_some_and(|it| !is_crew(it));
+            let due = review.run(editor, author, doc, &published, [is_fresh(doc), is_busy, is_renamed], is_crew);
             let judged = published.seals.len() + std::mem::take(&mut review.wordings);
             let rests_until = now + published::rest_after(editor.documents, doc, judged);
             self.rests_until.retain(|_, until| *until > now);
@@ -185,7 +188,7 @@ impl Review {
         author: &mut Author,
         doc: DocId,
         published: &Published,
-        [is_fresh, is_busy]: [bool; 2],
+        [is_fresh, is_busy, is_renamed]: [bool; 3],
         is_crew: impl Fn(PeerId) -> bool,
     ) -> Time {
         self.has_served = false;
@@ -202,6 +205,7 @@ impl Review {
         let is_needed =
             |seal: &Seal| seal.demand == Demand::Settled && !documents.progress.purged().cut.covers(edit_of(seal));
         let records = BTreeSet::from_iter(own.iter().filter(|(_, seal)| is_needed(seal)).map(|(line, _)| *line));
+        let had_returned = !self.cut.is_empty();
         self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
         let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, First(seal.edit.into()));
         let awaits_an_edit = published.seals.iter().any(is_awaited);
@@ -234,7 +238,11 @@ impl Review {
             let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || is_at_odds;
             let wordings = wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?)));
             let wordings = Vec::from_iter(wordings.chain(author.pending_wordings(doc)));
-            let response = answers::respond(text, &seals, &clashes, &wordings, &is_crew);
+            let mut response = answers::respond(text, &seals, &clashes, &wordings, &is_crew);
+            if is_renamed && !had_returned && seals.iter().all(|it| it.demand != Demand::FirstText) {
+                let own = seals.iter().filter(|it| is_own(it));
+                response.new.extend(own.filter_map(|it| entering::as_a_first_text(text, it, &is_crew)));
+            }
             // A rival whose edit has come with a new checkpoint may have no seal, and must find this one.
             let may_be_wanted = |own: &Seal| own.seen < newest && Gone::of(text, own).is_some() || may_be_undone(own);
             let gone = BTreeSet::from_iter(

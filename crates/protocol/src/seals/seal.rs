@@ -78,6 +78,8 @@ pub struct Bounds {
     pub has_sequel: bool,
     /// Its passage has several lines, and its author deleted from the last of them.
     pub has_cut_its_last_line: bool,
+    /// Its lines are an entry of a log, which may stand beside any other: see [`entries`].
+    pub is_entry: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -277,7 +279,8 @@ impl Seal {
         let (words, reach) = (all.trim(), added.len() + SHORTEST_PARAGRAPH);
         let is_paragraph = words.len() >= SHORTEST_PARAGRAPH && all.lines().any(str::is_empty);
         let is_entry = self.demand == Demand::Appended || self.passage.right.is_none() && !self.bounds.has_cut_the_end;
-        if !words.contains(char::is_alphanumeric) || is_entry && !is_paragraph {
+        let is_routine = self.bounds.is_entry && !entries::is_timed_heading(words.lines().next().unwrap_or_default());
+        if !words.contains(char::is_alphanumeric) || is_entry && !is_paragraph || is_routine {
             return None;
         }
         let (before, after) =
@@ -293,8 +296,14 @@ impl Seal {
             (words.contains('\n') && left + right >= added.len())
                 .then(|| added.start - left..added.end + added.len() - left)
         };
-        let section = || is_entry.then(|| sections::beside(text, &self.passage, &added))?;
-        earlier.or(later.map(|rest| added.start..added.end + len(&after, rest))).or_else(shifted).or_else(section)
+        let section = || (is_entry && !self.bounds.is_entry).then(|| sections::beside(text, &self.passage, &added))?;
+        let both = earlier.or(later.map(|rest| added.start..added.end + len(&after, rest)));
+        let goes_on_with_an_entry = || {
+            self.demand == Demand::Inserted
+                && words.contains('\n')
+                && entries::has_part_of_one(text, &self.passage, self.author())
+        };
+        both.or_else(shifted).or_else(section).filter(|_| !goes_on_with_an_entry())
     }
 
     /// Nothing is left of the passage or its neighbours. That is no harm if a rival has deleted whole words around it,
@@ -324,6 +333,10 @@ impl Seal {
             place.end = text.line_around(place.clone()).end;
         } else if stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)) {
             return Some(Verdict::Intact(place));
+        } else if self.demand != Demand::Settled
+            && let Some(words) = entries::below_others(text, passage, self.author())
+        {
+            return Some(Verdict::Intact(words));
         }
         let mut extent = text.words_around(place.clone());
         // A line that was appended in one piece is no part of it.
@@ -357,7 +370,14 @@ impl Seal {
         let has_others = |range| text.authors(range).iter().any(|&author| author != self.author());
         let has_rival =
             self.demand == Demand::FirstText && (has_others(0..lines.start) || has_others(lines.end..text.len()));
-        let is_run_into = !text.is_whole_lines(lines.clone()) && !has_lost_a_pasted_end(text, passage);
+        // An entry may begin with the break that closes its author's last, which splits no line.
+        let follows_an_entry = || {
+            text.is_line_start(lines.end)
+                && text.is_line_end(lines.start)
+                && entries::ends_an_own_entry(text, self.author(), lines.start)
+        };
+        let is_run_into =
+            !text.is_whole_lines(lines.clone()) && !follows_an_entry() && !has_lost_a_pasted_end(text, passage);
         if is_adrift || has_rival || is_run_into || !stand_as_lines(text, &passage.runs) {
             let wide = text.line_around(lines.clone());
             let start = if text.is_line_end(lines.start) { lines.start } else { wide.start };
@@ -374,7 +394,7 @@ impl Seal {
         if let Some(extent) = self
             .without_subject(text, &lines)
             .or_else(|| self.parted_from_sequel(text, &lines))
-            .or_else(|| entries::mixed(text, passage, &lines))
+            .or_else(|| (!self.bounds.is_entry).then(|| entries::mixed(text, passage, &lines))?)
         {
             let [start, end] = [extent.start, extent.end].map(|at| {
                 if text.is_line_start(at) || text.is_line_end(at) { at..at } else { text.line_around(at..at) }

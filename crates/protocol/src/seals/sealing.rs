@@ -9,7 +9,7 @@ use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
 use super::text::{IdSet, Text, hull, touch};
-use super::{asides, conflicts, moves};
+use super::{asides, conflicts, entering, moves};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
@@ -440,7 +440,10 @@ pub fn seals_over(
             Some(_) => Demand::Lines,
         };
         let range = lines.unwrap_or_else(|| text.to_word_ends(part.range));
-        let seal = Seal::new(text, range.clone(), origins, demand, edit, seen);
+        let mut seal = Seal::new(text, range.clone(), origins, demand, edit, seen);
+        if entering::is_one(text, &seal, &range) {
+            entering::enter(&mut seal);
+        }
         match halves(text, &seal, range) {
             Some([first, second]) => {
                 parts.extend([second, first].map(|range| Part { range, only_adds: seal.demand.only_adds() }))

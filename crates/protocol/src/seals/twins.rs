@@ -1,6 +1,7 @@
 //! Lines that two authors have both added, in different places. Neither's seal breaks, and the text says it all twice.
 
 use super::disputes::dispute;
+use super::entering;
 use super::kept::UNCUT;
 use super::seal::{Demand, Seal};
 use super::sections::{bytes, standing_twice, telling_lines};
@@ -36,6 +37,8 @@ impl<'a> AddedLines<'a> {
             tried.insert(theirs.key())
                 && [ours, theirs].iter().any(|it| it.demand != Demand::Appended)
                 && is_rival(theirs)
+                && added(text, ours).zip(added(text, theirs)).is_some_and(|(a, b)| a.end <= b.start || b.end <= a.start)
+                && ![ours, theirs].iter().all(|it| entering::is_within_one(text, it))
                 && are_twins(text, &lines, &lines_of(text, theirs), gap(text, [ours, theirs]))
         })?;
         // Both authors may find it, and must choose the same copy.

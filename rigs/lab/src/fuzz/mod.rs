@@ -5,6 +5,7 @@ mod corrections;
 mod crossings;
 pub mod deletions;
 mod history;
+mod logs;
 mod places;
 mod readers;
 mod removal_races;
@@ -106,6 +107,11 @@ pub fn run_deletions(seed: u64, _trace: bool) -> Tally {
 /// Like [`run_seed`], for two changes of any kind that cross, and their settlement.
 pub fn run_crossings(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || crossings::run(seed, trace))
+}
+
+/// Like [`run_seed`], for entries that are added to one log.
+pub fn run_logs(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || logs::run(seed, trace))
 }
 
 /// Like [`run_seed`], for fleets in which some members can only read.

@@ -2,6 +2,7 @@
 
 mod crossings;
 mod erasures;
+mod logs;
 mod marks;
 mod neighbours;
 mod sides;
@@ -25,6 +26,12 @@ fn fleet(text: &str) -> Fleet {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 3, 3], text);
     fleet.seat(SHORE, &[0, 1, 2]);
     fleet
+}
+
+/// By a patch, which unlike an append does not say that it is an entry.
+fn put_at_the_end(fleet: &mut Fleet, peer: usize, text: &str) {
+    let end = fleet.text(peer).len();
+    fleet.splice(peer, end..end, text);
 }
 
 /// Each conflict's text, and then its sides in order.

@@ -196,8 +196,8 @@ fn a_line_that_lands_under_anothers_new_heading_is_a_conflict() {
     {
         let mut fleet = apart("Log\n\n## Ana\n\nIce is safe.\n", |fleet| {
             fleet.splice(ahead, 0..0, "The day's ");
-            fleet.append(adder, "Not to the east.\n");
-            fleet.append(other, "\n## Bo\n\nAnchorage is clear.\n");
+            put_at_the_end(fleet, adder, "Not to the east.\n");
+            put_at_the_end(fleet, other, "\n## Bo\n\nAnchorage is clear.\n");
         });
         let is_taken_in = usize::from(fleet.text(READER).ends_with("east.\n"));
         assert_eq!(shown(&mut fleet, READER).len(), is_taken_in);

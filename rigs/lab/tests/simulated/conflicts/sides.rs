@@ -162,8 +162,8 @@ fn a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_for
     const BODY: &str = "\n\nThe generator runs normally.\nThe fuel line has been checked for leaks.\n";
     for (headings, conflicts) in [(["# Daily checks"; 2], 1), (["# Monday, Ana", "# Monday, Bo"], 0)] {
         let mut fleet = apart("Log\n", |fleet| {
-            fleet.append(SHIP, &format!("{}{BODY}No ice.\n", headings[0]));
-            fleet.append(SHORE, &format!("{}{BODY}Some fog.\n", headings[1]));
+            put_at_the_end(fleet, SHIP, &format!("{}{BODY}No ice.\n", headings[0]));
+            put_at_the_end(fleet, SHORE, &format!("{}{BODY}Some fog.\n", headings[1]));
         });
         assert_eq!(shown(&mut fleet, READER).len(), conflicts);
     }

@@ -1,0 +1,80 @@
+//! Entries that are added to a log never conflict.
+
+use super::*;
+
+#[test]
+fn the_first_seeds_of_logs_pass() {
+    let tally = fuzz::run(0..60, fuzz::run_logs, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty() && tally.counts["logs: entries that an outage interrupts"].0 > 5, "{tally}");
+}
+
+fn make(fleet: &mut Fleet, peer: usize, text: &str) {
+    fleet.create(peer, "day");
+    let now = fleet.read(peer, "day").unwrap();
+    assert!(fleet.edit(peer, &now, vec![driftline_text::Splice { position: 0, deleted: 0, inserted: text.into() }]));
+}
+
+fn append_once_it_has_come(fleet: &mut Fleet, peer: usize) {
+    assert!(fleet.run_until(|fleet| fleet.read(peer, "day").is_some_and(|it| !it.text.is_empty())));
+    let now = fleet.read(peer, "day").unwrap();
+    assert!(fleet.append_to(peer, &now, "Third line.\n"));
+}
+
+#[test]
+fn a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage() {
+    for seconds in [1, 5, 10, 20, 60, 100] {
+        let mut fleet = fleet("Day 1.\n");
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.run_for(seconds * SECOND);
+        make(&mut fleet, SHIP, "Title\nFirst line.\nSecond line.\n");
+        fleet.run_for(2 * SECOND);
+        fleet.heal();
+        append_once_it_has_come(&mut fleet, SHORE);
+        fleet.settle();
+        assert_eq!(shown(&mut fleet, READER), [[""; 0]; 0], "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_colleague_may_go_on_with_a_document_whose_maker_has_stopped() {
+    let mut fleet = fleet("Day 1.\n");
+    make(&mut fleet, SHIP, "Title\nFirst line.\nSecond line.\n");
+    fleet.run_for(3 * SECOND);
+    fleet.crash(SHIP, Crash::PowerLoss);
+    append_once_it_has_come(&mut fleet, SHORE);
+    fleet.start(SHIP);
+    fleet.settle();
+    assert_eq!(shown(&mut fleet, READER), [[""; 0]; 0]);
+}
+
+#[test]
+fn first_entries_are_a_conflict_only_in_a_document_that_has_been_renamed_meanwhile() {
+    for is_renamed in [false, true] {
+        let mut fleet = fleet("Day 1.\n");
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.run_for(HOUR);
+        for (peer, entry) in [(SHORE, "Prime the pump.\n"), (SHIP, "Soup on Friday.\n")] {
+            fleet.create(peer, "draft");
+            let now = fleet.read(peer, "draft").unwrap();
+            assert!(fleet.append_to(peer, &now, entry));
+        }
+        if is_renamed {
+            crate::names::rename(&mut fleet, SHORE, "draft", "manual");
+        }
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER).len(), usize::from(is_renamed));
+    }
+}
+
+#[test]
+fn two_who_tick_one_box_leave_one_tick() {
+    for [was, now] in [[" ", "x"], ["x", " "]] {
+        let mut fleet = fleet(&format!("- [{was}] Fuel\n"));
+        fleet.isolate(&[SHIP, MATE]);
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.splice(peer, 3..4, now));
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        assert_eq!((fleet.text(READER), shown(&mut fleet, READER).len()), (format!("- [{now}] Fuel\n"), 0));
+    }
+}

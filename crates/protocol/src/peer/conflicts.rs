@@ -31,12 +31,20 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let is_cut_off = 2 * voters.count() <= ledger.voters().len();
     let site_of = |peer| ledger.roster().get(peer).map(|member| &member.profile.site);
     let is_away = seals.is_away(env.now, is_cut_off);
+    // No checkpoint has an edit that the only voter lacks.
     let is_certain = ledger.voters() == [me] && !env.disk_age.may_be_old();
+    let is_queued = links.parent().is_some_and(|link| link.backlog(network).documents > 0);
     let contact = |doc| match links.freshness(network) {
-        _ if is_certain => Contact::Certain,
+        _ if is_certain => Contact::Fresh,
         _ if is_away => Contact::Away,
         _ if is_cut_off => Contact::Interrupted,
-        Some(freshness) if freshness.is_fresh(doc) && !links.holds_back(doc) => Contact::Fresh,
+        Some(freshness) if freshness.is_fresh(doc) && !links.holds_back(doc) => {
+            if is_queued {
+                Contact::Queued
+            } else {
+                Contact::Fresh
+            }
+        }
         _ => Contact::Behind,
     };
     let is_crew = |peer| site_of(peer) == site_of(me);
@@ -58,7 +66,7 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && is_crew(peer));
         let notes = editor.documents.catalog.find(names.closings().current(FORKS));
         seals.reviews.note_retyped(editor.documents, notes, editor.env.now);
-        let is_fresh = |doc| matches!(contact(doc), Contact::Fresh | Contact::Certain);
+        let is_fresh = |doc| matches!(contact(doc), Contact::Fresh | Contact::Queued);
         seals.reviews.advance(&mut editor, &mut seals.author, is_crew, is_fresh, |identity| names.renamer(identity));
     }
     reports.listen(env, documents);
@@ -111,7 +119,7 @@ impl Conflicts<'_, '_> {
     }
 
     /// How many there are. It loads only a few documents, so after a great many have changed it takes a few calls to be exact.
-    /// Of those that are being typed in, it looks again at only one a second.
+    /// Of those that are being typed in, it looks at one a second at most.
     pub fn count(&mut self) -> usize {
         let (docs, Inspector(peer, _)) = (self.sealed_docs(), &mut *self.0);
         peer.replica.seals.reader.count(&mut peer.env, &mut peer.replica.documents, &docs)

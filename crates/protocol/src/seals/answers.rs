@@ -156,7 +156,7 @@ fn due(
                 .chain(settlements(ours.edit, cut))
                 .any(|it| pairs::share_a_sentence(text, &it, words))
         }) {
-            return Some(Due::Pair(pair.without_context(), words.clone()));
+            return Some(Due::Pair(with_runs_joined(pair.without_context()), words.clone()));
         }
         let twin = added_lines.dispute(text, ours, |theirs| candidate.may_have_crossed(theirs));
         if let Some((dispute, _)) = twin.filter(|(_, copy)| is_unmarked(copy) && !is_settled(ours.edit, cut, copy)) {
@@ -264,6 +264,16 @@ fn shortened(ours: &Seal, text: Text, extent: &Range<usize>) -> Seal {
             run.text = None;
         }
     }
+    seal
+}
+
+/// A pair's seal has grown by one character at a time.
+fn with_runs_joined(mut seal: Seal) -> Seal {
+    seal.passage.runs.dedup_by(|next, last| {
+        let is_next = !last.is_added() && !next.is_added() && last.ids.end() == next.ids.start;
+        let texts = last.text.as_mut().zip(next.text.as_ref()).filter(|_| is_next);
+        texts.map(|(text, more)| (text.push_str(more), last.ids.len += next.ids.len)).is_some()
+    });
     seal
 }
 

@@ -27,7 +27,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// If a document has more, the older ones are published.
-const MOST_PENDING: usize = 200;
+const MOST_PENDING: usize = 1000;
 /// To hold a key against so many published seals takes no longer than to pick those near it.
 const FEW_PUBLISHED: usize = 16;
 /// The characters within so many of an edit are listed for it, at most. Any others take longer to find.
@@ -118,6 +118,9 @@ pub struct Author {
     /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
     touched: BTreeSet<DocId>,
     pass: Pass,
+    /// Whose changes have come since [`Author::advance`] last ran, and when another site's last did.
+    heard_from: PeerSet,
+    heard_at: Time,
 }
 
 /// The last pass through all documents that have pending seals.
@@ -298,13 +301,12 @@ impl Author {
     }
 
     /// The document has a new `change`, or else a new base.
-    pub fn note(&mut self, documents: &Documents, doc: DocId, change: Option<&Change>) {
+    pub fn note(&mut self, documents: &Documents, now: Time, doc: DocId, change: Option<&Change>) {
+        change.into_iter().for_each(|it| self.heard_from.insert(PeerId::author_of(it.span().start.stream)));
         let Some(pending) = self.pending.get_mut(&doc) else { return };
         self.touched.insert(doc);
         pending.quiet = None;
-        if let Some(change) = change {
-            pending.seals.iter_mut().for_each(|own| own.note_change(change));
-        }
+        pending.note_change(now, change);
         match (
             change.map(Change::span).filter(|&ids| !documents.progress.newest().cut.covers(ids)),
             &mut pending.typists,
@@ -323,6 +325,9 @@ impl Author {
         is_crew: impl Fn(PeerId) -> bool,
         is_before_an_edit: bool,
     ) {
+        if !std::mem::take(&mut self.heard_from).iter().all(&is_crew) {
+            self.heard_at = editor.env.now;
+        }
         let mut advance = |doc: DocId, pending: &mut Pending, editor: &mut Editor| {
             let Editor { env, documents, .. } = editor;
             let (now, count) = (env.now, pending.seals.len());
@@ -341,14 +346,12 @@ impl Author {
                 return true;
             }
             pending.quiet = None;
-            pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
-            if pending.checkpoints[0] != documents.progress.newest().index {
-                pending
-                    .seals
-                    .iter_mut()
-                    .for_each(|own| own.note_checkpoint(is_in_a_cut(documents, own.seal.edit.into())));
+            pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact, self.heard_at));
+            if pending.checkpoints[0] != checkpoints[0] {
+                pending.note_checkpoint(now, checkpoints[0], |id| is_in_a_cut(documents, id.into()));
             }
-            let may_look = documents.views.get(doc).is_some() || pending.rests_until <= now;
+            let may_look =
+                documents.views.get(doc).is_some() || pending.rests_until <= now || pending.deadline() <= now;
             if may_look && pending.revision != Some(revision) {
                 pending.catch_up(documents, doc);
                 pending.rests_until = now + published::rest_after(documents, doc, 0);
@@ -359,7 +362,8 @@ impl Author {
 
             let (newest, is_cut) = (documents.progress.newest(), |ids| is_in_a_cut(documents, ids));
             let shown = documents.shown(doc);
-            let is_news = std::mem::replace(&mut pending.checkpoints, checkpoints) != checkpoints;
+            let has_cleared = pending.seals.iter_mut().fold(false, |any, own| any | own.clear_if_due(now));
+            let is_news = std::mem::replace(&mut pending.checkpoints, checkpoints) != checkpoints || has_cleared;
             let is_prompt =
                 |it: &Own| is_news && is_cut(it.seal.edit.into()) && (it.is_live() || shown.cut.contains(it.seal.edit));
             let mut late = Vec::new();
@@ -395,12 +399,14 @@ impl Author {
                 companion(documents, doc).into_iter().for_each(|_| ask_for_a_review(doc, now));
             }
             publish(editor, doc, BTreeSet::new(), &late);
-            // `Own::note_contact` has more to do after a checkpoint, and renews each deadline of an only voter.
-            pending.quiet = (!is_news && contact != Contact::Certain).then(|| (contact, pending.deadline()));
-            !pending.seals.is_empty()
+            // `Own::note_contact` has more to do after a checkpoint.
+            pending.quiet = (!is_news).then(|| (contact, pending.deadline()));
+            !pending.seals.is_empty() || !pending.suspects.is_empty()
         };
-        // Only this one of the contacts differs between documents.
-        let with_council = |&doc| Some(contact(doc)).filter(|&it| it != Contact::Behind).unwrap_or(Contact::Fresh);
+        // The other contacts differ between documents.
+        let with_council = |&doc| {
+            Some(contact(doc)).filter(|it| matches!(it, Contact::Away | Contact::Interrupted)).unwrap_or(Contact::Fresh)
+        };
         let first = self.pending.keys().next().filter(|_| self.pending.len() > MANY_DOCUMENTS);
         let situation = first.map(|doc| (editor.documents.progress.read(), with_council(doc)));
         let (now, touched) = (editor.env.now, std::mem::take(&mut self.touched));
@@ -506,7 +512,7 @@ fn add_pending(
         let is_record = seal.demand == Demand::Settled;
         let mut own = Own::new(seal, now, if is_record { now } else { due }, is_late || is_imported || is_record);
         continued.iter().for_each(|it| own.trace.merge(&it.trace));
-        own.is_in_doubt = continued.iter().map(|it| it.is_in_doubt).max().flatten();
+        own.doubt = continued.iter().map(|it| it.doubt).max().flatten();
         pending.seals.push(own);
     }
     for swaps in [false, true] {

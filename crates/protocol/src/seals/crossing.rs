@@ -1,9 +1,10 @@
-//! Proof, from a change itself, that its author had not seen an edit of this peer's.
+//! Proof of whether another's change was made with an edit of this peer's in view.
 //!
 //! A link that seems to be up may be dead, or may hold changes back. So being in contact does not make two edits live typing.
 
+use super::sketch::Sketch;
 use crate::change::Change;
-use driftline_text::{Edit, Version};
+use driftline_text::{Edit, Span, Version};
 
 /// In characters.
 pub const A_WORD: u64 = 10;
@@ -11,7 +12,9 @@ pub const A_WORD: u64 = 10;
 /// How another's change has met an edit. The later is the worse.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Crossing {
+    /// Its author had seen the edit, or no change has come.
     #[default]
+    None,
     Unproved,
     /// It was made without seeing that.
     Blind,
@@ -21,10 +24,39 @@ pub enum Crossing {
     SameText,
 }
 
+/// Another's change, ready to be held against many pending seals.
+pub struct Arrival<'a> {
+    pub change: &'a Change,
+    /// Of the characters that it names.
+    pub sketch: Sketch,
+    /// The lowest of its inserts that do not type on from its author's own. Those pass every clock that their author has seen.
+    clock: Option<u64>,
+}
+
+impl Arrival<'_> {
+    pub fn of(change: &Change) -> Arrival<'_> {
+        let clock = |edit: &Edit| match edit {
+            Edit::Insert { id, anchor, clock, .. } if anchor.is_none_or(|it| it.stream != id.stream) => Some(*clock),
+            _ => None,
+        };
+        let sketch = Sketch::of(change.edits.iter().flat_map(Edit::names));
+        Arrival { change, sketch, clock: change.edits.iter().filter_map(clock).min() }
+    }
+
+    pub fn names_any(&self, mut ids: impl Iterator<Item = Span>) -> bool {
+        let names = || self.change.edits.iter().flat_map(Edit::names);
+        ids.any(|ours| names().any(|it| it.start < ours.end() && ours.start < it.end()))
+    }
+
+    pub fn begins_the_text(&self) -> bool {
+        self.change.edits.iter().any(|it| matches!(it, Edit::Insert { anchor: None, .. }))
+    }
+}
+
 /// What the edits of one pending seal have done, of which nobody who had seen them could be unaware.
 #[derive(Clone, Default)]
 pub struct Trace {
-    deleted: Version,
+    pub deleted: Version,
     /// The highest of their inserts.
     clock: Option<u64>,
     most_at_once: u64,
@@ -48,18 +80,13 @@ impl Trace {
         self.most_at_once > A_WORD
     }
 
-    /// An edit names only live characters. An insert passes every clock that it has seen, unless it types on from its author's own.
-    pub fn crossing(&self, theirs: &Change) -> Crossing {
-        let of_edit = |edit: &Edit| match (edit, edit.names().any(|ids| self.deleted.touches(ids))) {
-            (Edit::Delete { .. }, true) => Crossing::SameText,
-            (_, true) => Crossing::Inside,
-            (Edit::Insert { id, anchor, clock, .. }, _)
-                if anchor.is_none_or(|it| it.stream != id.stream) && Some(*clock) <= self.clock =>
-            {
-                Crossing::Blind
-            }
-            _ => Crossing::Unproved,
-        };
-        theirs.edits.iter().map(of_edit).max().unwrap_or_default()
+    /// An edit names only live characters.
+    pub fn crossing(&self, theirs: &Arrival) -> Crossing {
+        let by_clock =
+            if theirs.clock.is_some() && theirs.clock <= self.clock { Crossing::Blind } else { Crossing::Unproved };
+        let inside = theirs.change.edits.iter().filter(|it| it.names().any(|ids| self.deleted.touches(ids)));
+        let by_names =
+            inside.map(|it| if matches!(it, Edit::Delete { .. }) { Crossing::SameText } else { Crossing::Inside });
+        by_names.max().unwrap_or(by_clock)
     }
 }

@@ -6,6 +6,7 @@
 
 use super::changed::{Changed, Stretch};
 use super::conflicts::{self, Clash};
+use super::crossing::A_WORD;
 use super::kept::UNCUT;
 use super::passage::Origins;
 use super::seal::{Demand, Seal};
@@ -142,18 +143,23 @@ impl Touched {
     /// A conflict's extent follows from the characters that its seals name, and people who are apart may each delete some of those.
     /// So once one is deleted, each garbled word gets a seal of its own.
     pub fn after(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> (Vec<usize>, Vec<Seal>) {
-        let is_due = self.is_loosened && self.seals.len() <= MOST_SEALS_TO_MARK_WORDS;
+        // A dispute lasts while any of its characters does, so the words that it has need no other seal.
+        let (disputes, others): (Vec<&Seal>, Vec<_>) =
+            self.seals.iter().map(|&at| all[at]).partition(|it| matches!(it.demand, Demand::Disputed(_)));
+        let is_due = self.is_loosened && !others.is_empty() && self.seals.len() <= MOST_SEALS_TO_MARK_WORDS;
         let mut words = if is_due { text.words(self.new.clone()) } else { Vec::new() };
-        let disputes = self.seals.iter().map(|&at| all[at]).filter(|it| matches!(it.demand, Demand::Disputed(_)));
-        let marked = Version::from_iter(disputes.flat_map(|it| &it.passage.runs).map(|run| run.ids));
+        let marked = Version::from_iter(disputes.iter().flat_map(|it| &it.passage.runs).map(|run| run.ids));
         words.retain(|(at, word)| {
-            self.garbled.contains(word) && !text.ids(at.clone()).iter().all(|&it| marked.covers(it))
+            self.garbled.contains(word) && !text.ids(at.clone()).iter().any(|&it| marked.touches(it))
         });
         words.truncate(MOST_SEALS_TO_MARK_WORDS);
         let (gone, new) = self.replace(text, all, edit, seen).unwrap_or_default();
         let replaced = new.as_ref().and_then(|it| it.passage.remains(text));
         words.retain(|(at, _)| gone.is_empty() && !replaced.as_ref().is_some_and(|it| covers(it, at)));
-        let marks = words.into_iter().map(|(at, _)| dispute(text, at, Vec::new(), edit, UNCUT));
+        // Words that stand together share a seal, or one key in a long conflict would publish dozens.
+        let mut places = Vec::from_iter(words.into_iter().map(|(at, _)| at));
+        places.dedup_by(|next, last| (next.start <= last.end + A_WORD as usize).then(|| last.end = next.end).is_some());
+        let marks = places.into_iter().map(|at| dispute(text, at, Vec::new(), edit, UNCUT).without_context());
         (gone, new.into_iter().chain(marks).collect())
     }
 

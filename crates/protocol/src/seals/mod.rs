@@ -12,6 +12,7 @@ mod afterwards;
 mod answers;
 mod asides;
 mod author;
+mod budget;
 mod changed;
 mod conflicts;
 mod copies;
@@ -43,6 +44,7 @@ mod sketch;
 mod stand_in;
 mod state;
 mod successor;
+mod suspects;
 #[cfg(test)]
 mod tests;
 mod text;

@@ -8,7 +8,7 @@ use super::text::{Text, ends_word, hull, touch};
 use std::ops::Range;
 
 /// Changes that are further apart are not compared. `journal/proof-for-conflicts.md` has what more would cost.
-const REACH: usize = 80;
+pub const REACH: usize = 80;
 
 /// A seal that is intact, and its place.
 type Placed<'a> = (&'a Seal, &'a Range<usize>);

@@ -1,26 +1,29 @@
 //! The seals of edits that have yet to prove prompt or late. They are saved in the same commit as their edits.
 //!
-//! An edit is *prompt* if its document stays fresh until a checkpoint has it. Any rival is then either live typing, or late
-//! and sealed itself, so nothing is published. Any other edit is *late*, and its seal is published when the typing pauses.
+//! An edit is *late* if it is made out of contact, or turns out to have crossed another. Its seal is published when the typing
+//! pauses. Any other is *prompt* once a checkpoint has it, however long that takes, and nothing is published: a rival that comes
+//! after that is late itself. So a fleet that is merely behind publishes no more seals.
 //!
-//! A brief interruption only puts an edit in doubt. Its author checks the seal itself, until it shows a checkpoint that has the
-//! edit, and publishes it only if it breaks. Otherwise every hub that failed would have the whole fleet publish. An edit from
-//! before the interruption is cleared if the first checkpoint to come has it, since it had left in time.
+//! A brief interruption, or a document that is not fresh, only puts an edit in *doubt*. Its author then publishes the seal if a
+//! change that may not have seen the edit meets its sentence. The doubt ends when all that was made apart from it has come.
+//! An edit from before the interruption is spared if other sites were heard after it, or if the first checkpoint to come has it.
 //!
 //! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
-use super::crossing::{Crossing, Trace};
-use super::passage::{Origins, stand_in_a_row};
+use super::crossing::{Arrival, Crossing, Trace};
+use super::passage::{Origins, Run, stand_in_a_row};
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
+use super::sketch::Sketch;
+use super::suspects::Suspects;
 use super::text::{Text, touch};
-use super::{entering, line};
+use super::{entering, line, pairs};
 use crate::api::Revision;
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::identity::PeerSet;
 use crate::store::{Kind, Store};
 use crate::time::Time;
-use driftline_text::Version;
+use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -28,8 +31,10 @@ use std::time::Duration;
 pub const TYPING_PAUSE: Duration = Duration::from_secs(3);
 /// How long after the last key a late edit's seal takes in what shipmates type.
 const CREW_TYPING: Duration = Duration::from_secs(8);
-/// How long a checkpoint may take to have a prompt edit.
-const PROMPT_WITHIN: Duration = Duration::from_secs(120);
+/// How long a document must have been fresh for its edits to be out of doubt. Those reach the fleet meanwhile.
+const CLEAR_AFTER: Duration = Duration::from_secs(5);
+/// A change that comes so long after an edit has either seen it, or is no live typing.
+const LONGEST_TRANSIT: Duration = Duration::from_secs(10);
 /// Begins a line of the slot that withdraws an earlier one, which it names by its checksum. No seal begins so.
 const WITHDRAWN: char = '-';
 /// The slot is written anew when it has this many lines more than twice those that count.
@@ -49,10 +54,19 @@ pub enum Contact {
     Interrupted,
     /// It does, but a neighbour has yet to send some of the document.
     Behind,
-    /// So its neighbour says. Only a checkpoint proves it.
+    /// The document is fresh, but some changes are queued on their way here.
+    Queued,
+    /// So its neighbour says.
     Fresh,
-    /// It is the only voter, so no checkpoint has an edit that it lacks.
-    Certain,
+}
+
+/// Why changes that come may have been made apart from an edit. The later is the worse.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    None,
+    /// Only other sites' changes may.
+    Behind,
+    Interrupted,
 }
 
 /// One pending seal.
@@ -69,14 +83,19 @@ pub struct Own {
     /// Its [`Seal::reach`] has been edited since it was last held against the text.
     is_touched: bool,
     last_key: Time,
-    prompt_until: Time,
+    /// When its doubt ends, if the document stays fresh.
+    clears_at: Time,
+    /// The first checkpoint that this peer has seen to have its edit.
+    cut_at: Option<Index>,
+    /// Of the characters that it names, and those that its edits have deleted.
+    sketch: Option<Sketch>,
     /// When it is published, if it is late by then.
     pub due: Time,
     pub is_late: bool,
     /// It has been published before it was due.
     pub is_published: bool,
-    /// Changes that come may have been made apart from it. If none breaks it, it is prompt after all. None at its birth.
-    pub is_in_doubt: Option<bool>,
+    /// None at its birth.
+    pub doubt: Option<Doubt>,
     /// It was live until an interruption, and no checkpoint has come since.
     may_have_left: bool,
     /// It was loaded from the slot, which has only [`Seal::brief`].
@@ -96,15 +115,17 @@ impl Own {
             place: None,
             is_touched: true,
             last_key: now,
-            prompt_until: now + PROMPT_WITHIN,
+            clears_at: Time::NEVER,
+            cut_at: None,
+            sketch: None,
             due,
             is_late,
             is_published: false,
-            is_in_doubt: None,
+            doubt: None,
             may_have_left: false,
             lacks_context: false,
             trace: Trace::default(),
-            crossing: Crossing::Unproved,
+            crossing: Crossing::None,
         }
     }
 
@@ -117,16 +138,20 @@ impl Own {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.is_late { self.due } else { self.prompt_until }
+        if self.is_late { self.due } else { self.clears_at }
     }
 
-    pub fn note_contact(&mut self, now: Time, contact: Contact) {
-        if contact == Contact::Certain {
-            self.prompt_until = now + PROMPT_WITHIN;
-        }
-        self.is_late |= contact == Contact::Away || self.prompt_until <= now;
-        self.is_in_doubt =
-            Some(self.is_in_doubt.unwrap_or(contact == Contact::Behind) || contact == Contact::Interrupted);
+    /// Changes from other sites were still coming at `heard_at`.
+    pub fn note_contact(&mut self, now: Time, contact: Contact, heard_at: Time) {
+        let has_left = self.last_key + CLEAR_AFTER <= heard_at;
+        self.is_late |= contact == Contact::Away;
+        self.doubt = Some(match (contact, self.doubt) {
+            (Contact::Interrupted, _) if !has_left => Doubt::Interrupted,
+            (Contact::Behind, None) => Doubt::Behind,
+            (_, doubt) => doubt.unwrap_or(Doubt::None),
+        });
+        let is_clearing = self.is_in_doubt() && contact == Contact::Fresh;
+        self.clears_at = if is_clearing { self.clears_at.min(now + CLEAR_AFTER) } else { Time::NEVER };
         self.may_have_left |= self.is_live();
         // Whoever goes on with a first text must have its seal, or that could not be told from a first text of their own. So the
         // seal leaves with the text or never.
@@ -137,25 +162,41 @@ impl Own {
         }
     }
 
-    /// Must hear of each change to its document, this peer's own too.
-    pub fn note_change(&mut self, change: &Change) {
-        let ids = change.span();
-        if ids.start.stream != self.seal.edit.stream {
-            self.crossing = self.crossing.max(self.trace.crossing(change));
-            // One of them may have typed that text anew, which breaks neither's seal. Only a paste amid typing is watched.
-            self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt == Some(true)
-                || self.crossing >= Crossing::Inside && self.trace.is_large() && self.due == self.last_key;
-        } else if ids.end() == self.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
-            self.trace.add(change);
+    /// Must have followed every change that has come. Returns whether its doubt has ended.
+    pub fn clear_if_due(&mut self, now: Time) -> bool {
+        let is_due = self.clears_at <= now;
+        if is_due {
+            self.clear();
         }
+        is_due
+    }
+
+    fn clear(&mut self) {
+        (self.doubt, self.clears_at) = (Some(Doubt::None), Time::NEVER);
+    }
+
+    /// Returns whether the change names any of its characters.
+    fn note_arrival(&mut self, theirs: &Arrival) -> bool {
+        if self.cut_at.is_some_and(|cut| cut <= theirs.change.basis) {
+            return false;
+        }
+        let named = || self.seal.all_runs().map(|run| run.ids).chain(self.trace.deleted.spans());
+        let is_near = self.sketch.get_or_insert_with(|| Sketch::of(named())).may_meet(&theirs.sketch)
+            && (theirs.begins_the_text() || theirs.names_any(named()));
+        self.crossing = self.crossing.max(if is_near { self.trace.crossing(theirs) } else { Crossing::Unproved });
+        // One of them may have typed that text anew, which breaks neither's seal. Only a paste amid typing is watched.
+        self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt()
+            || self.crossing >= Crossing::Inside && self.trace.is_large() && self.due == self.last_key;
+        is_near
     }
 
     /// A new checkpoint has come, which `has_it` or not.
-    pub fn note_checkpoint(&mut self, has_it: bool) {
+    fn note_checkpoint(&mut self, index: Index, has_it: bool) {
         if std::mem::take(&mut self.may_have_left) && has_it {
-            self.is_in_doubt = Some(false);
+            self.clear();
         }
         self.may_have_left = self.is_live();
+        self.cut_at = self.cut_at.or(has_it.then_some(index));
     }
 
     /// Whether an edit to this stretch may go on with its passage.
@@ -171,15 +212,18 @@ impl Own {
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
     /// `last_key` is its author's last anywhere in the document.
     fn follow(&mut self, text: Text, now: Time, last_key: Time, is_by_crew: bool) {
+        let may_be_apart = self.crossing > Crossing::None
+            && self.doubt >= Some(if is_by_crew { Doubt::Interrupted } else { Doubt::Behind });
         let verdict = self.seal.judge(text);
         if let (true, Verdict::Intact(place)) = (std::mem::take(&mut self.lacks_context), &verdict) {
             self.seal.copy_context(text, place.clone());
+            self.sketch = None;
         }
         let Verdict::Broken(extent) = verdict else {
             // Only a published seal lets a rival find that they have both changed one sentence.
             let is_of_words = matches!(self.seal.demand, Demand::Words | Demand::Inserted);
-            if is_of_words && self.is_in_doubt == Some(true) && !is_by_crew {
-                self.is_late |= !stand_in_a_row(text, self.seal.all_runs(), None) || self.has_text_before(text);
+            if is_of_words && may_be_apart && !is_by_crew && !self.is_late {
+                self.is_late = !stand_in_a_row(text, &within_reach(&self.seal), None) || self.has_text_before(text);
             }
             return;
         };
@@ -187,12 +231,12 @@ impl Own {
         // Whoever is still at the keys sees what comes of it. But two wordings of the word just typed are not what either meant.
         let is_the_last_word = self.last_key == last_key && extent.len() <= LONGEST_WORD;
         let was_blind = match self.crossing {
-            Crossing::Unproved => false,
+            Crossing::None | Crossing::Unproved => false,
             Crossing::SameText if is_the_last_word && passage.has_two_wordings(text) => true,
             Crossing::Blind | Crossing::Inside | Crossing::SameText => last_key + TYPING_PAUSE <= now,
         };
-        self.crossing = Crossing::Unproved;
-        if !(self.is_live() && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING) {
+        self.crossing = Crossing::None;
+        if !(!self.is_late && !may_be_apart && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING) {
             (self.due, self.is_late) = (now, true);
             return;
         }
@@ -224,7 +268,11 @@ impl Own {
     }
 
     pub fn is_live(&self) -> bool {
-        !self.is_late && self.is_in_doubt != Some(true)
+        !self.is_late && !self.is_in_doubt()
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.doubt > Some(Doubt::None)
     }
 
     fn find_place(&mut self, text: Text) {
@@ -233,7 +281,7 @@ impl Own {
 
     fn change_to(&mut self, seal: Seal) {
         self.meant.get_or_insert(std::mem::replace(&mut self.seal, seal));
-        (self.is_dirty, self.is_published) = (true, false);
+        (self.is_dirty, self.is_published, self.sketch) = (true, false, None);
     }
 }
 
@@ -241,6 +289,7 @@ impl Own {
 #[derive(Default)]
 pub struct Pending {
     pub seals: Vec<Own>,
+    pub suspects: Suspects,
     /// How many lines the slot has, or [`UNKNOWN`].
     lines_saved: usize,
     /// Those that the next save withdraws.
@@ -331,6 +380,49 @@ impl Pending {
         taken
     }
 
+    /// Must hear of each change to its document, this peer's own too, and of each new base as None.
+    pub fn note_change(&mut self, now: Time, change: Option<&Change>) {
+        let Some(change) = change else {
+            return self.seals.iter_mut().for_each(|own| own.crossing = own.crossing.max(Crossing::Unproved));
+        };
+        let (ids, theirs) = (change.span(), Arrival::of(change));
+        // One seal is enough to have a sentence read.
+        let (mut in_the_sentence, mut has_met_a_passage) = (None, false);
+        for own in &mut self.seals {
+            if ids.start.stream == own.seal.edit.stream {
+                if ids.end() == own.seal.edit.plus(1) && change.edits.len() <= MOST_TRACED {
+                    own.trace.add(change);
+                    own.sketch = None;
+                }
+            } else if own.note_arrival(&theirs) && !own.is_late && own.last_key + LONGEST_TRANSIT <= now {
+                let Seal { passage, demand, .. } = &own.seal;
+                if theirs.names_any(passage.all_runs().map(|run| run.ids).chain(own.trace.deleted.spans()))
+                    || passage.left.is_none() && theirs.begins_the_text()
+                {
+                    self.suspects.add(&own.seal, ids.start);
+                    has_met_a_passage |= *demand != Demand::Swap;
+                } else if in_the_sentence.is_none()
+                    && matches!(demand, Demand::Words | Demand::Inserted)
+                    && theirs.names_any(within_reach(&own.seal).iter().map(|run| run.ids))
+                {
+                    in_the_sentence = Some(&own.seal);
+                }
+            }
+        }
+        if let Some(seal) = in_the_sentence.filter(|_| !has_met_a_passage) {
+            self.suspects.add(seal, ids.start);
+        }
+    }
+
+    /// A new checkpoint has come. The seals that it proves crossed are late, as they were before they took anything in.
+    pub fn note_checkpoint(&mut self, now: Time, index: Index, is_cut: impl Fn(Id) -> bool) {
+        self.seals.iter_mut().for_each(|own| own.note_checkpoint(index, is_cut(own.seal.edit)));
+        for seal in self.suspects.convict(is_cut) {
+            let meant = self.take(|_, own| own.wording().key() == seal.key()).pop().map(Own::into_wording);
+            self.seals.push(Own { meant, ..Own::new(seal, now, now, true) });
+        }
+    }
+
     /// Moves on to the document's present revision, and notes which seals the changes since may have affected.
     pub fn catch_up(&mut self, documents: &Documents, doc: DocId) {
         let revision = documents.catalog[doc].revision;
@@ -367,7 +459,7 @@ impl Pending {
         });
         // A change that has crossed a seal elsewhere says nothing of the next. But a delete may be followed by its replacement.
         let unharmed = self.seals.iter_mut().filter(|own| own.crossing < Crossing::SameText);
-        unharmed.for_each(|own| own.crossing = Crossing::Unproved);
+        unharmed.for_each(|own| own.crossing = Crossing::None);
     }
 
     /// Follows this peer's own edit in the same way, and places the seals that it has added.
@@ -386,6 +478,24 @@ impl Pending {
             }
         }
     }
+}
+
+/// The runs of `seal` in which a change may be one of a [pair](pairs) with it. They have no text.
+fn within_reach(seal: &Seal) -> Vec<Run> {
+    const REACH: u64 = (pairs::REACH + LONGEST_WORD) as u64;
+    let near = |is_before: bool| {
+        move |left: &mut u64, run: &Run| {
+            let len = run.ids.len.min(*left);
+            *left -= len;
+            let start = if is_before { run.ids.start.plus(run.ids.len - len) } else { run.ids.start };
+            (len > 0).then_some(Run { ids: Span { start, len }, origin: run.origin, text: None })
+        }
+    };
+    let mut runs = Vec::from_iter(seal.context[0].iter().rev().scan(REACH, near(true)));
+    runs.reverse();
+    runs.extend(seal.passage.all_runs().map(|run| Run { text: None, ..*run }));
+    runs.extend(seal.context[1].iter().scan(REACH, near(false)));
+    runs
 }
 
 fn withdrawal(line: &str) -> String {

@@ -1,5 +1,6 @@
 //! Conflicts as clients see them: listing them, and finding what it takes to settle one.
 
+use super::budget::Budget;
 use super::conflicts;
 use super::published::{Published, companion, look_at, rest_after};
 use super::seal::Seal;
@@ -15,7 +16,6 @@ use crate::time::Time;
 use driftline_text::{Id, Splice};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 /// How many conflicts are remembered after they have gone.
 const MOST_REMEMBERED: usize = 256;
@@ -24,12 +24,9 @@ const SIDE_BITS: u32 = 16;
 const MOST_LOADED_TO_COUNT: usize = 32;
 /// So many can be counted at every call.
 const FEW_SEALS: usize = 20;
-/// A document that was edited within so many seconds is *busy*: it is likely to have changed again by the next call.
+/// A document that was edited within so many seconds is *busy*: it is likely to have changed again by the next call. Those are
+/// counted within a [`Budget`], or an open page, which asks every few seconds, would have its peer load them over and over.
 const BUSY_SECONDS: u64 = 120;
-/// Busy documents are counted again at this pace, all together, once the credit is spent. Otherwise an open page, which
-/// asks every few seconds, would have a peer in a large fleet load them over and over.
-const RECOUNT_PACE: Duration = Duration::from_secs(1);
-const RECOUNT_CREDIT: Duration = Duration::from_secs(60);
 
 /// What it takes to settle a conflict.
 pub struct Settlement {
@@ -77,8 +74,7 @@ pub struct Reader {
     gone: VecDeque<(ConflictId, DocId, [Option<Id>; 2])>,
     counted: BTreeMap<DocId, Counted>,
     last_counted: Option<DocId>,
-    /// Runs ahead of the clock with each busy document that is counted again.
-    recounts_paid: Time,
+    budget: Budget,
 }
 
 /// The documents that may have seals.
@@ -146,22 +142,21 @@ impl Reader {
                 .get(&doc)
                 .is_none_or(|it| it.revisions != revisions(documents, doc) && it.rests_until <= env.now)
         };
-        let is_busy = |doc: &DocId| {
-            let edited = documents.catalog[*doc].edited;
-            self.counted.contains_key(doc) && edited.unix_seconds.abs_diff(env.wall.unix_seconds) < BUSY_SECONDS
-        };
+        let is_busy =
+            |doc: &DocId| documents.catalog[*doc].edited.unix_seconds.abs_diff(env.wall.unix_seconds) < BUSY_SECONDS;
         let (mut busy, others): (Vec<_>, Vec<_>) = next.iter().chain(done).filter(is_due).copied().partition(is_busy);
         for doc in others.into_iter().take(MOST_LOADED_TO_COUNT) {
             self.counted.insert(doc, Counted::of(env, documents, doc));
             self.last_counted = Some(doc);
         }
-        busy.sort_by_key(|doc| self.counted[doc].rests_until);
+        busy.sort_by_key(|doc| self.counted.get(doc).map(|it| it.rests_until));
         for doc in busy.into_iter().take(MOST_LOADED_TO_COUNT) {
-            if self.recounts_paid > env.now + RECOUNT_CREDIT {
+            if !self.budget.wait(env.now).is_zero() {
                 break;
             }
-            self.recounts_paid = self.recounts_paid.max(env.now) + RECOUNT_PACE;
-            self.counted.insert(doc, Counted::of(env, documents, doc));
+            let counted = Counted::of(env, documents, doc);
+            self.budget.spend(env.now, counted.rests_until - env.now);
+            self.counted.insert(doc, counted);
         }
         let count = |doc: &DocId| match self.found.get(doc).filter(|_| self.is_current(documents, *doc)) {
             Some(found) => found.conflicts.len(),

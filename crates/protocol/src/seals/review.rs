@@ -10,8 +10,9 @@
 //! waiting for any.
 
 use super::author::Author;
+use super::budget::Budget;
 use super::kept::UNCUT;
-use super::published::{self, Editor, Published, look_at};
+use super::published::{self, Editor, LONGEST_REST, Published, look_at};
 use super::reader::sealed_docs;
 use super::retyping::Gone;
 use super::seal::{Demand, Seal};
@@ -66,6 +67,10 @@ struct Apart {
 pub struct Reviews {
     docs: BTreeMap<DocId, Review>,
     rests_until: BTreeMap<DocId, Time>,
+    /// The same, by the budget.
+    yields_until: BTreeMap<DocId, Time>,
+    /// Once it is spent, each document rests for longer while people are editing, but never until a rival's seal has gone.
+    budget: Budget,
     /// When anything but seals last changed.
     pub last_edit: Option<Time>,
     /// Some review waits for the next such change, to remove seals that have served.
@@ -139,6 +144,12 @@ impl Reviews {
         if self.next > now {
             return;
         }
+        let busy_until = self.last_edit.map_or(now, |at| at + JUST_NOW);
+        self.yields_until.retain(|_, until| *until > now);
+        for (doc, &until) in &self.yields_until {
+            let due = self.docs.get_mut(doc).into_iter().filter(|it| it.due <= now);
+            due.for_each(|it| it.due = until.min(busy_until));
+        }
         let mut due = self.docs.iter_mut().filter(|(_, review)| review.due <= now);
         if let Some((doc, review)) =
             due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
@@ -147,11 +158,14 @@ impl Reviews {
             let mut published = Published::read(editor.env, editor.documents, doc);
             let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));
             published.refresh(editor.env, editor.documents, doc);
-            let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
             let is_renamed = renamer(editor.documents.identity(doc)).is_some_and(|it| !is_crew(it));
-            let due = review.run(editor, author, doc, &published, [is_fresh(doc), is_busy, is_renamed], is_crew);
+            let due =
+                review.run(editor, author, doc, &published, [is_fresh(doc), now < busy_until, is_renamed], is_crew);
             let judged = published.seals.len() + std::mem::take(&mut review.wordings);
-            let rests_until = now + published::rest_after(editor.documents, doc, judged);
+            let rest = published::rest_after(editor.documents, doc, judged);
+            self.budget.spend(now, rest);
+            self.yields_until.insert(doc, now + self.budget.wait(now).min(LONGEST_REST));
+            let rests_until = now + rest;
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
             let again =

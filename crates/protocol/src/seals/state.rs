@@ -82,7 +82,7 @@ impl Seals {
             if self.author.kept.has_dormant(doc) && change.is_none_or(|it| it.inserts() && it.span().len > 2) {
                 self.reviews.note(doc, now);
             }
-            return self.author.note(documents, doc, change);
+            return self.author.note(documents, now, doc, change);
         };
         self.last_change = now;
         let is_own = change.is_some_and(|change| Some(PeerId::author_of(change.span().start.stream)) == documents.me());

@@ -1,5 +1,6 @@
 //! Passages that people changed while they were apart are shown to every reader, until one settles them.
 
+mod behind;
 mod crossings;
 mod erasures;
 mod logs;

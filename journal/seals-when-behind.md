@@ -1,0 +1,48 @@
+# A fleet that is behind publishes no more seals
+
+**Problem.** Real `peak-short` failed, and seals took a quarter of its processor, a third of its bytes and two thirds of its delay. Peers that fell behind published more of them, which put them further behind.
+
+**Method.** The simulator, with a count for each reason to publish, and a build that seals nothing beside it. *Mid* is `peak-short` with 64 peers, 1,000 documents and half the load. Each figure is one run, on a machine with three to six times more work than cores, so allocations say more than seconds do.
+
+## Why seals were published
+
+| Seals | `thin-surge-quick` | Mid |
+|---|--:|--:|
+| No checkpoint had the edit after two minutes, or its document had 200 newer ones pending | 4,179 | 0 |
+| It was in doubt, and any change met its line, even one that had seen it | 76 | 1,134 |
+| Its peer was away or had restarted, or it went on with a late one | 50 | 574 |
+| A change was proved blind | 7 | 170 |
+| Objections and marks | 476 | 1,480 |
+| Answers | 594 | 458 |
+
+## When is an edit in contact late?
+
+| Option | |
+|---|---|
+| After two minutes with no checkpoint | The rule before. One slow voter has the whole fleet publish everything. |
+| Never, but it is then in doubt | [Tried before](what-a-seal-costs.md#passes-through-every-seal). A colleague who has seen the edit and corrects it raises a false conflict. |
+| A change says what its author had seen | A new stored format, and bytes for each key. Argued only. |
+| Clocks prove that the edit was seen | Only between two inserts, in a document where nobody else types. Argued only. |
+| The corrector removes the false conflict afterwards | It shows meanwhile, and the same step can unmark a word that a third had garbled. Argued only. |
+| **A checkpoint has the rival's change, and lacks the edit** | Chosen. It is proof, takes no byte, and also finds crossings in the first two minutes, which passed for live typing. |
+
+**Its price.** A crossing is missed if the rival's change carries no proof of its own, and the edit gets through in the half minute before the next checkpoint. An edit that is stuck at a gateway while its laptop is shut arrives unsealed.
+
+## What each change gained
+
+| | `thin-surge-quick`: bytes an edit | Allocations, millions | Mid: bytes an edit | Allocations | Seals judged in reviews |
+|---|--:|--:|--:|--:|--:|
+| Before | 12.61 | 82 | 6.13 | 104 | 624,000 |
+| No lateness by the clock, doubt ends after five fresh seconds, and reviews share a budget | 9.61 | 39 | 6.07 | 84 | 233,000 |
+| No doubt for an edit after which other sites were heard; a low clock counts only near the passage; fewer and shorter marks and pairs | | | 5.80 | 85 | 221,000 |
+| No seals | 8.90 | 4.6 | 5.08 | 37 | |
+
+The first column's gain is all the clock's, and the last one's all the budget's.
+
+`status` counted one busy document a second, whatever its size. The lab asks every peer every five seconds, so that was 250,000 loads in a real `peak-short` (reasoned). It now has a budget too. The simulator never asks, which is why it did not show this.
+
+## Wrong guesses
+
+- **The objections were about sentences.** Three in four were marks: one key in a long conflict gave each of up to 24 strange words a seal of its own, and the next key did so again for the words of those. Neighbouring words now share one, and a dispute needs none.
+- **Ending doubt sooner would halve the seals.** It took off a tenth. Most were of edits that had left long before their hub failed.
+- **A budget may always put a review off.** Answers then trickled on for two minutes after the last key. It now holds only while people are editing.

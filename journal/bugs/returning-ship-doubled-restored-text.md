@@ -1,10 +1,10 @@
 # A ship that came back by itself doubled what it had restored or put back
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent test of recent fixes
 - Cases: none
-- Test: `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing`, `restored_text_that_was_changed_since_is_held_back`, `text_that_was_put_back_on_the_other_side_does_not_stand_twice`
+- Test: `a_restored_passage_stands_once_however_much_of_it_has_changed_since` in `rigs/lab/tests/simulated/leaving_a_thief.rs`, and `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing`
 
 **How it showed.** A thief wiped a document and the crew restored it, or a write-off took it and the ship put it back. After the return it stood twice, with no conflict.
 
@@ -15,4 +15,5 @@ New text that repeats most of its words is held back. So is an exact repeat whos
 
 **Cost.** New text beside a held-back passage is held back with it, and a person must compare.
 
-**What is left.** By reading, a passage still stands twice if more than half of its words have changed, if it is one word among new ones, or if a shipmate who never returns had deleted it.
+**The rest.** A passage still stood twice if most of its words had changed since, if it was one word among new ones, or if a shipmate who never returned had deleted it.
+A laptop now [replays its own saved changes](../replaying-saved-changes.md), so a repeat is judged as it was typed, whoever had deleted it, and later edits apply to the one copy.

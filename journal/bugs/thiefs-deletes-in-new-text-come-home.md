@@ -1,13 +1,15 @@
 # A thief's deletes in a ship's new text come home
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: an independent test of recent fixes
 - Cases: none
-- Test: `known_issue_a_thiefs_delete_in_a_ships_new_text_comes_home`
+- Test: `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` in `rigs/lab/tests/simulated/leaving_a_thief.rs`, and `edits_come_back_from_a_dropped_folder_and_without_the_thiefs_deletes_in_them` in `crates/daemon/tests/processes/captures.rs`
 
 **How it shows.** Under a thief's council a ship writes "Do not open", and the thief deletes "not ". After the return the fleet reads "Do open", with no conflict. A new document that the thief has wiped stays out.
 
 **Cause.** Only the text that the old data shows is read. A marker has no text, and history may never have had it.
 
-**So far.** `status` and the manual promised all that the ship wrote, and now say what is missing. A warning from markers alone would miss those that cleanup has taken.
+**Fix.** A returning laptop [replays its own saved changes](../replaying-saved-changes.md).
+
+**Left.** A change of which there is no record still comes home as it last read: one from an older build, one before the last 32 MiB, and one in a document whose history the thief has erased.

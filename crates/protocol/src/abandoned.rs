@@ -4,13 +4,23 @@
 //! So text whose ids this side has never had is that side's insert, and text here whose ids that side had, and does not show,
 //! is its delete. Both are made anew, as this peer's edits.
 //!
+//! That comparison cannot tell a thief's deletes from its victim's. So a peer that leaves a thief's council [replays](replay) its own
+//! saved changes, and compares only for those of which it has no record.
+//!
 //! The fleet [notes](crate::retyped) which new ids stand for which old ones. So an edit comes home once, however many
 //! laptops of that side had it, and does not come back after someone has deleted it, on either side.
 
+mod awaited;
+mod garbled;
+mod replay;
 mod restored;
+mod saved;
 mod step;
 
-use crate::api::{AbandonedCopy, Brought, OneAuthor, Rejection, Revision};
+pub use awaited::Awaited;
+pub use saved::{narrow, saved_changes};
+
+use crate::api::{AbandonedCopy, Brought, Rejection, Revision, SavedEdit, SavedInsert};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
@@ -18,8 +28,10 @@ use crate::identity::PeerId;
 use crate::ledger::{Extent, Ledger, Standing, WriteOff};
 use crate::naming::hash_of;
 use crate::recovery::Recovery;
-use crate::retyped::Retyped;
-use driftline_text::{Document, Span, Splice, Version, last_ids};
+use crate::retyped::{Retyped, Typist};
+use crate::seals::{Editor, mark_again};
+use driftline_text::{Document, Span, Version, last_ids};
+use replay::Replay;
 use std::collections::BTreeMap;
 use step::{Step, gaps, is_retyped};
 
@@ -29,7 +41,6 @@ const MOST_CHARS: u64 = 1 << 16;
 struct Plan {
     /// From left to right.
     steps: Vec<Step>,
-    retyped: Retyped,
     /// The ids that only the other side has had.
     theirs: Version,
     /// Those of them that it no longer shows may have gone by an emptying, or with a passage that is held back.
@@ -107,6 +118,17 @@ fn hold_back(
     }
 }
 
+/// The ids that `doc` has had. Those that were written off stay in the cut, though nobody has deleted their text.
+fn known_here(documents: &Documents, doc: DocId, copy: &AbandonedCopy) -> Version {
+    let write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index);
+    let only_here = write_offs.iter().filter(|ours| !copy.write_offs.iter().any(|theirs| is_same(ours, theirs)));
+    only_here.fold(documents.shown_ids(doc), |known, it| known.without(&it.ids))
+}
+
+fn is_same(ours: &WriteOff, (index, ids): &(Index, Version)) -> bool {
+    ours.index == *index && ours.ids == *ids
+}
+
 /// The edits of `copy` that `doc` lacks.
 fn plan(
     env: &mut Env,
@@ -119,20 +141,20 @@ fn plan(
     let runs = retyped.translate(copy.runs.iter().copied());
     // A write-off that both sides have been through has taken the same from both.
     let write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index);
-    let is_same = |ours: &WriteOff, (index, ids): &(Index, Version)| ours.index == *index && ours.ids == *ids;
     let only_there = copy.write_offs.iter().filter(|theirs| !write_offs.iter().any(|ours| is_same(ours, theirs)));
     let written_off = Version::from(Vec::from_iter(only_there.flat_map(|(_, ids)| ids.spans())));
     let shown_there = copy.had.without(&written_off);
     let mut spared = copy.had.intersection(&written_off);
-    spared.merge(&copy.spared);
+    // A shipmate brings its own deletes.
+    let known_deletes = copy.saved.deletes.iter().filter(|_| copy.only.is_some()).map(|&(_, ids)| ids);
+    spared.merge(&copy.spared.without(&Version::from(Vec::from_iter(known_deletes)).without(&copy.wiped)));
     // No shipmate will bring a delete of these.
     let mut staying = spared.intersection(&written_off);
     staying.merge(&copy.wiped);
     let [had, spared, staying] =
         [&shown_there, &spared, &staying].map(|ids| Version::from(retyped.translate(ids.spans())));
-    // Ids that were written off stay in the cut, though nobody has deleted their text.
     let only_here = write_offs.iter().filter(|ours| !copy.write_offs.iter().any(|theirs| is_same(ours, theirs)));
-    let mut known = only_here.clone().fold(documents.shown_ids(doc), |known, it| known.without(&it.ids));
+    let mut known = known_here(documents, doc, copy);
     let doubtful = Version::from_iter(only_here.filter(|it| it.extent != Extent::All).flat_map(|it| it.ids.spans()));
     let theirs = shown_there.without(&known);
     known.merge(&retyped.settled());
@@ -145,26 +167,26 @@ fn plan(
     let typed = inserts(ours, &known, &runs, &copy.text);
     restored::recognize(&mut retyped, ours, &runs, &typed, &deletes(ours, &staying, &runs));
     let runs = retyped.translate(runs);
-    if let Some(OneAuthor { author, waits }) = copy.only {
-        let others = Vec::from_iter(runs.iter().copied().filter(|ids| PeerId::author_of(ids.start.stream) != author));
-        let others = Version::from(others).without(&known);
-        if waits && others.streams().any(|stream| PeerId::author_of(stream) < author) {
-            return Err(Rejection::Joining);
-        }
-        known.merge(&others);
+    if let Some(author) = copy.only {
+        known.merge(
+            &Vec::from_iter(runs.iter().copied().filter(|ids| PeerId::author_of(ids.start.stream) != author)).into(),
+        );
+        known.merge(&copy.recorded());
     }
     let mut steps = inserts(ours, &known, &runs, &copy.text);
     steps.extend(deletes(ours, &had, &runs));
     steps.sort_by_key(|step| step.position);
     let reached = Version::from_iter(last_ids(ours).map(|last| Span::new(last.stream, 0..last.counter + 1)));
-    hold_back(&mut steps, ours, &runs, copy, is_changed_here, &doubtful.intersection(&reached));
+    let mut in_doubt = doubtful.intersection(&reached);
+    in_doubt.merge(&retyped.held());
+    hold_back(&mut steps, ours, &runs, copy, is_changed_here, &in_doubt);
     restored::hold_back(&mut steps, ours, &runs, &deletes(ours, &spared, &runs));
     // With no text here, an emptying there makes no step.
     let are_deletes_in_doubt =
         steps.iter().any(|step| step.what.is_held_back) || copy.was_filed && (ours.is_empty() || copy.text.is_empty());
     // This side's trash stands, and the answer says so.
     steps.retain(|step| !(step.what.is_held_back && copy.is_trashed && copy.text.is_empty()));
-    Ok(Plan { steps, retyped, theirs, are_deletes_in_doubt })
+    Ok(Plan { steps, theirs, are_deletes_in_doubt })
 }
 
 /// Whether [`bring_home`] would change anything.
@@ -175,45 +197,61 @@ pub fn has_news(
     copy: &AbandonedCopy,
     ledger: &Ledger,
 ) -> Result<bool, Rejection> {
-    plan(env, documents, docs, copy, ledger).map(|plan| !plan.steps.is_empty())
+    let mut done = Retyped::read(env, documents, docs[1], "")?.settled();
+    done.merge(&known_here(documents, docs[0], copy));
+    let is_new = |insert: &SavedInsert| !done.covers(insert.span()) && insert.erased.is_empty();
+    let has_saved_text = copy.only.is_some() && copy.saved_edits().filter_map(SavedEdit::as_insert).any(is_new);
+    Ok(has_saved_text || !plan(env, documents, docs, copy, ledger)?.steps.is_empty())
 }
 
-/// Makes in `doc` the edits of `copy` that it lacks, and says so in the `notes`. Both must be fresh.
+/// Makes in `doc` the edits of `copy` that it lacks, and says so in the notes. Both must be fresh.
+/// After `Joining` some may have been made, and a later call makes more.
 pub fn bring_home(
     env: &mut Env,
     documents: &mut Documents,
     recovery: &mut Recovery,
-    [doc, notes]: [DocId; 2],
+    docs @ [doc, _]: [DocId; 2],
     copy: &AbandonedCopy,
     ledger: &Ledger,
 ) -> Result<Vec<Brought>, Rejection> {
-    let Plan { steps, mut retyped, theirs, are_deletes_in_doubt } = plan(env, documents, [doc, notes], copy, ledger)?;
-    let mut void = Version::default();
+    let plan = plan(env, documents, docs, copy, ledger)?;
+    let mut typist = Typist::new(env, documents, recovery, docs)?;
+    let (before, mut marks) = (typist.text()?.clone(), copy.marks.clone());
+    let result = carry_out(&mut typist, plan).and_then(|compared| {
+        let mut replay = Replay::new(&mut typist, copy, ledger);
+        let result = if copy.only.is_some() { replay.make_all() } else { replay.revive() };
+        marks.append(&mut replay.marks);
+        result.map(|()| [compared, replay.brought].concat())
+    });
+    typist.finish()?;
+    let Typist { typed, retyped, .. } = typist;
+    // Whoever brings the last of a conflict's text marks it.
+    let (mut here, is_a_members) =
+        (retyped.settled(), |ids: Span| copy.standing_of(ledger, ids.start) == Some(Standing::Member));
+    [retyped.held(), documents.shown_ids(doc)].iter().for_each(|ids| here.merge(ids));
+    marks.retain(|mark| copy.only.is_none() || mark.ids.iter().all(|&ids| here.covers(ids) || !is_a_members(ids)));
+    marks.extend(garbled::marks([&before, &documents.view(env, doc)?.document], &typed, copy, &retyped));
+    mark_again(&mut Editor { env, documents, recovery }, doc, &marks, &retyped, &typed)?;
+    result
+}
+
+fn carry_out(
+    typist: &mut Typist,
+    Plan { steps, theirs, are_deletes_in_doubt }: Plan,
+) -> Result<Vec<Brought>, Rejection> {
     // From the right, so that no change shifts the next.
-    let result =
-        steps.iter().rev().filter(|step| !step.what.is_held_back).try_for_each(|Step { position, old_ids, what }| {
-            let (deleted, inserted) = (what.deleted.chars().count(), what.inserted.as_str().into());
-            let splices = vec![Splice { position: *position, deleted, inserted }];
-            retyped.note_arrival(old_ids, recovery.issue(env, documents, doc, splices.into(), None)?.1.start);
-            void.extend(old_ids.iter().copied());
-            Ok(())
-        });
-    if result.is_ok() {
-        let held_back =
-            steps.iter().filter(|step| step.what.is_held_back).flat_map(|step| step.old_ids.iter().copied());
-        let done = theirs.without(&Vec::from_iter(held_back).into());
-        retyped.note_done(&done);
-        if !are_deletes_in_doubt {
-            void.merge(&done);
-        }
+    for Step { position, old_ids, what } in steps.iter().rev().filter(|step| !step.what.is_held_back) {
+        typist.type_in(*position..position + what.deleted.chars().count(), &what.inserted, old_ids)?;
+        typist.void.extend(old_ids.iter().copied());
     }
-    // A member that is away may carry the same text under its old ids, and that which the other side has deleted since.
-    let void = void.without(&documents.shown_ids(doc));
-    retyped.note_void(&void);
-    recovery.delete_on_arrival(documents, doc, void);
-    recovery.save_deletes(&mut env.store);
-    retyped.save(env, documents, recovery)?;
-    result.map(|()| steps.into_iter().map(|step| step.what).collect())
+    let held_back = steps.iter().filter(|step| step.what.is_held_back).flat_map(|step| step.old_ids.iter().copied());
+    let done = theirs.without(&Vec::from_iter(held_back).into());
+    typist.retyped.note_done(&done);
+    // A member that is away may also carry the text which the other side has deleted since.
+    if !are_deletes_in_doubt {
+        typist.void.merge(&done);
+    }
+    Ok(steps.into_iter().map(|step| step.what).collect())
 }
 
 /// Has the voters delete what arrives under the old ids of text that has come home, since its bringer may be gone by then.

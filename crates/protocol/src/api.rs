@@ -9,11 +9,12 @@
 mod filing;
 mod forks;
 mod revoked;
+mod saved;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
-pub(crate) use forks::OneAuthor;
 pub use forks::{AbandonedCopy, Brought};
 pub use revoked::RevokedEdits;
+pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};
@@ -166,6 +167,8 @@ pub enum Request {
     },
     /// Makes anew the edits that only a fork's abandoned side has of one document, and answers `BroughtHome`.
     BringHome(Box<AbandonedCopy>),
+    /// Ends [`Config::is_bringing_home`](crate::config::Config::is_bringing_home), and answers `Done`.
+    EndBringingHome,
     /// An operator's decision on edits that a revocation took out. It answers `Done`, and their holders act on it later.
     DecideRevoked {
         /// Each a [`RevokedEdits::key`].

@@ -22,6 +22,8 @@ pub struct Config {
     pub contacts: Vec<Key>,
     /// The seals of restorations by revoked keys. A first ledger that has one is refused.
     pub disowned: Vec<u64>,
+    /// The driver is yet to bring home edits that this peer made under one of those, so shipmates are to wait for them.
+    pub is_bringing_home: bool,
     /// Those of them that were last known to be at this site. A silent peer with no ledger calls no other.
     pub mates: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
@@ -210,6 +212,7 @@ impl Config {
             mates: Vec::new(),
             contacts: Vec::new(),
             disowned: Vec::new(),
+            is_bringing_home: false,
             invitation: None,
             invited_at: Index(0),
             inviter: None,

@@ -8,18 +8,26 @@
 //! set SET STREAM COUNTER LENGTH            a part of a set of old ids, which many documents may share
 //! done DOCUMENT SET                        none of that set is to be typed in the document with this hash
 //! void DOCUMENT SET                        and whichever of that set arrives there by syncing is to be deleted
+//! held DOCUMENT SET                        that set is left for a person to compare, so nobody is to wait for it
+//! awaited STREAM                           someone waits for that stream's author to bring its edits
+//! ended STREAM                             and that author has no more of them to bring
 //! ```
+
+mod typist;
+
+pub use typist::{Typist, slice};
 
 use crate::api::{AbandonedCopy, Rejection};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden;
+use crate::identity::PeerId;
 use crate::naming::hash_of;
 use crate::recovery::Recovery;
 use crate::store;
 use driftline_text::{Id, Span, StreamId, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_LINES: usize = 1000;
 /// Text may be typed again more than once. Faulty lines could go round in a circle.
@@ -33,8 +41,11 @@ pub struct Retyped {
     arrivals: BTreeMap<Id, Span>,
     sets: BTreeMap<u64, Vec<Span>>,
     done: Vec<u64>,
+    held: Vec<u64>,
     /// Of all documents, each with a set.
     void: Vec<(u64, u64)>,
+    awaited: BTreeSet<StreamId>,
+    ended: BTreeSet<StreamId>,
     unsaved: Vec<String>,
 }
 
@@ -45,8 +56,9 @@ fn span(stream: u64, counter: u64, len: u64) -> Option<Span> {
 impl Retyped {
     /// `notes` is the hidden document.
     pub fn read(env: &mut Env, documents: &mut Documents, notes: DocId, identity: &str) -> Result<Retyped, Rejection> {
-        let (doc_hash, (arrivals, sets, done, unsaved)) = (hash_of(identity.as_bytes()), Default::default());
-        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, void: Vec::new(), unsaved };
+        let (arrivals, sets, done, held, void, awaited, ended, unsaved) = Default::default();
+        let doc_hash = hash_of(identity.as_bytes());
+        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, held, void, awaited, ended, unsaved };
         hidden::lines(env, documents, notes)?.iter().for_each(|line| _ = retyped.take_in(&line.text));
         Ok(retyped)
     }
@@ -61,7 +73,10 @@ impl Retyped {
                 self.sets.entry(set).or_default().push(span(stream, counter, len)?)
             }
             ("done ", &[doc, set]) if doc == self.doc_hash => self.done.push(set),
+            ("held ", &[doc, set]) if doc == self.doc_hash => self.held.push(set),
             ("void ", &[doc, set]) => self.void.push((doc, set)),
+            ("awaited ", &[stream]) => _ = self.awaited.insert(StreamId(stream)),
+            ("ended ", &[stream]) => _ = self.ended.insert(StreamId(stream)),
             _ => {}
         }
         Some(())
@@ -126,6 +141,36 @@ impl Retyped {
         }
         let set = self.note_set(ids);
         self.add(format!("done {} {set}", self.doc_hash));
+    }
+
+    /// The old ids that were not typed because of a doubt. Some may have come since.
+    pub fn held(&self) -> Version {
+        Vec::from_iter(self.held.iter().filter_map(|set| self.sets.get(set)).flatten().copied()).into()
+    }
+
+    pub fn note_held(&mut self, ids: &Version) {
+        let new = ids.without(&self.held());
+        if !new.is_empty() {
+            let set = self.note_set(&new);
+            self.add(format!("held {} {set}", self.doc_hash));
+        }
+    }
+
+    pub fn note_awaited(&mut self, stream: StreamId) {
+        if !self.awaited.contains(&stream) {
+            self.add(format!("awaited {}", stream.0));
+        }
+    }
+
+    /// Notes that the `author` will bring no more of its streams that are awaited.
+    pub fn end_awaited(&mut self, author: PeerId) {
+        for stream in (&self.awaited - &self.ended).into_iter().filter(|&it| PeerId::author_of(it) == author) {
+            self.add(format!("ended {}", stream.0));
+        }
+    }
+
+    pub fn has_ended(&self, stream: StreamId) -> bool {
+        self.ended.contains(&stream)
     }
 
     /// The fleet lacks these ids, and none of them is to stand in the document if it comes.

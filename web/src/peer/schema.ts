@@ -191,6 +191,7 @@ export interface BroughtEdit {
 export interface BroughtHome {
   edits: BroughtEdit[];
   name: string;
+  refiled: boolean;
   trashed: boolean;
 }
 

@@ -35,14 +35,15 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
     ensure!(examination.has_a_ledger(), "nothing in {shown} says which history it has; {advice}");
     let owner = folder.secret().ok().map(|secret| secret.key());
     let (mut edits, mut faults) = (0, 0);
-    for copy in examination.abandoned_copies() {
+    let copies: Box<dyn Iterator<Item = _>> = match no_deletes {
+        true => Box::new(examination.copies_without_deletes(owner)),
+        false => Box::new(examination.abandoned_copies()),
+    };
+    for copy in copies {
         let fault = match copy {
             Err(name) => format!("{name} has not come home: it is damaged there."),
             Ok(mut copy) => {
                 copy.owner = owner;
-                if no_deletes {
-                    copy.forget_deletes();
-                }
                 match send(peer, &copy).await {
                     Ok(home) => {
                         edits += home.edits.iter().filter(|it| !it.held_back).count();
@@ -60,7 +61,9 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
     }
     say(format!("Brought home {}.", count(edits, "edit")))?;
     if no_deletes {
-        say(format!("Keep {shown}: text that was both written and deleted on that side is only in its history."))?;
+        say(format!(
+            "Keep {shown}: what other laptops wrote on that side, and a thief deleted, is only in its history, or comes home from their folders."
+        ))?;
     }
     ensure!(faults == 0, "keep that folder, for {}; {advice}", count(faults, "document"));
     Ok(())
@@ -87,8 +90,15 @@ async fn send(peer: &Client, copy: &AbandonedCopy) -> Result<BroughtHome> {
     }
 }
 
-fn in_words(copy: &AbandonedCopy, BroughtHome { name, trashed, edits }: &BroughtHome) -> impl Iterator<Item = String> {
+fn in_words(
+    copy: &AbandonedCopy,
+    BroughtHome { name, trashed, refiled, edits }: &BroughtHome,
+) -> impl Iterator<Item = String> {
     let filing = match (*trashed, copy.is_trashed) {
+        (true, _) if *refiled => Some(format!("{name}: moved to the trash, as on that side.")),
+        (false, false) if *refiled && *name == copy.name => {
+            Some(format!("{name}: it now has this name, as on that side."))
+        }
         (true, false) if !edits.is_empty() => Some(format!("{name}: it is in the trash here, with these edits.")),
         (false, true) => Some(format!("{name}: that side had deleted it, and here it stays.")),
         (false, false) if *name != copy.name => Some(format!("{name}: that side called it {}.", copy.name)),

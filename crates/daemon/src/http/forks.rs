@@ -6,6 +6,7 @@ use axum::extract::State;
 use data_encoding::BASE64;
 use driftline_node::problem::Code;
 use driftline_protocol::api::{AbandonedCopy, Brought, Reply, Request};
+use driftline_protocol::known_as;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::ToSchema;
@@ -27,6 +28,8 @@ pub struct BroughtHome {
     /// What the document is called on this side.
     pub name: String,
     pub trashed: bool,
+    /// That side's rename, trashing or return from the trash has just been made here.
+    pub refiled: bool,
     /// From left to right.
     pub edits: Vec<BroughtEdit>,
 }
@@ -47,7 +50,9 @@ pub(super) async fn bring_home(State(app): State<App>, Body(it): Body<Abandoned>
     let copy = BASE64.decode(it.copy.as_bytes()).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
     let copy: Arc<AbandonedCopy> = Arc::new(copy.ok_or_else(|| Code::Malformed.because("`copy` cannot be read"))?);
     let lent = copy.clone();
-    if let Some(why) = app.engine.inspect(move |node| Ok(lent.obstacle(node.ledger()?))).await? {
+    let look = app.engine.inspect(move |node| Ok((lent.obstacle(node.ledger()?), known_as(&node.peer, &lent))));
+    let (obstacle, before) = look.await?;
+    if let Some(why) = obstacle {
         return Err(Code::Denied.because(why));
     }
     match app.engine.request(Request::BringHome(Arc::unwrap_or_clone(copy).into())).await? {
@@ -59,7 +64,8 @@ pub(super) async fn bring_home(State(app): State<App>, Body(it): Body<Abandoned>
                 held_back: is_held_back,
             };
             let edits = edits.into_iter().map(edit).collect();
-            Ok(Json(BroughtHome { name: doc.name.to_string(), trashed: doc.is_trashed, edits }))
+            let refiled = before.is_some_and(|it| (&it.name, it.is_trashed) != (&doc.name, doc.is_trashed));
+            Ok(Json(BroughtHome { name: doc.name.to_string(), trashed: doc.is_trashed, refiled, edits }))
         }
         other => unreachable!("a copy was answered with {other:?}"),
     }

@@ -6,6 +6,7 @@ use crate::fleet::join;
 use crate::forks::replace;
 use crate::station::{Station, fleet, until};
 use driftline_protocol::api::Reach;
+use serde_json::{Value, json};
 
 const TEXT: &str = "Wind 40. Ice thin. Fuel low.";
 
@@ -65,4 +66,46 @@ async fn a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs()
         station.shows("Wind 55 kn. Ice thin. Fuel low. Calm.").await;
         until("it has the new one", async || station.read("soundings").await.ok().filter(|it| it.text == "12 m")).await;
     }
+}
+
+#[tokio::test]
+async fn a_ship_does_not_wait_for_a_shipmate_that_has_lost_its_data() {
+    let [mut base, mut thief, mut ship, mut mate] = captured().await;
+    mate.append("lost", " Rope wet.").await.unwrap();
+    ship.shows(&format!("{TEXT} Rope wet.")).await;
+    ship.append("kept", " Mast bent.").await.unwrap();
+    [&mut thief, &mut ship, &mut mate].into_iter().for_each(Station::stop);
+    std::fs::remove_dir_all(mate.folder.data()).unwrap();
+
+    base.start().await;
+    ship.start().await;
+    mate.start().await;
+    ship.reaches("it says so", |it| it.problem.as_ref().is_some_and(|it| it.contains("back in the fleet"))).await;
+    until("its entry is there", async || base.read("log").await.ok().filter(|it| it.text.contains(" Mast bent.")))
+        .await;
+}
+
+#[tokio::test]
+async fn edits_come_back_from_a_dropped_folder_and_without_the_thiefs_deletes_in_them() {
+    let [mut base, thief, ship, _mate] = captured().await;
+    let whole = format!("{TEXT} Do not open.");
+    ship.append("warning", " Do not open.").await.unwrap();
+    write(&ship, "ice/core", "12 m").await;
+    write(&ship, "crew/rota", "Ada").await;
+    thief.shows(&whole).await;
+    replace(&thief, "not ", "").await;
+    ship.shows(&whole.replace("not ", "")).await;
+    ship.client().put::<Value>("/v1/folders", &json!({ "chosen": ["crew"] })).await.unwrap();
+    let holds_one = async || {
+        let all: Value = ship.client().get("/v1/folders").await.ok()?;
+        all["folders"].as_array()?.iter().all(|it| (it["name"] == "crew") != (it["state"] == "not-held")).then_some(())
+    };
+    until("it has dropped the others", holds_one).await;
+
+    base.start().await;
+    ship.reaches("it says so", |it| it.problem.as_ref().is_some_and(|it| it.contains("back in the fleet"))).await;
+    until("the core is there", async || base.read("ice/core").await.ok().filter(|it| it.text == "12 m")).await;
+    until("so is the warning", async || base.read("log").await.ok().filter(|it| it.text.contains(" Do not open.")))
+        .await;
+    until("it has dropped them again", holds_one).await;
 }

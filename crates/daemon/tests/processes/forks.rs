@@ -43,8 +43,7 @@ async fn forked() -> [Station; 3] {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rename has not come home")]
-async fn known_issue_a_rename_on_the_abandoned_side_is_only_named() {
+async fn a_rename_on_the_abandoned_side_comes_home() {
     let [mut ada, mut bo, mut cy] = forked().await;
     bo.says("mv log diary");
     [&mut bo, &mut cy].into_iter().for_each(Station::stop);

@@ -10,13 +10,15 @@ use crate::folder::Folder;
 use crate::platform;
 use crate::problem::{Code, Problem};
 use anyhow::{Result, ensure};
-use driftline_protocol::Examination;
 use driftline_protocol::api::{AbandonedCopy, Reply, Request};
 use driftline_protocol::identity::Key;
 use driftline_protocol::ledger::Standing;
+use driftline_protocol::selection::Selection;
+use driftline_protocol::{Examination, Folders};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime;
 
 const PREFIX: &str = "captured-";
@@ -25,8 +27,6 @@ const PENDING: &str = "pending";
 /// Its name from then on, if some edits could not be made.
 const INCOMPLETE: &str = "incomplete";
 const PAUSE: Duration = Duration::from_millis(250);
-/// For shipmates whose turn comes first. It runs only while this peer has caught up, since they fetch over the same link.
-const PATIENCE: Duration = Duration::from_mins(10);
 
 /// The peer must be closed.
 pub fn set_data_aside(folder: &Folder) -> Result<()> {
@@ -48,19 +48,23 @@ fn places(folder: &Folder) -> impl Iterator<Item = PathBuf> {
     ours.map(|entry| entry.path()).filter(|place| place.join("data").exists())
 }
 
+/// Whether any edits of the data that was set aside are yet to be tried.
+pub fn is_pending(folder: &Folder) -> bool {
+    places(folder).any(|place| place.join(PENDING).exists())
+}
+
 /// What the user should know, for as long as any old data is kept.
 pub fn sentence(folder: &Folder) -> Option<String> {
     let place = places(folder).max_by_key(|place| [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()))?;
     let edits = match [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()) {
-        [true, _] => "it is fetching the fleet's text, and will then make its own edits again",
+        [true, _] => {
+            "it is fetching the fleet's text, and will then make its own edits again; those that followed a shipmate's edit \
+             to their document wait until that laptop has brought it, or is removed"
+        }
         [_, true] => {
-            "some of its own edits could not be made again, so run `driftline bring-home --no-deletes` on its old data, \
-             and on a shipmate's for any folder that it had dropped"
+            "some of its own edits could not be made again, so run `driftline bring-home --no-deletes` on its old data"
         }
-        _ => {
-            "it is back in the fleet with its own text as it last showed it, so without what the thief had deleted from that; \
-             it has not brought its renames or its shipmates' text, and text that it deleted may be back"
-        }
+        _ => "it is back in the fleet with its own saved edits; each shipmate brings its own",
     };
     let place = place.display();
     Some(format!(
@@ -74,7 +78,6 @@ pub struct Homecoming {
     pub folder: Folder,
     pub key: Key,
     pub thieves: Vec<Key>,
-    pub clock_scale: f64,
     pub runtime: runtime::Handle,
 }
 
@@ -86,6 +89,9 @@ impl Homecoming {
                 tracing::warn!("the edits in {} wait for the next start: {error:#}", place.display());
             }
         }
+        if !is_pending(&self.folder) {
+            let _or_the_next_start_finds_that = self.runtime.block_on(self.engine.request(Request::EndBringingHome));
+        }
     }
 
     fn bring_home(&self, place: &Path) -> Result<()> {
@@ -95,9 +101,24 @@ impl Homecoming {
         let disk = ScratchDisk::open_without(&place.join("data"), &BadPages::default())?;
         let (mut examination, mut is_complete) = (Examination::of(Box::new(disk))?, true);
         is_complete &= examination.has_a_ledger();
-        let mut patience = PATIENCE.div_f64(self.clock_scale);
+        let (mut waiting, mut borrowed) = (Vec::new(), BTreeSet::new());
         for copy in examination.own_copies(self.key, &self.thieves) {
-            is_complete &= copy.map_or(Ok(false), |copy| self.send(copy, &mut patience))?;
+            is_complete &= copy.map(|copy| waiting.push(copy)).is_ok();
+        }
+        // Every document gets its try in each round, since a shipmate may be waiting for any of them.
+        while !waiting.is_empty() {
+            let began = Instant::now();
+            for copy in std::mem::take(&mut waiting) {
+                match self.send(&copy, &mut borrowed)? {
+                    Some(has_all_come) => is_complete &= has_all_come,
+                    None => waiting.push(copy),
+                }
+            }
+            // The wait for a shipmate can last for days.
+            std::thread::sleep(PAUSE.max(began.elapsed() * 4));
+        }
+        if !borrowed.is_empty() {
+            self.choose_folders(|chosen| chosen - &borrowed)?;
         }
         tracing::info!(is_complete, "this peer has made its edits again");
         match is_complete {
@@ -116,24 +137,29 @@ impl Homecoming {
         answer.or_else(|problem| if problem.code == Code::Stopping { Err(problem) } else { Ok(false) })
     }
 
-    /// Says whether all its edits were made.
-    fn send(&self, mut copy: AbandonedCopy, patience: &mut Duration) -> Result<bool, Problem> {
-        loop {
-            if patience.is_zero() {
-                copy.stop_waiting();
-            }
-            match self.runtime.block_on(self.engine.request(Request::BringHome(copy.clone().into()))) {
-                Ok(Reply::BroughtHome(_, edits)) => return Ok(edits.iter().all(|edit| !edit.is_held_back)),
-                Ok(other) => unreachable!("a copy was answered with {other:?}"),
-                Err(problem) => match problem.code {
-                    Code::Stopping => return Err(problem),
-                    Code::Joining | Code::Busy | Code::DiskFull | Code::DiskFailed => std::thread::sleep(PAUSE),
-                    _ => return Ok(false),
-                },
-            }
-            if self.runtime.block_on(self.engine.glance(|node| Ok(node.peer.is_confirmed()))).unwrap_or(false) {
-                *patience = patience.saturating_sub(PAUSE);
-            }
+    /// Says whether all its edits were made, or None if it must be sent again. A folder that this peer had dropped is `borrowed`.
+    fn send(&self, copy: &AbandonedCopy, borrowed: &mut BTreeSet<String>) -> Result<Option<bool>, Problem> {
+        match self.runtime.block_on(self.engine.request(Request::BringHome(copy.clone().into()))) {
+            Ok(Reply::BroughtHome(_, edits)) => Ok(Some(edits.iter().all(|edit| !edit.is_held_back))),
+            Ok(other) => unreachable!("a copy was answered with {other:?}"),
+            Err(problem) => match problem.code {
+                Code::Stopping => Err(problem),
+                Code::Joining | Code::Busy | Code::DiskFull | Code::DiskFailed => Ok(None),
+                Code::NotHeld if self.choose_folders(|chosen| chosen | &[copy.folder()].into())? => {
+                    borrowed.insert(copy.folder());
+                    Ok(None)
+                }
+                _ => Ok(Some(false)),
+            },
         }
+    }
+
+    /// Until the next start, which reads the settings again. Returns whether that changed the choice.
+    fn choose_folders(&self, change: impl Fn(&BTreeSet<String>) -> BTreeSet<String>) -> Result<bool, Problem> {
+        let old = self.runtime.block_on(self.engine.glance(|node| Ok(Folders(&node.peer).chosen().clone())))?;
+        let new = old.folders().map(|it| Selection::of_folders(change(it))).filter(|new| *new != old);
+        new.map_or(Ok(false), |new| {
+            self.runtime.block_on(self.engine.request(Request::ChooseFolders(new))).map(|_| true)
+        })
     }
 }

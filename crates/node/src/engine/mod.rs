@@ -218,6 +218,7 @@ impl Engine {
             guesses_address,
             contacts: directory.keys(),
             disowned: directory.contacts.disowned.iter().map(|it| it.seal).collect(),
+            is_bringing_home: capture::is_pending(folder),
             mates: directory.mates.clone(),
             invitation: directory.contacts.invitation,
             inviter: directory.contacts.inviter,
@@ -414,6 +415,7 @@ impl Engine {
         self.wire.transport.set_addresses(self.directory.addresses());
         self.supervisor.config.contacts = self.directory.keys();
         self.supervisor.config.disowned.push(proof.seal);
+        self.supervisor.config.is_bringing_home = true;
         self.start_homecoming();
     }
 
@@ -421,8 +423,7 @@ impl Engine {
         let thieves = Vec::from_iter(self.directory.contacts.disowned.iter().map(|it| it.by.0));
         let Some(engine) = self.own_handle.upgrade().filter(|_| !thieves.is_empty()).map(Handle) else { return };
         let (folder, key, runtime) = (self.folder.clone(), self.profile.key, tokio::runtime::Handle::current());
-        let clock_scale = self.supervisor.config.clock_scale.into();
-        std::thread::spawn(move || capture::Homecoming { engine, folder, key, thieves, clock_scale, runtime }.run());
+        std::thread::spawn(move || capture::Homecoming { engine, folder, key, thieves, runtime }.run());
     }
 
     /// Ends a turn that was `due` then. Once a second it sets the pace of edits by how the fleet's processors fare.

@@ -106,6 +106,7 @@ impl Supervisor {
         if needs_room(&request) && !only_opens {
             self.require_room()?;
         }
+        self.config.is_bringing_home &= !matches!(request, Request::EndBringingHome);
         if let Request::ChooseFolders(chosen) = &request {
             self.working()?;
             self.folder.save_folders(chosen).map_err(|error| Code::DiskFailed.because(format!("{error:#}")))?;
@@ -343,7 +344,7 @@ pub fn needs_room(request: &Request) -> bool {
         | DecideRevoked { .. }
         | Settle { .. } => true,
         // A filing is a short line, and the way to empty the trash.
-        File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) => false,
+        File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) | EndBringingHome => false,
         Read { .. } | Recall { .. } | Watch { .. } | Unwatch { .. } | AskForFolders => false,
     }
 }

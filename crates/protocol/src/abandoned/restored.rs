@@ -3,19 +3,8 @@
 //! No delete makes room for it here, so it would stand twice.
 
 use super::step::{Step, gaps, is_retyped};
-use crate::retyped::Retyped;
+use crate::retyped::{Retyped, slice};
 use driftline_text::{Document, Span};
-
-/// The ids of `len` characters of `runs`, after the first `skipped`.
-fn slice(runs: &[Span], mut skipped: u64, mut len: u64) -> Vec<Span> {
-    let parts = runs.iter().map(|run| {
-        let from = skipped.min(run.len);
-        let part = Span { start: run.start.plus(from), len: len.min(run.len - from) };
-        (skipped, len) = (skipped - from, len - part.len);
-        part
-    });
-    parts.filter(|part| part.len > 0).collect()
-}
 
 /// Those of `steps`, which go from left to right, that lie in this gap.
 fn within(steps: &[Step], gap: usize, gap_of: impl Fn(&Step) -> usize) -> &[Step] {

@@ -1,9 +1,10 @@
 //! What passes between a client and a peer when a fork is healed.
 
+use super::saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit};
 use crate::change::Index;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Bookmark, Ledger, Position, Standing};
-use driftline_text::{Span, Version};
+use driftline_text::{Id, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ pub struct AbandonedCopy {
     pub(crate) term_ends: Vec<Position>,
     /// Whose disk it is, if that is known.
     pub owner: Option<Key>,
-    /// Who the authors of the text are on that side. The other may have given their numbers to other peers.
+    /// Who the authors are on that side. The other may have given their numbers to other peers.
     pub(crate) authors: BTreeMap<PeerId, Key>,
     /// Pinned.
     pub(crate) identity: String,
@@ -40,26 +41,57 @@ pub struct AbandonedCopy {
     pub(crate) wiped: Version,
     /// The write-offs that the text has been through, each with the ids that it may have taken.
     pub(crate) write_offs: Vec<(Index, Version)>,
-    pub(crate) only: Option<OneAuthor>,
-}
-
-/// Shipmates that come home at once each bring their own text alone, so that none stands twice.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct OneAuthor {
-    pub author: PeerId,
-    /// The text of authors with lower numbers is to come first. Taking turns keeps the order of what they wrote together.
-    pub waits: bool,
+    /// Shipmates that come home at once each bring their own edits alone, so that none is made twice.
+    pub(crate) only: Option<PeerId>,
+    /// No delete and no trashing is to be made.
+    pub(crate) keeps_text: bool,
+    /// The owner's, if they were asked for.
+    pub(crate) saved: SavedChanges,
+    pub(crate) marks: Vec<Mark>,
+    pub(crate) filed: Option<Filed>,
 }
 
 impl AbandonedCopy {
-    /// One author's text is to come home even if its shipmates' has not.
-    pub fn stop_waiting(&mut self) {
-        self.only.iter_mut().for_each(|only| only.waits = false);
-    }
-
     /// Only its inserts are to come home.
     pub fn forget_deletes(&mut self) {
         self.spared.merge(&std::mem::take(&mut self.had));
+        self.keeps_text = true;
+    }
+
+    /// The top-level folder that a peer must hold to take it.
+    pub fn folder(&self) -> String {
+        crate::selection::folder_of(&self.identity).into()
+    }
+
+    /// All the ids that the other side has had.
+    pub(crate) fn seen(&self) -> Version {
+        let mut seen = self.had.clone();
+        seen.merge(&self.spared);
+        seen
+    }
+
+    pub(crate) fn saved_edits(&self) -> impl Iterator<Item = &SavedEdit> {
+        self.saved.changes.iter().flat_map(|change| &change.edits)
+    }
+
+    /// The ids of those.
+    pub(crate) fn recorded(&self) -> Version {
+        Vec::from_iter(self.saved_edits().map(SavedEdit::span)).into()
+    }
+
+    /// Every id that it lists one by one.
+    pub(crate) fn named(&self) -> impl Iterator<Item = Span> {
+        let erased = self.saved_edits().filter_map(SavedEdit::as_insert).flat_map(|it| it.erased.iter().copied());
+        let edits = self.saved.changes.iter().flat_map(SavedChange::names).chain(erased);
+        let edits = edits.chain(self.saved_edits().map(SavedEdit::span));
+        let deletes = self.saved.deletes.iter().flat_map(|&(id, ids)| [id.into(), ids]);
+        let texts = self.marks.iter().flat_map(|it| &it.ids).chain(&self.runs).copied();
+        edits.chain(deletes).chain(texts).chain(self.filed.iter().map(|it| it.line.into()))
+    }
+
+    /// That of the author of this id of the other side, in `ledger`.
+    pub(crate) fn standing_of(&self, ledger: &Ledger, id: Id) -> Option<Standing> {
+        Some(ledger.roster().by_key(self.authors.get(&PeerId::author_of(id.stream))?)?.standing)
     }
 
     /// Why a peer with this ledger must not take it, if so.
@@ -67,7 +99,7 @@ impl AbandonedCopy {
         let count = |runs: &[Span]| runs.iter().try_fold(0u64, |sum, run| sum.checked_add(run.len));
         let distinct = || Vec::from_iter(Version::from(self.runs.clone()).spans());
         let chars = Some(self.text.chars().count() as u64);
-        if !self.runs.iter().all(Self::is_run) || count(&self.runs) != chars || count(&distinct()) != chars {
+        if !self.named().all(|ids| Self::is_run(&ids)) || count(&self.runs) != chars || count(&distinct()) != chars {
             Some("its ids do not fit its text")
         } else if self.fleet != ledger.fleet() {
             Some("that folder is of another fleet")
@@ -97,9 +129,10 @@ impl AbandonedCopy {
 
     /// The ids of the text whose authors have such a standing in `ledger`.
     pub(crate) fn text_by(&self, ledger: &Ledger, is_meant: impl Fn(Standing) -> bool) -> Version {
-        let author = |ids: &Span| ledger.roster().by_key(self.authors.get(&PeerId::author_of(ids.start.stream))?);
-        Vec::from_iter(self.runs.iter().copied().filter(|ids| author(ids).is_some_and(|it| is_meant(it.standing))))
-            .into()
+        Vec::from_iter(
+            self.runs.iter().copied().filter(|ids| self.standing_of(ledger, ids.start).is_some_and(&is_meant)),
+        )
+        .into()
     }
 
     /// Whether a text can have these ids.

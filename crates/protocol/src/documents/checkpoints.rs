@@ -29,6 +29,9 @@ impl Documents {
         );
         self.parts.streams.follow_groups(env, ledger);
         self.parts.inventory.note_cut(&ledger.newest().cut);
+        if me.is_some() && ledger.restored() > Index(0) {
+            self.keep_own_changes(env);
+        }
     }
 
     /// Takes in the ledger's newer renumberings, and returns them for the stranded changes to follow.

@@ -49,7 +49,7 @@ impl Loading {
             reorderings: Reorderings::load(store),
             demand: Demand::default(),
         };
-        Loading(Documents { parts, buffers: Default::default() })
+        Loading(Documents { parts, buffers: Default::default(), own_changes: Default::default() })
     }
 
     /// Lists the documents, with the `orphans` that were created after a commit which damage has taken.

@@ -25,6 +25,7 @@ use std::ops::Deref;
 ///
 /// Any module may read its [`Parts`]. Only this one can change them, so no caller has to keep two of them in step.
 pub struct Documents {
+    pub(super) own_changes: super::OwnChanges,
     pub(super) parts: Parts,
     /// Spares two allocations for each change journalled.
     pub(super) buffers: [Vec<u8>; 2],

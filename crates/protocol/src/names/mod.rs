@@ -16,8 +16,10 @@
 //! | `filing` | What a rename, a trashing, a restoration or an emptying does to the lines |
 //! | `trash` | What is in the trash, and how its text goes in the end |
 //! | `rescue` | Handing back the text of a document that was emptied while this peer worked on it |
+//! | `carried` | The renames and trashings of a fork's other side |
 //! | `collisions` | What people who were apart have left for someone to settle |
 
+mod carried;
 pub mod collisions;
 mod entry;
 pub mod filing;
@@ -28,6 +30,7 @@ mod table;
 pub mod trash;
 mod trash_contents;
 
+pub use carried::filings_in;
 pub use entry::wording_of;
 pub use state::Names;
 pub use trash_contents::TrashContents;

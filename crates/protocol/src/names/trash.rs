@@ -146,7 +146,7 @@ impl Sweeper {
                 emptied += 1;
                 for doc in [Some(doc), documents.catalog.find(&seals_of(documents.identity(doc)))].into_iter().flatten()
                 {
-                    let _damaged = delete_text(env, documents, recovery, doc);
+                    let _damaged = documents.by_order(|documents| delete_text(env, documents, recovery, doc));
                 }
             }
             if lines.len() + emptied >= STEP_DOCS {
@@ -157,7 +157,8 @@ impl Sweeper {
             let is_replaced = |line: &Line| {
                 Entry::parse(&line.text).is_some_and(|it| replaced.contains(names.closings().current(&it.identity)))
             };
-            let _tried_again = hidden::rewrite(env, documents, recovery, source, is_replaced, &lines);
+            let _tried_again =
+                documents.by_order(|documents| hidden::rewrite(env, documents, recovery, source, is_replaced, &lines));
         }
     }
 }

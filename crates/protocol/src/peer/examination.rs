@@ -1,21 +1,26 @@
 //! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
 
 use super::replica::Replica;
-use crate::api::{AbandonedCopy, Known, Lost, OneAuthor, Outcome, Report, passages};
+use crate::abandoned::{narrow, saved_changes};
+use crate::api::{AbandonedCopy, Known, Lost, Outcome, Report, SavedEdit, passages};
 use crate::change::{DocId, Index};
 use crate::config::Config;
-use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_visible, stranded, text_beyond_damage};
+use crate::documents::{
+    DOCUMENT_SLOTS, OwnChanges, Presence, Transition, look_at, replace_visible, stranded, text_beyond_damage,
+};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
 use crate::ledger::{Ledger, SavedLedger, Standing};
+use crate::names::filings_in;
 use crate::names::rescue::stranded_deletes;
-use crate::naming::{is_hidden, pinned};
+use crate::naming::{has_the_names, is_hidden, parts_of, pinned};
 use crate::repair::readable_text;
+use crate::seals::marks_in;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
 use crate::time::{Time, Wall};
 use crate::upgrade;
-use driftline_text::{Document, Id, Span, Version, deleters};
-use std::collections::BTreeMap;
+use driftline_text::{Document, Span, Version};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What was found on a disk.
 pub struct Examination {
@@ -81,7 +86,7 @@ impl Examination {
         for slot in store.find_damaged() {
             let stored = DOCUMENT_SLOTS.contains(&slot.kind).then(|| store.try_load(Kind::Metadata.slot(slot.number)));
             let name: Option<String> = stored.and_then(Result::ok).flatten();
-            if slot.kind != Kind::Receipts {
+            if ![Kind::Receipts, Kind::OwnChanges].contains(&slot.kind) {
                 let name = name.clone().unwrap_or(format!("{:?} {}", slot.kind, slot.number).to_lowercase());
                 remains.push(Salvaged::Raw { name, bytes: store.read_unchecked(slot)? });
             }
@@ -139,37 +144,106 @@ impl Examination {
         self.live_docs().into_iter().filter_map(|doc| self.abandoned_copy(doc))
     }
 
-    /// The same with only that key's edits, and only the documents that have any. A delete whose marker is gone has no author.
-    pub fn own_copies(&mut self, key: Key, thieves: &[Key]) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
-        let number = |key: &Key| Some(self.ledger.as_ref()?.roster().by_key(key)?.id);
-        let (author, thieves) = (number(&key), Vec::from_iter(thieves.iter().filter_map(number)));
-        self.live_docs().into_iter().filter_map(move |doc| match self.abandoned_copy(doc)? {
-            Ok(copy) => self.narrow(doc, copy, author?, &thieves).map(Ok),
-            damaged => Some(damaged),
+    /// The same without their deletes, and with the changes that the `owner` of this disk has saved.
+    pub fn copies_without_deletes(
+        &mut self,
+        owner: Option<Key>,
+    ) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        let author = owner.and_then(|key| self.number_of(&key));
+        self.copies_with_changes(author, false).map(|mut copy| {
+            copy.iter_mut().for_each(AbandonedCopy::forget_deletes);
+            copy
         })
     }
 
-    fn narrow(&mut self, doc: DocId, copy: AbandonedCopy, author: PeerId, thieves: &[PeerId]) -> Option<AbandonedCopy> {
-        let is_own = |id: Id| PeerId::author_of(id.stream) == author;
-        let [mut deleted, mut wiped, mut by_shipmates] = [const { Vec::new() }; 3];
-        for document in self.replica.documents.all_copies(&mut self.env, doc).iter().take(1) {
-            for ids in copy.had.spans() {
-                let mut start = ids.start;
-                for (len, delete) in deleters(document, ids) {
-                    match delete.map(|id| PeerId::author_of(id.stream)) {
-                        Some(peer) if peer == author => deleted.push(Span { start, len }),
-                        Some(peer) if thieves.contains(&peer) => wiped.push(Span { start, len }),
-                        Some(_) => by_shipmates.push(Span { start, len }),
-                        None => {}
-                    }
-                    start = start.plus(len);
-                }
+    /// The same with only that key's edits and renames, and only the documents that have any, also in folders that it has dropped.
+    pub fn own_copies(&mut self, key: Key, thieves: &[Key]) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        let (author, thieves) =
+            (self.number_of(&key), Vec::from_iter(thieves.iter().filter_map(|it| self.number_of(it))));
+        self.copies_with_changes(author, true)
+            .filter_map(move |copy| copy.map(|it| narrow(it, author?, &thieves)).transpose())
+    }
+
+    fn number_of(&self, key: &Key) -> Option<PeerId> {
+        Some(self.ledger.as_ref()?.roster().by_key(key)?.id)
+    }
+
+    fn copies_with_changes(
+        &mut self,
+        author: Option<PeerId>,
+        own_only: bool,
+    ) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        let Replica { documents, names, .. } = &self.replica;
+        let is_own = move |ids: &Span| Some(PeerId::author_of(ids.start.stream)) == author;
+        let mut records = OwnChanges::read(&mut self.env.store, documents);
+        let recorded =
+            Version::from(Vec::from_iter(records.values().flatten().flat_map(|it| &it.edits).map(SavedEdit::span)));
+        let since = Vec::from_iter(recorded.spans().map(|it| Span::new(it.start.stream, it.start.counter..1 << 39)));
+        let unrecorded = Version::from_iter(documents.have().spans().filter(is_own)).without(&since.into());
+        let lines = Vec::from_iter(
+            records.extract_if(.., |doc, _| has_the_names(doc)).flat_map(|it| it.1).flat_map(|it| it.edits),
+        );
+        let inserts = lines.iter().filter_map(SavedEdit::as_insert);
+        let filings = BTreeMap::from_iter(inserts.flat_map(|it| filings_in(it.id, &it.text)));
+        let mut all = BTreeSet::from_iter(self.live_docs().into_iter().map(|doc| documents.identity(doc).to_string()));
+        let others = records.keys().cloned().chain(filings.keys().map(|it| it.to_string()));
+        all.extend(others.filter(|it| own_only && !names.closings().is_closed(it)));
+        all.into_iter().filter_map(move |identity| {
+            let catalog = &self.replica.documents.catalog;
+            let doc = catalog.find(&identity).filter(|&doc| catalog[doc].exists());
+            let mut copy = match doc.and_then(|doc| self.abandoned_copy(doc)) {
+                Some(Ok(copy)) => copy,
+                Some(damaged) => return Some(damaged),
+                None => AbandonedCopy { spared: self.replica.documents.have().clone(), ..self.blank_copy(&identity)? },
+            };
+            if let Some(author) = author {
+                let texts = doc.map(|doc| self.replica.documents.all_copies(&mut self.env, doc)).unwrap_or_default();
+                copy.saved =
+                    saved_changes(records.remove(&identity).unwrap_or_default(), author, texts.first(), &copy.had);
+                copy.saved.unrecorded = unrecorded.clone();
             }
-        }
-        let has_any = !deleted.is_empty() || copy.runs.iter().any(|ids| is_own(ids.start));
-        let (had, wiped) = (Version::from(deleted), Version::from(wiped));
-        let spared = copy.had.without(&had).without(&by_shipmates.into());
-        has_any.then_some(AbandonedCopy { had, spared, wiped, only: Some(OneAuthor { author, waits: true }), ..copy })
+            if own_only {
+                copy.filed = filings.get(&*identity).cloned().or(copy.filed.filter(|it| is_own(&it.line.into())));
+                copy.name = copy.filed.as_ref().map_or(parts_of(&identity).0, |it| &it.name).into();
+                copy.is_trashed = copy.filed.as_ref().is_some_and(|it| it.is_trashed);
+            }
+            Some(Ok(self.with_authors(copy)))
+        })
+    }
+
+    fn with_authors(&self, copy: AbandonedCopy) -> AbandonedCopy {
+        let numbers = BTreeSet::from_iter(copy.named().map(|ids| PeerId::author_of(ids.start.stream)));
+        let with_key = |id| Some((id, self.ledger.as_ref()?.roster().get(id)?.profile.key));
+        AbandonedCopy { authors: numbers.into_iter().filter_map(with_key).collect(), ..copy }
+    }
+
+    /// With no text and no edits.
+    fn blank_copy(&self, identity: &str) -> Option<AbandonedCopy> {
+        let (names, ledger) = (&self.replica.names, self.ledger.as_ref()?);
+        let Known { name, is_trashed, .. } = names.known(identity);
+        let (authors, text, runs, had, spared, wiped, write_offs, saved, marks) = Default::default();
+        Some(AbandonedCopy {
+            fleet: ledger.fleet(),
+            read: ledger.trail().bookmark(),
+            term_ends: ledger.trail().ends(),
+            was_filed: names.is_expected(identity),
+            filed: names.filing_of(identity),
+            identity: pinned(identity).into(),
+            name: name.to_string(),
+            owner: None,
+            only: None,
+            keeps_text: false,
+            is_trashed,
+            authors,
+            text,
+            runs,
+            had,
+            spared,
+            wiped,
+            write_offs,
+            saved,
+            marks,
+        })
     }
 
     fn live_docs(&self) -> Vec<DocId> {
@@ -179,8 +253,8 @@ impl Examination {
     }
 
     fn abandoned_copy(&mut self, doc: DocId) -> Option<Result<AbandonedCopy, String>> {
-        let (env, Replica { documents, names, .. }, ledger) = (&mut self.env, &mut self.replica, self.ledger.as_ref()?);
-        let Known { name, is_trashed, .. } = names.known(documents.identity(doc));
+        let blank = self.blank_copy(self.replica.documents.identity(doc))?;
+        let (env, documents, ledger) = (&mut self.env, &mut self.replica.documents, self.ledger.as_ref()?);
         // An examination is nobody's, and so shows no old copy for a retired author's sake.
         let is_retired = |ids: Span| ledger.standing_of(ids.start.stream) == Some(Standing::Retired);
         let has_retired_edits = documents.stranded.get(doc).is_some_and(|it| it.ids.spans().any(is_retired));
@@ -192,7 +266,7 @@ impl Examination {
             false => look_at(env, documents, doc, read).ok(),
         };
         let Some((text, runs)) = found else {
-            return Some(Err(name.to_string()));
+            return Some(Err(blank.name));
         };
         // Text can be missing for other reasons than a delete: damage, a folder on its way, an old copy, or a write-off.
         let is_complete = documents.presence(doc) == Presence::Here && !documents.catalog[doc].is_damaged();
@@ -205,30 +279,10 @@ impl Examination {
             shown = newer.map(|it| shown.without(&it.runs(0..it.len()).into())).unwrap_or_default();
             shown.merge(&stranded_deletes(env, documents, doc).into());
         }
-        let numbers = runs.iter().map(|ids| PeerId::author_of(ids.start.stream));
-        let authors = numbers.filter_map(|id| Some((id, ledger.roster().get(id)?.profile.key))).collect();
         let passed = ledger.write_offs_after(Index(0)).filter(|it| it.index <= documents.shown(doc).index);
         let write_offs = passed.map(|it| (it.index, it.ids.clone())).collect();
-        let (fleet, read, identity) =
-            (ledger.fleet(), ledger.trail().bookmark(), pinned(documents.identity(doc)).into());
-        Some(Ok(AbandonedCopy {
-            fleet,
-            read,
-            term_ends: ledger.trail().ends(),
-            was_filed: names.is_expected(documents.identity(doc)),
-            owner: None,
-            authors,
-            identity,
-            name: name.to_string(),
-            is_trashed,
-            text,
-            runs,
-            had: shown,
-            spared: Version::default(),
-            wiped: Version::default(),
-            write_offs,
-            only: None,
-        }))
+        let marks = documents.visible_copy(env, doc).map(|it| marks_in(env, documents, doc, &it)).unwrap_or_default();
+        Some(Ok(self.with_authors(AbandonedCopy { text, runs, had: shown, write_offs, marks, ..blank })))
     }
 
     /// One document at a time, so that they need not fit in memory together.

@@ -52,7 +52,7 @@ pub use examination::{Examination, Salvaged};
 pub use folders::Folders;
 pub use founding::{Founding, Past, found, narrow};
 pub use gate::Gate;
-pub use healing::take_capture;
+pub use healing::{known_as, take_capture};
 pub use history::{Recent, keep_history};
 pub use holders::SoleCopy;
 pub use inspector::Inspector;

@@ -3,13 +3,13 @@
 //! No part calls one that stands above it. What several must do about one event is put in order here, and nowhere else.
 //! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
 
-use crate::abandoned::Latecomers;
+use crate::abandoned::{Awaited, Latecomers};
 use crate::api::{Lost, Observation};
 use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
-use crate::documents::{Documents, Fetch, Loading, check_base, check_segment, folders};
+use crate::documents::{Documents, Fetch, Loading, OwnChanges, check_base, check_segment, folders};
 use crate::env::Env;
 use crate::erasures::Eraser;
 use crate::identity::PeerId;
@@ -41,6 +41,7 @@ pub(super) struct Replica {
     pub(super) homecoming: Homecoming,
     pub(super) revoked: Revoked,
     latecomers: Latecomers,
+    pub(super) awaited: Awaited,
     pub(super) eraser: Eraser,
     pub(super) trash_as_told: crate::names::TrashContents,
     pub(super) cleanup: Cleanup,
@@ -62,6 +63,7 @@ impl Replica {
             }
         }
         DroppedList::mend(&mut env.store);
+        OwnChanges::mend(&mut env.store);
         let (seals, names, sweeper, eraser) = Default::default();
         Replica {
             cleanup: Cleanup::new(env.now, &documents),
@@ -75,6 +77,7 @@ impl Replica {
             revoked: Revoked::default(),
             rescuer: Rescuer::open(&mut env.store),
             latecomers: Latecomers::default(),
+            awaited: Awaited::new(config.is_bringing_home),
             eraser,
             trash_as_told: Default::default(),
             net_changes,
@@ -183,6 +186,9 @@ impl Replica {
         if let Some(me) = me.filter(|me| me.is_member() && !me.is_reader()) {
             let notes = self.names.closings().current(FORKS);
             self.revoked.advance(env, documents, recovery, &mut self.homecoming, notes, me.id);
+            if let Some(notes) = documents.catalog.find(notes) {
+                self.awaited.answer(env, documents, recovery, notes, me.id);
+            }
         }
         self.homecoming.put_back(env, documents, recovery, &self.names, ledger);
         reports.listen(env, documents);

@@ -50,6 +50,7 @@ impl SetAside {
         ledger: &Ledger,
     ) -> Option<SetAside> {
         let (used, seed) = documents.streams_mut().start_over();
+        documents.forget_own_changes(env);
         let uncut =
             Version::from_iter(documents.inventory.uncut().flat_map(|(_, ids)| ids.spans())).intersection(&used);
         if !uncut.is_empty() {

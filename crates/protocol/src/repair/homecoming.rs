@@ -12,8 +12,9 @@
 //! this peer's edits in it wait until another holder has put it back.
 
 use super::differing::differing_lines;
+use super::lost_marks::LostMarks;
 use super::survivor::{Survivor, Work, ids_of, in_stretches, taken_by, with_work};
-use crate::api::{Rejection, Revision};
+use crate::api::{Mark, Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::codec::Malformed;
 use crate::documents::{Documents, look_at};
@@ -24,7 +25,8 @@ use crate::names::{Names, rescue};
 use crate::naming::{FORKS, Identity, is_hidden};
 use crate::recovery::Recovery;
 use crate::reports::{DroppedEdits, Rivalled};
-use crate::retyped::Retyped;
+use crate::retyped::{Retyped, Typist};
+use crate::seals::{Editor, mark_again};
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_rules::Rule;
@@ -67,6 +69,7 @@ struct Waiting {
 pub struct Homecoming {
     waiting: Vec<Waiting>,
     claims_at: Time,
+    marks: LostMarks,
     /// The revoked peers' text that an operator wants back, as far as it has been taken on since this start.
     asked_for: Version,
 }
@@ -83,6 +86,7 @@ impl Homecoming {
         Homecoming {
             waiting: survivors.map(|it| Waiting::new(it, false)).collect(),
             claims_at: Time::default(),
+            marks: LostMarks::open(store),
             asked_for: Version::default(),
         }
     }
@@ -108,6 +112,9 @@ impl Homecoming {
         at: Index,
         purged: Index,
     ) {
+        if !documents.progress.write_offs(documents.shown(doc).index, at).is_empty() {
+            self.marks.keep(env, documents, doc);
+        }
         let (shown, meta) = (documents.shown(doc).clone(), &documents.catalog[doc]);
         let passed = documents.progress.write_offs(shown.index, at);
         if passed.is_empty() || !meta.exists() || meta.is_damaged() || is_hidden(&meta.identity) {
@@ -227,7 +234,7 @@ impl Homecoming {
             let is_open = !Shares::of(survivor, ledger, me, false).open.is_empty();
             if is_open || !writers.is_empty() {
                 env.counts.bump("lost text handed over");
-                due.push((taker, survivor.to_bytes()));
+                due.push((taker, survivor.to_bytes(self.marks.of(&survivor.doc))));
             }
             (*again_at, *times) = (env.now + HAND_OVER_AGAIN_AFTER * (1 << MOST_DOUBLINGS.min(*times)), *times + 1);
             is_open
@@ -240,9 +247,10 @@ impl Homecoming {
 
     /// Takes on what a reader has handed over.
     pub fn take_over(&mut self, env: &mut Env, documents: &Documents, bytes: &[u8]) -> Result<(), Malformed> {
-        let new = Survivor::from_bytes(bytes, &documents.progress.newest().cut)?;
+        let (new, marks) = Survivor::from_bytes(bytes, &documents.progress.newest().cut)?;
         let is_it = |it: &Survivor| (&it.doc, &it.runs, &it.missing) == (&new.doc, &new.runs, &new.missing);
         if !self.waiting.iter().any(|it| is_it(&it.survivor)) {
+            self.marks.add(&mut env.store, &new.doc, marks);
             self.add(&mut env.store, Survivor { nonce: env.rng.random(), ..new });
         }
         Ok(())
@@ -279,6 +287,11 @@ impl Homecoming {
         names: &Names,
         ledger: &Ledger,
     ) {
+        self.marks.retain(&mut env.store, |doc| {
+            !is_ready(documents, doc)
+                || is_before_a_write_off(documents, doc)
+                || self.waiting.iter().any(|it| it.survivor.doc == doc)
+        });
         let may_type = |me| ledger.roster().is_member(me) && !ledger.roster().is_reader(me);
         let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && may_type(me)) else {
             return;
@@ -297,7 +310,8 @@ impl Homecoming {
             let is_done = !can_write || {
                 let docs = [doc, notes].map(|it| documents.intern(env, &Identity::recorded(it)));
                 it.is_asked_for = it.survivor.missing.first().is_some_and(|&(ids, _)| self.asked_for.covers(ids));
-                it.advance(env, documents, recovery, ledger, me, docs) == Ok(true)
+                let marks = self.marks.of(&it.survivor.doc);
+                it.advance(Editor { env, documents, recovery }, ledger, me, docs, marks) == Ok(true)
             };
             has_changed |= it.followed.take().is_some() || is_done || it.survivor.missing.len() != claimed;
             !is_done
@@ -341,6 +355,11 @@ pub(super) fn is_ready(documents: &Documents, identity: &str) -> bool {
     let is_settled = |doc| documents.is_current(doc) && !documents.stranded.contains(doc);
     documents.progress.held().index >= documents.stability.stable()
         && documents.catalog.find(identity).is_none_or(is_settled)
+}
+
+fn is_before_a_write_off(documents: &Documents, identity: &str) -> bool {
+    let (progress, doc) = (&documents.progress, documents.catalog.find(identity));
+    doc.is_some_and(|doc| !progress.write_offs(documents.shown(doc).index, progress.newest().index).is_empty())
 }
 
 /// The tokens of these characters. No claim may name a revoked author's, so those are claimed in the name of a `stand_in`.
@@ -414,12 +433,11 @@ impl Waiting {
     /// Takes the next step, if one is due. Returns whether none is left.
     fn advance(
         &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        recovery: &mut Recovery,
+        Editor { env, documents, recovery }: Editor,
         ledger: &Ledger,
         me: PeerId,
         [doc, notes]: [DocId; 2],
+        marks: &[Mark],
     ) -> Result<bool, Rejection> {
         let grounds = (ledger.index(), [doc, notes].map(|it| documents.catalog[it].revision));
         if self.next_look.is_some_and(|(at, earlier)| env.now < at && earlier == grounds) {
@@ -432,7 +450,7 @@ impl Waiting {
         if !self.open.is_empty() {
             return Ok(false);
         }
-        let mut retyped = Retyped::read(env, documents, notes, &survivor.doc)?;
+        let retyped = Retyped::read(env, documents, notes, &survivor.doc)?;
         let (settled, deleted) = (retyped.settled(), Version::from(survivor.work.deleted.clone()));
         let awaited = Version::from(survivor.work.awaited.clone());
         let is_yet_to_come = Version::from(retyped.translate(awaited.spans())) == awaited;
@@ -462,8 +480,11 @@ impl Waiting {
         lost_ids.merge(&settled);
         let since = Rivalled::targets_in(&mut env.store, &survivor.doc).intersection(&lost_ids);
         survivor.work.deleted.extend(since.without(&deleted).spans());
-        let applied = survivor.apply(env, documents, recovery, doc, &won, &mut retyped);
-        retyped.save(env, documents, recovery).and(applied)?;
+        let mut typist = Typist::new(env, documents, recovery, [doc, notes])?;
+        let applied = survivor.apply(&mut typist, &won);
+        typist.finish()?;
+        let Typist { typed, retyped, .. } = typist;
+        mark_again(&mut Editor { env, documents, recovery }, doc, marks, &retyped, &typed).and(applied)?;
         // A winner that has acknowledged a later checkpoint, and typed nothing for so long, has lost its copy.
         let may_yet_type = |&(claimed, by, _): &(Index, PeerId, Version)| {
             ledger.roster().get(by).is_some_and(|it| !it.standing.is_final()) && ledger.row(by) <= claimed

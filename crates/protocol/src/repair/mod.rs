@@ -8,6 +8,7 @@ mod audit;
 mod differing;
 mod give_up;
 mod homecoming;
+mod lost_marks;
 mod piece_together;
 mod revoked;
 mod salvage;

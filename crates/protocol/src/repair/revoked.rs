@@ -12,14 +12,14 @@
 use super::homecoming::{Homecoming, is_ready};
 use crate::api::{Rejection, Revision, RevokedEdits};
 use crate::change::DocId;
-use crate::documents::{Documents, look_at};
+use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden;
 use crate::identity::PeerId;
 use crate::naming::{Identity, hash_of, is_hidden};
-use crate::recovery::{Recovery, delete_each};
+use crate::recovery::Recovery;
 use crate::reports::{DroppedEdits, DroppedList};
-use crate::retyped::Retyped;
+use crate::retyped::Typist;
 use crate::store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -171,15 +171,14 @@ fn bring_back(
     if !is_ready(documents, &edits.doc) || !edits.inserted.is_empty() && !homecoming.bring_back(env, edits) {
         return Ok(false);
     }
-    let mut retyped = Retyped::read(env, documents, notes, &edits.doc)?;
-    if !retyped.settled().includes(&edits.inserted.iter().map(|&(ids, _)| ids).collect::<Version>()) {
+    let doc = documents.intern(env, &Identity::recorded(&*edits.doc));
+    let mut typist = Typist::new(env, documents, recovery, [doc, notes])?;
+    if !typist.retyped.settled().includes(&edits.inserted.iter().map(|&(ids, _)| ids).collect::<Version>()) {
         return Ok(false);
     }
-    if let Some(doc) = documents.catalog.find(&edits.doc).filter(|&doc| documents.catalog[doc].exists()) {
-        let targets = retyped.translate(edits.deleted.iter().copied());
-        let doomed = look_at(env, documents, doc, |now| targets.iter().flat_map(|&it| now.stretches_of(it)).collect())?;
-        delete_each(doomed, |splice| recovery.issue(env, documents, doc, vec![splice].into(), None))?;
+    if typist.documents.catalog[doc].exists() {
+        typist.delete(&typist.retyped.translate(edits.deleted.iter().copied()).into())?;
     }
-    retyped.note_done(&edits.ids.clone().into());
-    retyped.save(env, documents, recovery).map(|()| true)
+    typist.retyped.note_done(&edits.ids.clone().into());
+    typist.finish().map(|()| true)
 }

@@ -1,15 +1,12 @@
 //! One returning copy of a document whose text the fleet has lost: what of it to type, to delete and to move, and where.
 
-use crate::api::{AbandonedCopy, Rejection};
-use crate::change::DocId;
+use crate::api::{AbandonedCopy, Mark, Rejection};
 use crate::codec::Malformed;
-use crate::documents::{Documents, look_at};
-use crate::env::Env;
+use crate::documents::look_at;
 use crate::naming::{is_hidden, is_valid_identity};
-use crate::recovery::{Recovery, delete_each};
-use crate::retyped::Retyped;
+use crate::retyped::{Retyped, Typist};
 use crate::store;
-use driftline_text::{Document, Id, Span, Splice, Version, last_ids};
+use driftline_text::{Document, Id, Span, Version, last_ids};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -95,13 +92,13 @@ fn position(now: &Document, id: Id) -> Option<usize> {
 }
 
 impl Survivor {
-    pub fn to_bytes(&self) -> Vec<u8> {
-        store::encode(&(self, &self.work))
+    pub fn to_bytes(&self, marks: &[Mark]) -> Vec<u8> {
+        store::encode(&(self, &self.work, marks))
     }
 
     /// A neighbour's. Its ids are walked one by one, so they may not go far beyond the `cut`.
-    pub fn from_bytes(bytes: &[u8], cut: &Version) -> Result<Survivor, Malformed> {
-        let (it, work): (Survivor, Work) = postcard::from_bytes(bytes).map_err(|_| Malformed)?;
+    pub fn from_bytes(bytes: &[u8], cut: &Version) -> Result<(Survivor, Vec<Mark>), Malformed> {
+        let (it, work, marks): (Survivor, Work, Vec<Mark>) = postcard::from_bytes(bytes).map_err(|_| Malformed)?;
         let count = |ids: &Version| ids.spans().fold(0, |sum: u64, it| sum.saturating_add(it.len));
         let is_sound = |ids: &Vec<Span>| {
             ids.iter().all(AbandonedCopy::is_run) && count(&Version::from(ids.clone()).without(cut)) <= MOST_UNCUT
@@ -109,9 +106,10 @@ impl Survivor {
         let missing = Vec::from_iter(it.missing.iter().map(|&(ids, _)| ids));
         let is_valid = is_valid_identity(&it.doc)
             && !is_hidden(&it.doc)
+            && marks.iter().all(|mark| is_sound(&mark.ids))
             && [&it.runs, &missing, &it.undeleted, &work.deleted, &work.added, &work.awaited].into_iter().all(is_sound)
             && count(&it.runs.clone().into()) == it.runs.iter().map(|it| it.len).sum::<u64>();
-        is_valid.then_some(Survivor { work, ..it }).ok_or(Malformed)
+        is_valid.then_some((Survivor { work, ..it }, marks)).ok_or(Malformed)
     }
 
     pub fn missing_ids(&self) -> Version {
@@ -139,54 +137,34 @@ impl Survivor {
     }
 
     /// Types what it has `won`, and deletes from others' typing what its copy had deleted. A second call repeats neither.
-    pub fn apply(
-        &self,
-        env: &mut Env,
-        documents: &mut Documents,
-        recovery: &mut Recovery,
-        doc: DocId,
-        won: &Version,
-        retyped: &mut Retyped,
-    ) -> Result<(), Rejection> {
-        let (added, deleted) = (Version::from(self.work.added.clone()), self.deleted());
-        let mut due = won.without(&retyped.settled()).without(&deleted);
+    pub fn apply(&self, typist: &mut Typist, won: &Version) -> Result<(), Rejection> {
+        let (added, deleted, doc) = (Version::from(self.work.added.clone()), self.deleted(), typist.doc);
+        let mut due = won.without(&typist.retyped.settled()).without(&deleted);
         let mut passages = Vec::new();
-        if documents.catalog[doc].exists() {
-            let doomed = look_at(env, documents, doc, |now| {
+        if typist.documents.catalog[doc].exists() {
+            let doomed = look_at(typist.env, typist.documents, doc, |now| {
                 let moving = due.intersection(&added).intersection(&now.runs(0..now.len()).into());
                 due = due.without(&added.without(&moving));
-                let anew = Version::from(retyped.translate(deleted.spans())).without(&deleted);
-                let replaced = self.replaced(now, &added.without(&moving)).without(&anew);
-                Vec::from_iter(
-                    [anew, moving, replaced].iter().flat_map(Version::spans).flat_map(|ids| now.stretches_of(ids)),
-                )
+                let anew = Version::from(typist.retyped.translate(deleted.spans())).without(&deleted);
+                let replaced = self.replaced(now, &added.without(&moving));
+                Vec::from_iter([anew, moving, replaced].iter().flat_map(Version::spans))
             })?;
-            delete_each(doomed, |splice| recovery.issue(env, documents, doc, vec![splice].into(), None))?;
+            typist.delete(&doomed.into())?;
             if !due.is_empty() {
-                passages = look_at(env, documents, doc, |now| self.passages(now, &due, retyped))?;
+                passages = look_at(typist.env, typist.documents, doc, |now| self.passages(now, &due, &typist.retyped))?;
             }
         } else {
-            passages = self.passages(&Document::new(), &due, retyped);
+            passages = self.passages(&Document::new(), &due, &typist.retyped);
         }
         if !passages.is_empty() {
-            env.counts.bump("text put back");
+            typist.env.counts.bump("text put back");
         }
-        while let Some(passage) = passages.pop() {
-            let Passage { position, deleted, ref characters } = passage;
-            let splice =
-                Splice { position, deleted, inserted: String::from_iter(characters.iter().map(|it| it.1)).into() };
-            match recovery.issue(env, documents, doc, vec![splice].into(), None) {
-                Err(Rejection::TooLarge) => passages.extend(passage.halves().into_iter().flatten()),
-                result => {
-                    // A change's deletes come before its insert.
-                    let (_, ids) = result?;
-                    let old = Vec::from_iter(in_stretches(characters).map(|(ids, _)| ids));
-                    retyped.note_arrival(&old, ids.start.plus(ids.len - characters.len() as u64));
-                }
-            }
+        for Passage { position, deleted, characters } in passages.into_iter().rev() {
+            let (old, text): (Vec<_>, String) = in_stretches(&characters).unzip();
+            typist.type_in(position..position + deleted, &text, &old)?;
         }
-        retyped.note_done(&deleted);
-        retyped.note_done(&won.intersection(&added));
+        typist.retyped.note_done(&deleted);
+        typist.retyped.note_done(&won.intersection(&added));
         Ok(())
     }
 
@@ -243,21 +221,12 @@ fn fill(
     })
 }
 
-impl Passage {
-    /// Two that do the same if the second is made first. None if it cannot be split.
-    fn halves(mut self) -> Option<[Passage; 2]> {
-        let (characters, kept) = (self.characters.split_off(self.characters.len() / 2), self.deleted / 2);
-        let second = Passage { position: self.position + kept, deleted: self.deleted - kept, characters };
-        (kept > 0 || !self.characters.is_empty()).then_some([Passage { deleted: kept, ..self }, second])
-    }
-}
-
 #[test]
 fn a_neighbours_survivor_is_refused_unless_it_is_sane() {
     let ids = |range| Span::new(driftline_text::StreamId(7), range);
     let is_taken = |doc: &str, runs: &[Span]| {
         let survivor = Survivor { doc: doc.into(), runs: runs.into(), ..Survivor::default() };
-        Survivor::from_bytes(&survivor.to_bytes(), &Version::from_iter([ids(0..9)])).is_ok()
+        Survivor::from_bytes(&survivor.to_bytes(&[]), &Version::from_iter([ids(0..9)])).is_ok()
     };
     assert!(is_taken("log", &[ids(5..12), ids(0..5)]));
     assert!(!is_taken("", &[]) && !is_taken(crate::naming::NAMES, &[]));

@@ -24,6 +24,7 @@ mod entries;
 mod kept;
 mod latest;
 mod line;
+mod marks;
 mod moves;
 mod neighbours;
 mod pairs;
@@ -53,6 +54,7 @@ mod wording;
 
 pub use author::{Intent, Issuer};
 pub use kept::UNCUT;
+pub use marks::{mark_again, marks_in};
 pub use pending::Contact;
 pub use published::{Editor, companion, rewrite};
 pub use quotes::forget_deleted_text;

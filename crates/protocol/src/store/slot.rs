@@ -67,6 +67,8 @@ pub enum Kind {
     Spent,
     /// How far this disk has been rid of the text that each order erases.
     Erased,
+    /// The changes that were saved here since the council was restored.
+    OwnChanges,
 }
 
 /// The name of one thing in the store.

@@ -96,18 +96,6 @@ fn restored_text_that_was_changed_since_is_held_back() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the thief's delete came home")]
-fn known_issue_a_thiefs_delete_in_a_ships_new_text_comes_home() {
-    let mut fleet = at_sea_with_a_thief();
-    fleet.append(SHIP, " Do not open.");
-    fleet.settle();
-    fleet.delete(HUT, "not ");
-    fleet.settle();
-    come_back(&mut fleet, true);
-    assert!(fleet.text(BASE).ends_with("Do not open."), "the thief's delete came home");
-}
-
 const CORRECTED: &str = "Check the pump daily.\nLog. Depot at 60 km.";
 
 #[test]

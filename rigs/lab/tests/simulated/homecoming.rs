@@ -185,9 +185,8 @@ fn a_removed_holder_that_cannot_vouch_for_the_text_makes_its_edits_in_anothers()
     }
 }
 
-/// It should still have its conflict.
 #[test]
-fn known_issue_a_garbled_number_that_is_put_back_has_lost_its_conflict() {
+fn a_garbled_number_that_is_put_back_keeps_its_conflict() {
     let (mut fleet, [ship, _, new]) = with_a_manual_at_sea(|fleet| {
         fleet.isolate(&[2]);
         fleet.settle();
@@ -199,7 +198,12 @@ fn known_issue_a_garbled_number_that_is_put_back_has_lost_its_conflict() {
     });
     fleet.start(ship);
     fleet.run_for(Duration::from_secs(3600));
-    assert!(["55", "60"].iter().all(|it| fleet.text(new).contains(it)) && fleet.conflicts(new).unwrap().is_empty());
+    assert!(["55", "60"].iter().all(|it| fleet.text(new).contains(it)));
+    let conflicts = fleet.conflicts(new).unwrap();
+    assert!(
+        conflicts.len() == 1 && ["55", "60"].iter().all(|it| conflicts[0].sides.iter().any(|side| side.text == *it)),
+        "{conflicts:?}"
+    );
 }
 
 /// Only the last peer, a reader, has the readings.

@@ -24,6 +24,7 @@ mod fuzzer;
 mod giving_up;
 mod homecoming;
 mod last_copies;
+mod leaving_a_thief;
 mod leftovers;
 mod limits;
 mod lost_council;

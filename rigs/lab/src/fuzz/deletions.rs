@@ -18,16 +18,16 @@ const BASE: usize = 0;
 const PEERS: usize = 4;
 
 /// The base is the whole council, and the last two peers may share a site.
-fn fleet_of(rng: &mut SmallRng, documents: &[&str]) -> Fleet {
-    fleet_with_readers(rng, documents, PEERS)
+fn fleet_of(rng: &mut SmallRng, documents: &[&str], trace: bool) -> Fleet {
+    fleet_with_readers(rng, documents, PEERS, trace)
 }
 
 /// The same, and those after the `founders` only read.
-fn fleet_with_readers(rng: &mut SmallRng, documents: &[&str], founders: usize) -> Fleet {
+fn fleet_with_readers(rng: &mut SmallRng, documents: &[&str], founders: usize, trace: bool) -> Fleet {
     let documents = documents.iter().map(|&name| (name.to_owned(), "0 ".to_owned())).collect();
     let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
     let mut fleet =
-        Fleet::new(Plan { documents, policy, founders, ..Plan::new(&[0, 1, 2, rng.random_range(2..4)], "") });
+        Fleet::new(Plan { documents, policy, founders, trace, ..Plan::new(&[0, 1, 2, rng.random_range(2..4)], "") });
     fleet.seat(BASE, &[BASE]);
     for reader in founders..PEERS {
         fleet.join_as_reader(reader, BASE);
@@ -51,9 +51,9 @@ fn trash_of(fleet: &mut Fleet, peer: usize) -> Vec<String> {
 }
 
 /// Peers that are apart, or removed, write one text under one name, and rename, delete, restore and empty it.
-pub fn emptyings(seed: u64) {
+pub fn emptyings(seed: u64, trace: bool) {
     let rng = &mut SmallRng::seed_from_u64(seed);
-    let mut fleet = fleet_of(rng, &[Fleet::LOG]);
+    let mut fleet = fleet_of(rng, &[Fleet::LOG], trace);
     let (mut written, mut thrown_away) = (Version::default(), Version::default());
     for _ in 0..3 {
         let ship = Vec::from_iter(rng.random_range(2..PEERS)..PEERS);
@@ -115,7 +115,7 @@ fn look_and_empty(rng: &mut SmallRng, fleet: &mut Fleet, peer: usize) -> Version
 }
 
 /// Camps write, and join and drop folders, while the only peer that holds them all gets old and empty disks.
-pub fn drops(seed: u64) {
+pub fn drops(seed: u64, trace: bool) {
     const DOCS: [&str; 2] = ["a/log", "b/log"];
     fn words(fleet: &mut Fleet, peer: usize) -> Vec<String> {
         let texts = DOCS.map(|doc| fleet.inspect(peer, |it| it.peek(doc).ok()).flatten().unwrap_or_default());
@@ -125,7 +125,7 @@ pub fn drops(seed: u64) {
         fleet.choose_folders(camp, Some(&Vec::from_iter(["a", "b"].into_iter().filter(|_| rng.random_bool(0.4)))));
     }
     let rng = &mut SmallRng::seed_from_u64(seed);
-    let mut fleet = fleet_of(rng, &DOCS);
+    let mut fleet = fleet_of(rng, &DOCS, trace);
     (1..PEERS).for_each(|camp| choose(rng, &mut fleet, camp));
     fleet.settle();
     let backup = if rng.random() { fleet.backup(BASE) } else { Backup::default() };
@@ -169,19 +169,19 @@ pub fn drops(seed: u64) {
 }
 
 /// The base loses its disk, and an operator writes the cut off while two ships that hold some of it are away.
-pub fn write_offs(seed: u64) {
-    write_offs_among(seed, PEERS);
-    write_offs_among(seed, SmallRng::seed_from_u64(seed.rotate_left(32)).random_range(2..PEERS));
+pub fn write_offs(seed: u64, trace: bool) {
+    write_offs_among(seed, PEERS, trace);
+    write_offs_among(seed, SmallRng::seed_from_u64(seed.rotate_left(32)).random_range(2..PEERS), trace);
 }
 
 /// The peers after the `writers` only read.
-fn write_offs_among(seed: u64, writers: usize) {
+fn write_offs_among(seed: u64, writers: usize, trace: bool) {
     const CAMP: usize = 1;
     let words = |fleet: &mut Fleet, peer| Vec::from_iter(fleet.text(peer).split_whitespace().map(String::from));
     let read = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().map(|it| it.index()));
     let rng = &mut SmallRng::seed_from_u64(seed);
     let corrections = &mut SmallRng::seed_from_u64(!seed);
-    let mut fleet = fleet_with_readers(rng, &[Fleet::LOG], writers);
+    let mut fleet = fleet_with_readers(rng, &[Fleet::LOG], writers, trace);
     fleet.stop(CAMP);
     // It is too long to reach the camp together with the ledger.
     let filler = String::from_iter((0..20_000).map(|_| rng.random_range('a'..='z')));

@@ -97,9 +97,9 @@ pub fn run_corrections(seed: u64, trace: bool) -> Tally {
 }
 
 /// Like [`run_seed`], for emptyings, drops and write-offs in turn. It has no trace.
-pub fn run_deletions(seed: u64, _trace: bool) -> Tally {
+pub fn run_deletions(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || {
-        [deletions::emptyings, deletions::drops, deletions::write_offs][(seed % 3) as usize](seed);
+        [deletions::emptyings, deletions::drops, deletions::write_offs][(seed % 3) as usize](seed, trace);
         Default::default()
     })
 }

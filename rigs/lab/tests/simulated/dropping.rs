@@ -63,12 +63,12 @@ fn a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_h
 
 #[test]
 fn random_drops_beside_old_and_empty_disks_lose_nothing() {
-    the_story_needs(Rule::LeaveOnWord, || (0..40).for_each(deletions::drops));
+    the_story_needs(Rule::LeaveOnWord, || (0..40).for_each(|seed| deletions::drops(seed, false)));
 }
 
 #[test]
 fn random_emptyings_take_only_what_was_seen() {
-    the_story_needs(Rule::EmptyOnlyWhatWasSeen, || (0..60).for_each(deletions::emptyings));
+    the_story_needs(Rule::EmptyOnlyWhatWasSeen, || (0..60).for_each(|seed| deletions::emptyings(seed, false)));
 }
 
 const HUT: usize = 2;

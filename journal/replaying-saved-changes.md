@@ -11,13 +11,24 @@ Comparing the two sides' texts by ids cannot keep that. A marker has no text, an
 | A record on every peer | One more append for each key, in every fleet, for a rare case. |
 | **A record only once the council has been restored** | Chosen. A capture begins with a restoration. The record starts with what the journals still have. |
 
-Only the last was built, and its cost in a restored fleet is not measured. It keeps 32 MiB. An erasure takes a document's part of it, also a thief's erasure, since a peer cannot tell.
+Only the last was built. It keeps 32 MiB. A key that is typed after the one before takes two bytes and the store's frame, and any other insert about 400 with its neighbours.
+The record starts by playing the journals on their bases, so those changes have their neighbours too.
+
+An erasure blanks the deleted characters and keeps their ids, since a peer cannot tell a thief's order from another's. What the crew did not delete comes home as a marked "…".
+The deletes by which a leader empties the trash are recorded as doing nothing: a thief can make the ship the leader.
 
 ## Order
 
-Each insert is recorded with both its neighbours. A change waits until the shipmates' text that it names has come home, and holds up the later ones of its document.
-What it names was saved earlier, so nobody waits in a circle. That replaced turns by a ten-minute timer.
-Typing at once and letting the shipmate fill in around it fails if the shipmate never saw the correction: "60" then stands outside "Depot at 45 km".
+| Rule | Result |
+|---|---|
+| Turns by a ten-minute timer, as in 1018d544 | A shipmate that comes as it ends crosses the other. |
+| Type at once, and let the shipmate fill in around it | Reasoned. If the shipmate never saw the correction, "60" stands outside "Depot at 45 km". |
+| Record both neighbours, and wait for the ids that a change names | Built. Fresh seeds 172151834 and 172151857 gave a wrong order. It placed text by markers, a delete could overtake an insert, and both neighbours could be the thief's. |
+| Record every peer's anchors and keys, and rebuild that side's order | Reasoned. Others' traffic would push a laptop's own changes out of the record, and a net change has no anchors. |
+| **Wait for all that the author had seen of the document, and record sixteen runs on each side** | Chosen. No marker is asked. Between the nearest neighbours that stand, the last text aboard decides. |
+
+What a change has seen was saved earlier, so nobody waits in a circle. A shipmate that is back with a lost or old disk would be awaited for ever, so the waiter names the stream in the notes, and its author answers that it has no more.
+A shipmate that is shut is awaited until it is removed, as by cleanup.
 
 ## A restore
 

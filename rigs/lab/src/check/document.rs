@@ -130,7 +130,11 @@ impl Case<'_> {
         if !is_spoilt && self.evidence.fleet_record.agreed().write_offs.is_empty() {
             return false;
         }
-        let meant = self.targets_of(|other| other.ids != ids && (is_spoilt || other.author == Some(author)));
+        // A change that a power cut took before anyone had heard of it leaves nothing to finish.
+        let is_own = |other: &Original| {
+            other.author == Some(author) && (other.entry.origin != Origin::Unanswered || self.held.touches(other.ids))
+        };
+        let meant = self.targets_of(|other| other.ids != ids && (is_spoilt || is_own(other)));
         edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }) && edit.names().all(|target| meant.covers(target)))
     }
 

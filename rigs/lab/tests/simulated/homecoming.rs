@@ -308,7 +308,7 @@ fn a_damaged_voters_text_comes_back_and_what_it_had_deleted_does_not() {
 
 #[test]
 fn random_write_offs_leave_each_word_that_a_disk_had_just_once() {
-    (0..40).for_each(|seed| deletions::write_offs(seed, false));
+    (0..40).chain([861000317]).for_each(|seed| deletions::write_offs(seed, false));
 }
 
 #[test]

@@ -122,7 +122,8 @@ fn replaying_and_comparing_agree_where_the_thief_has_done_nothing() {
         compared.bring_home(SHIP, BASE);
         let both = [come_back(&mut replayed, &[MATE, SHIP]), compared.text(BASE)];
         assert_eq!(both.each_ref(), [texts.last().unwrap(); 2], "seed {seed}");
-        assert_eq!(replayed.conflicts(BASE).unwrap().len(), 0, "seed {seed}");
+        let [home, aboard] = [BASE, SHIP].map(|peer| replayed.conflicts(peer).unwrap());
+        assert_eq!(home.len(), aboard.len(), "seed {seed}: {home:#?} against {aboard:#?} after {texts:#?}");
     }
 }
 

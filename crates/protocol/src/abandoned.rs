@@ -28,7 +28,7 @@ use crate::identity::PeerId;
 use crate::ledger::{Extent, Ledger, Standing, WriteOff};
 use crate::naming::hash_of;
 use crate::recovery::Recovery;
-use crate::retyped::{Retyped, Typist};
+use crate::retyped::{Retyped, Typist, split};
 use crate::seals::{Editor, mark_again};
 use driftline_text::{Document, Span, Version, last_ids};
 use replay::Replay;
@@ -45,16 +45,6 @@ struct Plan {
     theirs: Version,
     /// Those of them that it no longer shows may have gone by an emptying, or with a passage that is held back.
     are_deletes_in_doubt: bool,
-}
-
-/// `ids` in order, each part with whether it is among the `known`.
-fn split(ids: Span, known: &Version) -> Vec<(Span, bool)> {
-    let all = Version::from_iter([ids]);
-    let new = all.without(known);
-    let mut parts =
-        Vec::from_iter(all.without(&new).spans().map(|it| (it, true)).chain(new.spans().map(|it| (it, false))));
-    parts.sort_unstable_by_key(|(part, _)| part.start);
-    parts
 }
 
 /// Each passage of `text` that is not `known` goes after the nearest character on its left that `ours` still shows.
@@ -218,7 +208,8 @@ pub fn bring_home(
     let mut typist = Typist::new(env, documents, recovery, docs)?;
     let (before, mut marks) = (typist.text()?.clone(), copy.marks.clone());
     let result = carry_out(&mut typist, plan).and_then(|compared| {
-        let mut replay = Replay::new(&mut typist, copy, ledger);
+        let here = known_here(typist.documents, doc, copy);
+        let mut replay = Replay::new(&mut typist, copy, ledger, here);
         let result = if copy.only.is_some() { replay.make_all() } else { replay.revive() };
         marks.append(&mut replay.marks);
         result.map(|()| [compared, replay.brought].concat())

@@ -15,7 +15,7 @@
 
 mod typist;
 
-pub use typist::{Typist, slice};
+pub use typist::{Typist, slice, split};
 
 use crate::api::{AbandonedCopy, Rejection};
 use crate::change::DocId;

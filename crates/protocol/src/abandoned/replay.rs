@@ -5,11 +5,10 @@
 //! and needs no turns.
 
 use super::step::is_retyped;
-use super::{known_here, split};
 use crate::api::{AbandonedCopy, Brought, Mark, Rejection, SavedEdit, SavedInsert};
 use crate::identity::PeerId;
 use crate::ledger::{Ledger, Standing};
-use crate::retyped::Typist;
+use crate::retyped::{Typist, split};
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
@@ -53,8 +52,8 @@ fn count(text: &str) -> usize {
 }
 
 impl<'a, 'b> Replay<'a, 'b> {
-    pub fn new(typist: &'a mut Typist<'b>, copy: &'a AbandonedCopy, ledger: &'a Ledger) -> Self {
-        let (here, notes) = (known_here(typist.documents, typist.doc, copy), &typist.retyped);
+    pub fn new(typist: &'a mut Typist<'b>, copy: &'a AbandonedCopy, ledger: &'a Ledger, here: Version) -> Self {
+        let notes = &typist.retyped;
         let (mut done, shown_there) = (notes.settled(), Version::from(copy.runs.clone()));
         done.merge(&here);
         let own_targets = Version::from(Vec::from_iter(copy.saved_edits().flat_map(SavedEdit::targets).copied()));

@@ -106,7 +106,7 @@ impl Documents {
             } else {
                 env.relaying(|env| self.append(env, doc, change));
             }
-            self.record_deletes(env, doc, change);
+            super::recording::record_deletes(env, self, doc, change);
             self.show(env, doc, change);
             self.parts.previews.tell_if_hiding(&mut env.effects, doc);
             Arrival::New
@@ -151,7 +151,7 @@ impl Documents {
             settled,
             footings: intent.inserts.iter().map(|insert| insert.footing).collect(),
         });
-        self.record_own(env, doc, &change);
+        super::recording::record_own(env, self, doc, &change);
         self.parts.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
         let name = self.identity(doc).clone();

@@ -30,7 +30,7 @@ impl Documents {
         self.parts.streams.follow_groups(env, ledger);
         self.parts.inventory.note_cut(&ledger.newest().cut);
         if me.is_some() && ledger.restored() > Index(0) {
-            self.keep_own_changes(env);
+            super::recording::keep_own_changes(env, self);
         }
     }
 

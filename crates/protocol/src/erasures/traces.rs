@@ -4,7 +4,7 @@
 //! for what the ships have brought home meanwhile.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, Reorderings, Visible, with_visible};
+use crate::documents::{Documents, OwnChanges, Reorderings, Visible, with_visible};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::names::rescue::Rescuer;
@@ -106,7 +106,7 @@ impl Traces {
         let judged = BTreeSet::from_iter(self.quoted.extract_if(.., is_judged));
         if !judged.is_empty()
             && (reports.forget_all_text(env, documents, &judged)
-                | documents.erase_own_changes(env, |of| judged.contains(of), &Version::default())
+                | OwnChanges::erase(&mut env.store, |of| judged.contains(of), &Version::default())
                 | reports.forget_dropped(&mut env.store, |of| judged.contains(of))
                 | Reorderings::forget_excerpts(&mut env.store, |of, _| judged.contains(of)))
         {
@@ -170,7 +170,7 @@ fn forget_deleted_excerpts(env: &mut Env, documents: &mut Documents, doc: DocId)
     let (live, identity) =
         (Version::from(documents.renumberings.first_runs(runs.clone())), documents.identity(doc).clone());
     // The record has each edit under the ids that it had when it was made.
-    documents.erase_own_changes(env, |of| *of == *identity, &[runs, live.spans().collect()].concat().into());
+    OwnChanges::erase(&mut env.store, |of| *of == *identity, &[runs, live.spans().collect()].concat().into());
     let is_deleted =
         |of: &str, ids: &[Span]| *of == **documents.identity(doc) && !ids.iter().all(|&it| live.covers(it));
     Reorderings::forget_excerpts(&mut env.store, is_deleted);

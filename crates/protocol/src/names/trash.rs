@@ -9,7 +9,7 @@ use super::entry::{Entry, Seen, State};
 use super::state::Names;
 use crate::api::{Known, Rejection, Trashed};
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, look_at};
+use crate::documents::{Documents, by_order, look_at};
 use crate::env::Env;
 use crate::hidden::{self, Line};
 use crate::identity::PeerId;
@@ -146,7 +146,7 @@ impl Sweeper {
                 emptied += 1;
                 for doc in [Some(doc), documents.catalog.find(&seals_of(documents.identity(doc)))].into_iter().flatten()
                 {
-                    let _damaged = documents.by_order(|documents| delete_text(env, documents, recovery, doc));
+                    let _damaged = by_order(documents, |documents| delete_text(env, documents, recovery, doc));
                 }
             }
             if lines.len() + emptied >= STEP_DOCS {
@@ -158,7 +158,7 @@ impl Sweeper {
                 Entry::parse(&line.text).is_some_and(|it| replaced.contains(names.closings().current(&it.identity)))
             };
             let _tried_again =
-                documents.by_order(|documents| hidden::rewrite(env, documents, recovery, source, is_replaced, &lines));
+                by_order(documents, |documents| hidden::rewrite(env, documents, recovery, source, is_replaced, &lines));
         }
     }
 }

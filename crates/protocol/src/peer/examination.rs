@@ -175,7 +175,7 @@ impl Examination {
     ) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
         let Replica { documents, names, .. } = &self.replica;
         let is_own = move |ids: &Span| Some(PeerId::author_of(ids.start.stream)) == author;
-        let mut records = OwnChanges::read(&mut self.env.store, documents);
+        let mut records = OwnChanges::read(&mut self.env.store, &documents.renumberings);
         let recorded =
             Version::from(Vec::from_iter(records.values().flatten().flat_map(|it| &it.edits).map(SavedEdit::span)));
         let since = Vec::from_iter(recorded.spans().map(|it| Span::new(it.start.stream, it.start.counter..1 << 39)));

@@ -9,7 +9,7 @@
 use super::renumber::renumber_stranded;
 use super::withdraw::{Doomed, withdraw};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Documents, stranded};
+use crate::documents::{Documents, forget_own_changes, stranded};
 use crate::env::{EditEvent, Env};
 use crate::first::First;
 use crate::identity::PeerId;
@@ -50,7 +50,7 @@ impl SetAside {
         ledger: &Ledger,
     ) -> Option<SetAside> {
         let (used, seed) = documents.streams_mut().start_over();
-        documents.forget_own_changes(env);
+        forget_own_changes(env, documents);
         let uncut =
             Version::from_iter(documents.inventory.uncut().flat_map(|(_, ids)| ids.spans())).intersection(&used);
         if !uncut.is_empty() {

@@ -16,6 +16,7 @@ mod replay;
 mod restored;
 mod saved;
 mod step;
+mod twice;
 
 pub use awaited::Awaited;
 pub use saved::{narrow, saved_changes};

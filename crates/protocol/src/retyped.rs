@@ -11,6 +11,7 @@
 //! held DOCUMENT SET                        that set is left for a person to compare, so nobody is to wait for it
 //! awaited STREAM                           someone waits for that stream's author to bring its edits
 //! ended STREAM                             and that author has no more of them to bring
+//! marked SET                               those new ids repeat earlier ones, and have been put under a conflict
 //! ```
 
 mod typist;
@@ -39,6 +40,9 @@ pub struct Retyped {
     doc_hash: u64,
     /// By the first of the old ids, the new ones.
     arrivals: BTreeMap<Id, Span>,
+    /// Old ids that an earlier line has too, and the new ones of the later line.
+    spares: Vec<(Span, Span)>,
+    marked: Vec<u64>,
     sets: BTreeMap<u64, Vec<Span>>,
     done: Vec<u64>,
     held: Vec<u64>,
@@ -56,9 +60,10 @@ fn span(stream: u64, counter: u64, len: u64) -> Option<Span> {
 impl Retyped {
     /// `notes` is the hidden document.
     pub fn read(env: &mut Env, documents: &mut Documents, notes: DocId, identity: &str) -> Result<Retyped, Rejection> {
-        let (arrivals, sets, done, held, void, awaited, ended, unsaved) = Default::default();
+        let (arrivals, spares, marked, sets, done, held, void, awaited, ended, unsaved) = Default::default();
         let doc_hash = hash_of(identity.as_bytes());
-        let mut retyped = Retyped { notes, doc_hash, arrivals, sets, done, held, void, awaited, ended, unsaved };
+        let mut retyped =
+            Retyped { notes, doc_hash, arrivals, spares, marked, sets, done, held, void, awaited, ended, unsaved };
         hidden::lines(env, documents, notes)?.iter().for_each(|line| _ = retyped.take_in(&line.text));
         Ok(retyped)
     }
@@ -67,7 +72,7 @@ impl Retyped {
         let (word, numbers) = line.split_at(line.find(|it: char| it.is_ascii_digit())?);
         match (word, &numbers.split(' ').map(|it| it.parse().ok()).collect::<Option<Vec<u64>>>()?[..]) {
             ("", &[stream, counter, new_stream, new_counter, len]) => {
-                self.arrivals.insert(span(stream, counter, len)?.start, span(new_stream, new_counter, len)?);
+                self.take_arrival(span(stream, counter, len)?, span(new_stream, new_counter, len)?.start)
             }
             ("set ", &[set, stream, counter, len]) => {
                 self.sets.entry(set).or_default().push(span(stream, counter, len)?)
@@ -75,11 +80,26 @@ impl Retyped {
             ("done ", &[doc, set]) if doc == self.doc_hash => self.done.push(set),
             ("held ", &[doc, set]) if doc == self.doc_hash => self.held.push(set),
             ("void ", &[doc, set]) => self.void.push((doc, set)),
+            ("marked ", &[set]) => self.marked.push(set),
             ("awaited ", &[stream]) => _ = self.awaited.insert(StreamId(stream)),
             ("ended ", &[stream]) => _ = self.ended.insert(StreamId(stream)),
             _ => {}
         }
         Some(())
+    }
+
+    /// The arrivals never overlap: the first line counts.
+    fn take_arrival(&mut self, old: Span, new: Id) {
+        let earlier = self.arrivals.range(..old.end()).rev().map(|(&start, new)| Span { start, len: new.len });
+        let taken = Version::from(Vec::from_iter(earlier.take_while(|it| it.end() > old.start)));
+        for (part, is_taken) in split(old, &taken) {
+            let new = Span { start: new.plus(part.start.counter - old.start.counter), ..part };
+            match is_taken {
+                true if self.translate_once(part) == [new] => {}
+                true => self.spares.push((part, new)),
+                false => _ = self.arrivals.insert(part.start, new),
+            }
+        }
     }
 
     fn add(&mut self, line: String) {
@@ -145,7 +165,7 @@ impl Retyped {
 
     /// The old ids that were not typed because of a doubt. Some may have come since.
     pub fn held(&self) -> Version {
-        Vec::from_iter(self.held.iter().filter_map(|set| self.sets.get(set)).flatten().copied()).into()
+        self.union_of(&self.held)
     }
 
     pub fn note_held(&mut self, ids: &Version) {
@@ -154,6 +174,21 @@ impl Retyped {
             let set = self.note_set(&new);
             self.add(format!("held {} {set}", self.doc_hash));
         }
+    }
+
+    /// Text that was typed a second time, by its old ids and its new ones.
+    pub fn unmarked_spares(&self) -> impl Iterator<Item = (Span, Span)> {
+        let marked = self.union_of(&self.marked);
+        self.spares.iter().copied().filter(move |&(_, new)| !marked.covers(new))
+    }
+
+    pub fn note_marked(&mut self, new: &Version) {
+        let set = self.note_set(new);
+        self.add(format!("marked {set}"));
+    }
+
+    fn union_of(&self, sets: &[u64]) -> Version {
+        Vec::from_iter(sets.iter().filter_map(|set| self.sets.get(set)).flatten().copied()).into()
     }
 
     pub fn note_awaited(&mut self, stream: StreamId) {

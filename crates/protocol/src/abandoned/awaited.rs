@@ -3,6 +3,7 @@
 //! Its disk may be lost, damaged or older than what the others saw. So one who waits names the stream in the
 //! [notes](crate::retyped), and that stream's author answers there as soon as it is in the fleet with no edits left to make.
 
+use super::twice::mark_own_copies;
 use crate::api::Revision;
 use crate::change::DocId;
 use crate::documents::Documents;
@@ -10,6 +11,7 @@ use crate::env::Env;
 use crate::identity::PeerId;
 use crate::recovery::Recovery;
 use crate::retyped::Retyped;
+use crate::seals::Editor;
 
 pub struct Awaited {
     /// The driver has edits of this peer that it is yet to bring home.
@@ -22,7 +24,8 @@ impl Awaited {
         Awaited { is_bringing_home, answered: None }
     }
 
-    /// For a member that may write. It costs nothing unless the `notes` have changed.
+    /// For a member that may write, which also marks what it has [brought twice](super::twice).
+    /// It costs nothing unless the `notes` have changed.
     pub fn answer(
         &mut self,
         env: &mut Env,
@@ -37,7 +40,8 @@ impl Awaited {
         }
         let _or_the_next_note_has_it_tried_again = Retyped::read(env, documents, notes, "").and_then(|mut retyped| {
             retyped.end_awaited(me);
-            retyped.save(env, documents, recovery)
+            let marked = mark_own_copies(&mut Editor { env, documents, recovery }, &mut retyped, me);
+            retyped.save(env, documents, recovery).and(marked)
         });
         self.answered = Some((notes, documents.catalog[notes].revision));
     }

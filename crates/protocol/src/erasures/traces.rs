@@ -59,6 +59,13 @@ pub struct Traces {
 }
 
 impl Traces {
+    /// At a start.
+    pub fn mend(&mut self, store: &mut Store) {
+        if store.try_read(SLOT).is_err() {
+            store.delete(SLOT);
+        }
+    }
+
     fn done(&mut self, store: &mut Store) -> &mut BTreeMap<DocId, Done> {
         self.done.get_or_insert_with(|| store.try_load(SLOT).ok().flatten().unwrap_or_default())
     }

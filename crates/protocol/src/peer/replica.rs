@@ -64,7 +64,8 @@ impl Replica {
         }
         DroppedList::mend(&mut env.store);
         OwnChanges::mend(&mut env.store);
-        let (seals, names, sweeper, eraser) = Default::default();
+        let ((seals, names, sweeper), mut eraser) = (Default::default(), Eraser::default());
+        eraser.traces.mend(&mut env.store);
         Replica {
             cleanup: Cleanup::new(env.now, &documents),
             documents,

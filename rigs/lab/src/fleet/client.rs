@@ -374,7 +374,10 @@ impl Fleet {
         all.retain(|sent| sent.saved_as.is_none() || self.now - sent.at < RETRIES_LAST);
         let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
         all.retain(|sent| sent.may_be_forgotten || sent.saved_as.is_none() || Some(sent.number) == last_saved);
+        // A retry can read a damaged slot, and the start that follows can find more damage.
+        let had_harm = std::mem::take(&mut self.machines[peer].client.has_had_harm);
         all.retain_mut(|sent| {
+            sent.may_be_forgotten |= self.machines[peer].client.has_had_harm;
             if sent.may_be_forgotten {
                 return self.retry_forgotten(peer, sent).is_none();
             }
@@ -427,6 +430,9 @@ impl Fleet {
             true
         });
         self.machines[peer].client.sent = all;
+        if std::mem::replace(&mut self.machines[peer].client.has_had_harm, had_harm) {
+            self.harm_receipts(peer);
+        }
     }
 
     /// Once the peer shows a saved edit again, a retry must be known for one, or else be told that the peer cannot know.

@@ -140,6 +140,22 @@ fn an_older_folder_brings_back_nothing_old_though_a_passage_was_held_back() {
 }
 
 #[test]
+fn text_that_two_members_bring_home_at_once_is_a_conflict_whose_empty_side_leaves_one_copy() {
+    let mut fleet = with_a_stale_mate();
+    fleet.bring_home(SHIP, BASE);
+    fleet.bring_home(SHIP, HUT);
+    fleet.run_for(HOUR);
+    assert_eq!(fleet.text(BASE).matches("Depot").count(), 2);
+    let conflicts = fleet.conflicts(BASE).unwrap();
+    assert!(matches!(&conflicts[..], [only] if only.sides.iter().any(|side| side.text.is_empty())), "{conflicts:?}");
+    fleet.settle_conflict(BASE, &conflicts[0], Some("")).unwrap();
+    fleet.stop(HUT);
+    fleet.start(HUT);
+    fleet.run_for(HOUR);
+    assert_eq!((fleet.text(HUT), fleet.conflicts(HUT).unwrap().len()), (CORRECTED.into(), 0));
+}
+
+#[test]
 fn the_only_voter_brings_a_folder_home_while_all_others_are_away() {
     let mut fleet = with_a_stale_mate();
     fleet.stop(HUT);

@@ -77,11 +77,16 @@ fn come_back(fleet: &mut Fleet, crew: &[usize]) -> String {
 
 /// The `typists` add and delete words, also before the council is restored. Returns the words that the others than the thief have left
 /// standing, and every text on the way.
-fn voyage(seed: u64, typists: &[usize]) -> (Fleet, BTreeSet<String>, Vec<String>) {
+fn voyage(seed: u64, typists: &[usize], mate_wanders: bool) -> (Fleet, BTreeSet<String>, Vec<String>) {
     let (mut rng, mut texts) = (SmallRng::seed_from_u64(seed), Vec::new());
     let (mut words, mut gone) = (BTreeSet::from_iter(ORDERS.split_whitespace().map(String::from)), BTreeSet::new());
     let (early, steps) = (rng.random_range(0..8), rng.random_range(8..40));
     let mut take_step = |fleet: &mut Fleet, step: u32| {
+        match rng.random_range(0..6) {
+            0 if mate_wanders && step >= early => fleet.isolate(&[MATE]),
+            1 if mate_wanders => fleet.connect(&[SHIP, MATE, THIEF]),
+            _ => {}
+        }
         let peer = typists[rng.random_range(0..typists.len())];
         let text = fleet.text(peer);
         let starts = Vec::from_iter(text.match_indices(' ').map(|(at, _)| at).chain([text.len()]));
@@ -118,7 +123,7 @@ fn seeds() -> std::ops::Range<u64> {
 #[test]
 fn replaying_and_comparing_agree_where_the_thief_has_done_nothing() {
     for seed in seeds() {
-        let [(mut replayed, _, texts), (mut compared, ..)] = [(); 2].map(|()| voyage(seed, &[SHIP, MATE]));
+        let [(mut replayed, _, texts), (mut compared, ..)] = [(); 2].map(|()| voyage(seed, &[SHIP, MATE], false));
         compared.bring_home(SHIP, BASE);
         let both = [come_back(&mut replayed, &[MATE, SHIP]), compared.text(BASE)];
         assert_eq!(both.each_ref(), [texts.last().unwrap(); 2], "seed {seed}");
@@ -131,7 +136,7 @@ fn replaying_and_comparing_agree_where_the_thief_has_done_nothing() {
 fn the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done() {
     for seed in seeds() {
         let (mut fleet, words, texts) =
-            voyage(seed, [&[SHIP, MATE, THIEF][..], &[SHIP, MATE, THIEF, BASE]][seed as usize % 2]);
+            voyage(seed, [&[SHIP, MATE, THIEF][..], &[SHIP, MATE, THIEF, BASE]][seed as usize % 2], false);
         let home = come_back(&mut fleet, &[MATE, SHIP]);
         let mut sorted = Vec::from_iter(home.split_whitespace());
         sorted.sort();
@@ -140,6 +145,18 @@ fn the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done() {
             let places = text.split_whitespace().filter_map(|word| home.split(' ').position(|it| it == word));
             assert!(places.is_sorted(), "seed {seed}: {home:?} against {text:?} of {texts:#?}");
         }
+    }
+}
+
+/// Words that were typed apart may stand in either order.
+#[test]
+fn each_word_comes_home_once_though_the_crew_was_often_apart() {
+    for seed in seeds() {
+        let (mut fleet, words, texts) = voyage(seed, &[SHIP, MATE, THIEF, BASE], true);
+        let home = come_back(&mut fleet, [&[MATE, SHIP], &[SHIP, MATE]][seed as usize % 2]);
+        let mut sorted = Vec::from_iter(home.split_whitespace());
+        sorted.sort();
+        assert_eq!(sorted, Vec::from_iter(&words), "seed {seed}: {texts:#?}");
     }
 }
 

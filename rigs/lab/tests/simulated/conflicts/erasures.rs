@@ -79,3 +79,15 @@ fn an_erasure_replaces_a_seal_that_is_too_long_for_one_change_to_delete() {
     assert!(fleet.counts().contains_key("edit too large"));
     assert_is_unquoted(fleet);
 }
+
+#[test]
+fn a_start_mends_a_damaged_note_of_finished_erasures() {
+    use driftline_protocol::store::{Harm, Kind, Region};
+    let mut fleet = fleet(MANUAL);
+    assert!(fleet.erase_history(SHORE, Fleet::LOG));
+    fleet.run_for(HOUR);
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::Slot(Kind::Erased.slot(0))]));
+    fleet.start(SHIP);
+    assert!(!fleet.has_failed(), "the simulator finds the damage still there");
+}

@@ -32,7 +32,7 @@ use crate::recovery::Recovery;
 use crate::retyped::{Retyped, Typist, split};
 use crate::seals::{Editor, mark_again};
 use driftline_text::{Document, Span, Version, last_ids};
-use replay::Replay;
+use replay::{Known, Replay};
 use std::collections::BTreeMap;
 use step::{Step, gaps, is_retyped};
 
@@ -46,6 +46,7 @@ struct Plan {
     theirs: Version,
     /// Those of them that it no longer shows may have gone by an emptying, or with a passage that is held back.
     are_deletes_in_doubt: bool,
+    known: Known,
 }
 
 /// Each passage of `text` that is not `known` goes after the nearest character on its left that `ours` still shows.
@@ -147,14 +148,15 @@ fn plan(
     let only_here = write_offs.iter().filter(|ours| !copy.write_offs.iter().any(|theirs| is_same(ours, theirs)));
     let mut known = known_here(documents, doc, copy);
     let doubtful = Version::from_iter(only_here.filter(|it| it.extent != Extent::All).flat_map(|it| it.ids.spans()));
-    let theirs = shown_there.without(&known);
+    let (theirs, mut here) = (shown_there.without(&known), known.clone());
     known.merge(&retyped.settled());
     known.merge(&copy.text_by(ledger, |standing| standing == Standing::Revoked));
     let meta = &documents.catalog[doc];
     let is_changed_here =
         !ledger.trail().shares(meta.base.changed, &copy.term_ends) || meta.journal.goes_beyond(|id| had.contains(id));
     let ours = &documents.view(env, doc)?.document;
-    known.merge(&ours.runs(0..ours.len()).into());
+    here.merge(&ours.runs(0..ours.len()).into());
+    known.merge(&here);
     let typed = inserts(ours, &known, &runs, &copy.text);
     restored::recognize(&mut retyped, ours, &runs, &typed, &deletes(ours, &staying, &runs));
     let runs = retyped.translate(runs);
@@ -177,7 +179,7 @@ fn plan(
         steps.iter().any(|step| step.what.is_held_back) || copy.was_filed && (ours.is_empty() || copy.text.is_empty());
     // This side's trash stands, and the answer says so.
     steps.retain(|step| !(step.what.is_held_back && copy.is_trashed && copy.text.is_empty()));
-    Ok(Plan { steps, theirs, are_deletes_in_doubt })
+    Ok(Plan { steps, theirs, are_deletes_in_doubt, known: Known { here, in_doubt } })
 }
 
 /// Whether [`bring_home`] would change anything.
@@ -208,28 +210,33 @@ pub fn bring_home(
     let plan = plan(env, documents, docs, copy, ledger)?;
     let mut typist = Typist::new(env, documents, recovery, docs)?;
     let (before, mut marks) = (typist.text()?.clone(), copy.marks.clone());
-    let result = carry_out(&mut typist, plan).and_then(|compared| {
-        let here = known_here(typist.documents, doc, copy);
-        let mut replay = Replay::new(&mut typist, copy, ledger, here);
+    let Plan { steps, theirs, are_deletes_in_doubt, known } = plan;
+    let result = carry_out(&mut typist, steps, &theirs, are_deletes_in_doubt).and_then(|compared| {
+        let mut replay = Replay::new(&mut typist, copy, ledger, known);
         let result = if copy.only.is_some() { replay.make_all() } else { replay.revive() };
         marks.append(&mut replay.marks);
         result.map(|()| [compared, replay.brought].concat())
     });
     typist.finish()?;
-    let Typist { typed, retyped, .. } = typist;
-    // Whoever brings the last of a conflict's text marks it.
-    let (mut here, is_a_members) =
-        (retyped.settled(), |ids: Span| copy.standing_of(ledger, ids.start) == Some(Standing::Member));
+    let Typist { made, retyped, .. } = typist;
+    // Whoever brings the last of a conflict's text and edits marks it.
+    let mut here = retyped.settled();
     [retyped.held(), documents.shown_ids(doc)].iter().for_each(|ids| here.merge(ids));
-    marks.retain(|mark| copy.only.is_none() || mark.ids.iter().all(|&ids| here.covers(ids) || !is_a_members(ids)));
-    marks.extend(garbled::marks([&before, &documents.view(env, doc)?.document], &typed, copy, &retyped));
-    mark_again(&mut Editor { env, documents, recovery }, doc, &marks, &retyped, &typed)?;
+    let may_yet_come = |ids: Span| {
+        let is_a_members = copy.standing_of(ledger, ids.start) == Some(Standing::Member);
+        is_a_members && !here.covers(ids) && !retyped.has_ended(ids.start.stream)
+    };
+    marks.retain(|mark| copy.only.is_none() || !mark.named().any(may_yet_come));
+    marks.extend(garbled::marks([&before, &documents.view(env, doc)?.document], &made.ids, copy, &retyped));
+    mark_again(&mut Editor { env, documents, recovery }, doc, &marks, &retyped, &made)?;
     result
 }
 
 fn carry_out(
     typist: &mut Typist,
-    Plan { steps, theirs, are_deletes_in_doubt }: Plan,
+    steps: Vec<Step>,
+    theirs: &Version,
+    are_deletes_in_doubt: bool,
 ) -> Result<Vec<Brought>, Rejection> {
     // From the right, so that no change shifts the next.
     for Step { position, old_ids, what } in steps.iter().rev().filter(|step| !step.what.is_held_back) {
@@ -238,6 +245,7 @@ fn carry_out(
     }
     let held_back = steps.iter().filter(|step| step.what.is_held_back).flat_map(|step| step.old_ids.iter().copied());
     let done = theirs.without(&Vec::from_iter(held_back).into());
+    typist.made.ids.merge(&done.without(&typist.retyped.settled()));
     typist.retyped.note_done(&done);
     // A member that is away may also carry the text which the other side has deleted since.
     if !are_deletes_in_doubt {

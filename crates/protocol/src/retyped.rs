@@ -16,7 +16,7 @@
 
 mod typist;
 
-pub use typist::{Typist, slice, split};
+pub use typist::{Made, Typist, slice, split};
 
 use crate::api::{AbandonedCopy, Rejection};
 use crate::change::DocId;

@@ -44,7 +44,11 @@ pub(super) fn marks(
         let slice = |range: Range<usize>| String::from_iter(&chars[range]);
         let there = ids_there.position(|id| new.contains(id)).map(|at| slice(word_at(at, chars.len(), slice)));
         let there = (Some(bringer), there.clone().unwrap_or("…".into()), there.is_none());
-        Some(Mark { ids: ids.into(), sides: vec![(Some(PeerId::author_of(foreign.stream)), here, false), there] })
+        Some(Mark {
+            ids: ids.into(),
+            edits: Vec::new(),
+            sides: vec![(Some(PeerId::author_of(foreign.stream)), here, false), there],
+        })
     };
     words.into_iter().filter_map(mark).collect()
 }

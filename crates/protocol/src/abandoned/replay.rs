@@ -17,6 +17,14 @@ const MOST_CHANGES: usize = 500;
 /// Stands for text that another peer has deleted and then had erased.
 const ERASED: &str = "…";
 
+/// What this side knows of the other's ids.
+pub(super) struct Known {
+    /// Those that the document has had.
+    pub here: Version,
+    /// Those that are held back, or that a write-off may have kept and a person deleted since.
+    pub in_doubt: Version,
+}
+
 pub(super) struct Replay<'a, 'b> {
     typist: &'a mut Typist<'b>,
     copy: &'a AbandonedCopy,
@@ -52,14 +60,19 @@ fn count(text: &str) -> usize {
 }
 
 impl<'a, 'b> Replay<'a, 'b> {
-    pub fn new(typist: &'a mut Typist<'b>, copy: &'a AbandonedCopy, ledger: &'a Ledger, here: Version) -> Self {
+    pub fn new(
+        typist: &'a mut Typist<'b>,
+        copy: &'a AbandonedCopy,
+        ledger: &'a Ledger,
+        Known { here, in_doubt }: Known,
+    ) -> Self {
         let notes = &typist.retyped;
         let (mut done, shown_there) = (notes.settled(), Version::from(copy.runs.clone()));
         done.merge(&here);
         let own_targets = Version::from(Vec::from_iter(copy.saved_edits().flat_map(SavedEdit::targets).copied()));
         let gone = copy.spared.without(&shown_there).without(&own_targets);
         let [gone, shown] = [&gone, &shown_there].map(|ids| Version::from(notes.translate(ids.spans())));
-        let (held, gone_there) = (notes.held().without(&done), gone.without(&shown));
+        let (held, gone_there) = (in_doubt.without(&done), gone.without(&shown));
         let (deleted, brought, marks) = Default::default();
         let arrived = typist.documents.shown_ids(typist.doc);
         Replay { typist, copy, ledger, here, arrived, done, held, shown_there, gone_there, deleted, brought, marks }
@@ -84,6 +97,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                     // A shipmate that is no longer waited for may yet bring these.
                     made.extend(Version::from(targets.clone()).without(&self.done).without(&self.held).spans());
                     made.push(Span::from(*id));
+                    self.typist.made.ids.insert(Span::from(*id));
                     Ok(())
                 }
             })
@@ -176,7 +190,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         if was_changed && is_retyped(&deleted, &insert.text) {
             let sides = vec![(None, deleted, false), (self.typist.documents.me(), insert.text.clone(), false)];
-            self.marks.push(Mark { ids: vec![ids], sides });
+            self.marks.push(Mark { ids: vec![ids], edits: Vec::new(), sides });
         }
         Ok(())
     }
@@ -189,7 +203,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         if let Some(first) = missed.spans().next().filter(|_| !self.copy.is_trashed).map(|it| Span::from(it.start)) {
             self.typist.type_in(position..position, ERASED, &[first])?;
             self.note_standing(first);
-            self.marks.push(Mark { ids: vec![first], sides: vec![(self.typist.documents.me(), ERASED.into(), true)] });
+            self.marks.push(Mark {
+                ids: vec![first],
+                edits: Vec::new(),
+                sides: vec![(self.typist.documents.me(), ERASED.into(), true)],
+            });
             self.brought.push(Brought { inserted: ERASED.into(), ..Brought::default() });
         }
         self.done.insert(erased);

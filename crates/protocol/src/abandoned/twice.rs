@@ -6,7 +6,7 @@
 use crate::api::{Mark, Rejection};
 use crate::identity::PeerId;
 use crate::naming::hash_of;
-use crate::retyped::Retyped;
+use crate::retyped::{Made, Retyped};
 use crate::seals::{Editor, mark_again};
 use driftline_text::{Span, Version};
 
@@ -26,11 +26,16 @@ pub(super) fn mark_own_copies(editor: &mut Editor, retyped: &mut Retyped, me: Pe
         let text = &editor.documents.view(editor.env, doc)?.document;
         let mark = |ids: Span| {
             let wording = text.stretches_of(ids).into_iter().filter_map(|it| text.slice(it).ok()).collect();
-            Mark { ids: vec![ids], sides: vec![(Some(me), wording, false), (None, String::new(), false)] }
+            Mark {
+                ids: vec![ids],
+                edits: Vec::new(),
+                sides: vec![(Some(me), wording, false), (None, String::new(), false)],
+            }
         };
         let marks = Vec::from_iter(typed.spans().map(mark));
-        mark_again(editor, doc, &marks, retyped, &typed)?;
-        retyped.note_marked(&typed);
+        let made = Made { last: typed.spans().last().map(|ids| ids.start.plus(ids.len - 1)), ids: typed };
+        mark_again(editor, doc, &marks, retyped, &made)?;
+        retyped.note_marked(&made.ids);
     }
     Ok(())
 }

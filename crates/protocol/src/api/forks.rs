@@ -85,7 +85,7 @@ impl AbandonedCopy {
         let edits = self.saved.changes.iter().flat_map(SavedChange::names).chain(erased);
         let edits = edits.chain(self.saved_edits().map(SavedEdit::span));
         let deletes = self.saved.deletes.iter().flat_map(|&(id, ids)| [id.into(), ids]);
-        let texts = self.marks.iter().flat_map(|it| &it.ids).chain(&self.runs).copied();
+        let texts = self.marks.iter().flat_map(Mark::named).chain(self.runs.iter().copied());
         edits.chain(deletes).chain(texts).chain(self.filed.iter().map(|it| it.line.into()))
     }
 

@@ -114,6 +114,15 @@ pub struct Filed {
 pub struct Mark {
     /// Those of its text.
     pub ids: Vec<Span>,
+    /// Those of the edits that have raised it. They may be deletes, which leave none of its text.
+    pub edits: Vec<Id>,
     /// Each as its author, its wording, and whether that is partial.
     pub sides: Vec<(Option<PeerId>, String, bool)>,
+}
+
+impl Mark {
+    /// Its text and its edits.
+    pub fn named(&self) -> impl Iterator<Item = Span> {
+        self.ids.iter().copied().chain(self.edits.iter().map(|&id| id.into()))
+    }
 }

@@ -483,8 +483,8 @@ impl Waiting {
         let mut typist = Typist::new(env, documents, recovery, [doc, notes])?;
         let applied = survivor.apply(&mut typist, &won);
         typist.finish()?;
-        let Typist { typed, retyped, .. } = typist;
-        mark_again(&mut Editor { env, documents, recovery }, doc, marks, &retyped, &typed).and(applied)?;
+        let Typist { made, retyped, .. } = typist;
+        mark_again(&mut Editor { env, documents, recovery }, doc, marks, &retyped, &made).and(applied)?;
         // A winner that has acknowledged a later checkpoint, and typed nothing for so long, has lost its copy.
         let may_yet_type = |&(claimed, by, _): &(Index, PeerId, Version)| {
             ledger.roster().get(by).is_some_and(|it| !it.standing.is_final()) && ledger.row(by) <= claimed

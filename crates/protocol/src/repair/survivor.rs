@@ -106,7 +106,7 @@ impl Survivor {
         let missing = Vec::from_iter(it.missing.iter().map(|&(ids, _)| ids));
         let is_valid = is_valid_identity(&it.doc)
             && !is_hidden(&it.doc)
-            && marks.iter().all(|mark| is_sound(&mark.ids))
+            && marks.iter().all(|mark| is_sound(&mark.named().collect()))
             && [&it.runs, &missing, &it.undeleted, &work.deleted, &work.added, &work.awaited].into_iter().all(is_sound)
             && count(&it.runs.clone().into()) == it.runs.iter().map(|it| it.len).sum::<u64>();
         is_valid.then_some((Survivor { work, ..it }, marks)).ok_or(Malformed)

@@ -6,7 +6,7 @@ use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::recovery::{Recovery, delete_each};
-use driftline_text::{Document, Span, Splice, Version};
+use driftline_text::{Document, Id, Span, Splice, Version};
 use std::ops::Range;
 
 /// Types into one document, and notes which new ids stand for which old ones. [`Typist::finish`] must follow in the same commit,
@@ -17,10 +17,18 @@ pub struct Typist<'a> {
     pub recovery: &'a mut Recovery,
     pub doc: DocId,
     pub retyped: Retyped,
-    /// The new ids so far.
-    pub typed: Version,
+    pub made: Made,
     /// Old ids that are to be deleted if a member who was away brings them by syncing.
     pub void: Version,
+}
+
+/// What a [`Typist`] has done so far.
+#[derive(Default)]
+pub struct Made {
+    /// The new ids of its text, and the old ids of the deletes that it has made again.
+    pub ids: Version,
+    /// The id of its last edit.
+    pub last: Option<Id>,
 }
 
 /// `ids` in order, each part with whether it is among the `known`.
@@ -52,7 +60,7 @@ impl<'a> Typist<'a> {
         [doc, notes]: [DocId; 2],
     ) -> Result<Typist<'a>, Rejection> {
         let retyped = Retyped::read(env, documents, notes, &documents.identity(doc).clone())?;
-        Ok(Typist { env, documents, recovery, doc, retyped, typed: Version::default(), void: Version::default() })
+        Ok(Typist { env, documents, recovery, doc, retyped, made: Made::default(), void: Version::default() })
     }
 
     /// The document as it is now.
@@ -76,7 +84,8 @@ impl<'a> Typist<'a> {
                 let (_, ids) = result?;
                 let start = ids.start.plus(ids.len - len);
                 self.retyped.note_arrival(old, start);
-                self.typed.extend((len > 0).then_some(Span { start, len }));
+                self.made.ids.extend((len > 0).then_some(Span { start, len }));
+                self.made.last = Some(ids.start.plus(ids.len - 1));
                 Ok(())
             }
         }
@@ -89,7 +98,10 @@ impl<'a> Typist<'a> {
         stretches.sort_unstable_by_key(|it| it.start);
         stretches.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
         let passages = stretches.iter().filter_map(|it| text.slice(it.clone()).ok()).collect();
-        delete_each(stretches, |it| self.recovery.issue(self.env, self.documents, self.doc, vec![it].into(), None))?;
+        delete_each(stretches, |it| {
+            let issued = self.recovery.issue(self.env, self.documents, self.doc, vec![it].into(), None);
+            issued.map(|(_, ids)| self.made.last = Some(ids.start))
+        })?;
         Ok(passages)
     }
 

@@ -9,8 +9,8 @@ use crate::api::{Mark, Rejection, Side};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
-use crate::retyped::Retyped;
-use driftline_text::{Document, Version, last_ids};
+use crate::retyped::{Made, Retyped};
+use driftline_text::{Document, last_ids};
 
 /// The open conflicts of `copy`, which is one of `doc`'s.
 pub fn marks_in(env: &mut Env, documents: &mut Documents, doc: DocId, copy: &Document) -> Vec<Mark> {
@@ -20,26 +20,27 @@ pub fn marks_in(env: &mut Env, documents: &mut Documents, doc: DocId, copy: &Doc
     let text = Text::new(copy, &documents.renumberings);
     let mark = |clash: conflicts::Clash| Mark {
         sides: clash.sides(text, &seals).into_iter().map(|it| (it.author, it.text, it.is_partial)).collect(),
+        edits: clash.seals.iter().map(|&at| seals[at].edit).collect(),
         ids: copy.runs(clash.extent),
     };
     conflicts::find(text, &seals).into_iter().map(mark).collect()
 }
 
-/// Publishes a dispute for each of the `marks` of which this peer has just `typed` any character.
+/// Publishes a dispute for each of the `marks` of which this peer has just `made` any character or edit again.
 pub fn mark_again(
     editor: &mut Editor,
     doc: DocId,
     marks: &[Mark],
     retyped: &Retyped,
-    typed: &Version,
+    made: &Made,
 ) -> Result<(), Rejection> {
-    let Some(last) = typed.spans().last().filter(|_| !marks.is_empty()) else { return Ok(()) };
-    let (edit, seen) = (last.start.plus(last.len - 1), editor.documents.shown(doc).index);
+    let Some(edit) = made.last.filter(|_| !marks.is_empty()) else { return Ok(()) };
+    let seen = editor.documents.shown(doc).index;
     let disputes = look_at(editor.env, editor.documents, doc, |text| {
         let again = |mark: &Mark| {
-            let ids = Version::from(retyped.translate(mark.ids.iter().copied()));
-            let extent =
-                hull(ids.spans().flat_map(|it| text.document.stretches_of(it))).filter(|_| ids.overlaps(typed))?;
+            let is_made = retyped.translate(mark.named()).into_iter().any(|ids| made.ids.touches(ids));
+            let ids = retyped.translate(mark.ids.iter().copied());
+            let extent = hull(ids.into_iter().flat_map(|it| text.document.stretches_of(it))).filter(|_| is_made)?;
             let sides = mark.sides.iter().cloned().map(|(author, text, is_partial)| Side { author, text, is_partial });
             Some(dispute(text, extent, sides.collect(), edit, seen).brief())
         };

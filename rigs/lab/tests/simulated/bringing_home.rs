@@ -143,6 +143,7 @@ fn an_older_folder_brings_back_nothing_old_though_a_passage_was_held_back() {
 fn text_that_two_members_bring_home_at_once_is_a_conflict_whose_empty_side_leaves_one_copy() {
     let mut fleet = with_a_stale_mate();
     fleet.bring_home(SHIP, BASE);
+    fleet.start(SHIP);
     fleet.bring_home(SHIP, HUT);
     fleet.run_for(HOUR);
     assert_eq!(fleet.text(BASE).matches("Depot").count(), 2);

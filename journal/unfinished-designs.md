@@ -6,7 +6,3 @@ Their commits are in the history, but none of their code is in the tree. Take on
 
 3aeb2672. A choice is worked out apart from its side's quotation, or withheld, and `asides.rs` and `sequels.rs` go. 68 of 73 simulated tests pass.
 In seeds 193 and 311002899 of `--crossings`, a choice still deletes a line that only one side added. Only 147 of 311 conflicts offer two choices. Its routes, command and page have never run.
-
-## A newcomer to an old fleet
-
-e45b8dd1 lets a large ledger wait behind the fetch of old streams. The whole suite has not run on it.

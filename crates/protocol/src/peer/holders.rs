@@ -119,7 +119,7 @@ pub(super) fn why_unkept(peer: &Peer) -> Option<SoleCopy> {
 }
 
 /// Whether "every member that holds its folder" is sure to be more than this peer, and more than its site if there are others.
-pub(super) fn has_copies(ledger: &Ledger, me: Option<PeerId>, site: &str) -> bool {
+fn has_copies(ledger: &Ledger, me: Option<PeerId>, site: &str) -> bool {
     let others = || ledger.roster().members().filter(|it| Some(it.id) != me);
     let is_one_site = others().all(|it| it.profile.site == site);
     others().next().is_none() || others().any(|it| it.holds_all() && (is_one_site || it.profile.site != site))

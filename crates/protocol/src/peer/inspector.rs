@@ -2,7 +2,7 @@
 
 use super::Peer;
 use super::gate::Commit;
-use super::holders::{self, SoleCopy, has_copies};
+use super::holders::{self, SoleCopy};
 use super::lookup::Lookup;
 use super::replica::Replica;
 use crate::api::{
@@ -146,13 +146,12 @@ impl Inspector<'_> {
         let freshness = peer.links.freshness(&peer.network);
         let parent = peer.links.parent();
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
-        let everywhere = self.ledger().filter(|it| {
-            peer.filling.is_empty()
-                && it.all_acknowledged_stable()
-                && has_copies(it, self.me(), &peer.config.profile.site)
-        });
-        let everywhere = everywhere.map(|it| it.stable().cut.clone()).unwrap_or_default();
-        let ours = documents.have().spans_not_in(&everywhere).filter(|&span| documents.is_ours(span));
+        let stable = self.ledger().map(|it| it.stable().cut.clone()).unwrap_or_default();
+        // Stable edits travel together, as a cut, so the oldest and the newest of this peer's stand for all of them.
+        let ends =
+            self.me().into_iter().flat_map(|me| [stable.spans_by(me.0).next(), stable.spans_by(me.0).next_back()]);
+        let unstable = documents.have().spans_not_in(&stable).filter(|&span| documents.is_ours(span));
+        let ours = unstable.chain(ends.flatten().filter(|&span| documents.have().touches(span)));
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         let damaged = BTreeSet::from_iter(documents.damaged().map(|doc| self.1.label(self.0, doc)));
         let told = documents.stranded.docs().filter(|&doc| !is_hidden(documents.identity(doc)));

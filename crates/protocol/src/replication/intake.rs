@@ -6,7 +6,7 @@
 use super::access::DocAccess;
 use super::arriving::Arriving;
 use super::freshness::Freshness;
-use super::message::Garbage;
+use super::message::{Garbage, Message};
 use super::old_streams::Fetch;
 use super::placement::Placement;
 use crate::catch_up::{Installing, NetChange, PartId, Unfit};
@@ -19,6 +19,9 @@ use std::time::Duration;
 
 /// Once this much has gathered behind a base, the peer waits for its decoding.
 const MAX_UNHEARD_BYTES: usize = 16 << 20;
+/// A ledger or a subscription is counted apart. It comes ahead of the answers to its own fetch, so a limit that it passed
+/// would end every link. This is the most that the network takes in one message.
+const MAX_UNHEARD_LONG_BYTES: usize = 1 << 30;
 
 /// A base that does not fit is asked for whole, and that fits if the sender is sound. If more fail in a row than chance would
 /// explain, the pauses between subscriptions double, up to an hour or so.
@@ -61,6 +64,7 @@ pub struct Intake {
     pub(super) fetch: Option<Box<Fetch>>,
     unheard: VecDeque<(Channel, Vec<u8>)>,
     unheard_bytes: usize,
+    unheard_long_bytes: usize,
 }
 
 impl Intake {
@@ -84,9 +88,14 @@ impl Intake {
 
     /// Fails if too much has gathered behind a fetch. The next link goes on with that.
     pub fn push_message(&mut self, channel: Channel, bytes: Vec<u8>) -> Result<(), Garbage> {
-        self.unheard_bytes += bytes.len();
+        *self.count_of(&bytes) += bytes.len();
         self.unheard.push_back((channel, bytes));
-        if self.fetch.is_some() && self.unheard_bytes > MAX_UNHEARD_BYTES { Err(Garbage) } else { Ok(()) }
+        let is_too_much = self.unheard_bytes > MAX_UNHEARD_BYTES || self.unheard_long_bytes > MAX_UNHEARD_LONG_BYTES;
+        if self.fetch.is_some() && is_too_much { Err(Garbage) } else { Ok(()) }
+    }
+
+    fn count_of(&mut self, message: &[u8]) -> &mut usize {
+        if Message::may_be_long(message) { &mut self.unheard_long_bytes } else { &mut self.unheard_bytes }
     }
 
     pub fn can_resume(&self) -> bool {
@@ -95,7 +104,8 @@ impl Intake {
 
     /// A base for the peer to put in place: once it is decoded, or sooner if too much has gathered behind it.
     pub fn take_decoded(&mut self) -> Option<Installing> {
-        self.installing.take_if(|installing| self.unheard_bytes > MAX_UNHEARD_BYTES || installing.is_decoded())
+        let is_pressed = self.unheard_bytes + self.unheard_long_bytes > MAX_UNHEARD_BYTES;
+        self.installing.take_if(|installing| is_pressed || installing.is_decoded())
     }
 
     /// What came of that.
@@ -110,7 +120,7 @@ impl Intake {
     /// None while a base is being decoded, or old streams are being fetched.
     pub fn next_message(&mut self) -> Option<(Channel, Vec<u8>)> {
         let (channel, bytes) = self.unheard.pop_front_if(|_| self.installing.is_none() && self.fetch.is_none())?;
-        self.unheard_bytes -= bytes.len();
+        *self.count_of(&bytes) -= bytes.len();
         Some((channel, bytes))
     }
 
@@ -139,7 +149,7 @@ impl Intake {
     pub fn check_invariants(&self) {
         assert_eq!(
             self.unheard.iter().map(|(_, bytes)| bytes.len()).sum::<usize>(),
-            self.unheard_bytes,
+            self.unheard_bytes + self.unheard_long_bytes,
             "what waits is counted"
         );
         let has_base = self.installing.is_some() || self.receiving_since().is_some();

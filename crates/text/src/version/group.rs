@@ -62,6 +62,12 @@ impl Group {
         self.entries.iter().map(|&entry| self.read(entry))
     }
 
+    pub fn by(&self, author: u16) -> impl DoubleEndedIterator<Item = (StreamId, Counters<'_>)> {
+        let author_of = |entry: &Entry| StreamId(u64::from(self.number) << GROUP_SHIFT | entry.key()).author();
+        let first = self.entries.partition_point(|entry| author_of(entry) < author);
+        (first..self.entries.partition_point(|entry| author_of(entry) <= author)).filter_map(|place| self.nth(place))
+    }
+
     pub fn nth(&self, place: usize) -> Option<(StreamId, Counters<'_>)> {
         self.entries.get(place).map(|&entry| self.read(entry))
     }

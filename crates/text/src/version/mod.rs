@@ -97,6 +97,12 @@ impl Version {
         self.by_stream().flat_map(|(stream, counters)| counters.into_spans(stream))
     }
 
+    /// The ids in the streams of one [author](StreamId::author), in order. It searches each group, and walks none.
+    pub fn spans_by(&self, author: u16) -> impl DoubleEndedIterator<Item = Span> + '_ {
+        let streams = self.groups().flat_map(move |group| group.by(author));
+        streams.flat_map(|(stream, counters)| counters.into_spans(stream))
+    }
+
     /// Those of its spans that `other` does not cover, each whole. Unlike a filter, it skips what the two share.
     pub fn spans_not_in<'a>(&'a self, other: &'a Version) -> impl Iterator<Item = Span> + 'a {
         let shelves = self.0.unshared(&other.0).flat_map(|(_, ours, theirs)| {

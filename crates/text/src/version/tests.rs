@@ -38,6 +38,9 @@ fn behaves_like_a_set_of_ids() {
         assert_eq!(ids(a.without(&b).spans()), &a_ids - &b_ids);
         assert_eq!(ids(a.intersection(&b).spans()), &a_ids & &b_ids);
         assert!(a.spans_not_in(&b).eq(a.spans().filter(|&span| !b.covers(span))));
+        for author in a.streams().chain(b.streams()).map(StreamId::author).take(8) {
+            assert!(a.spans_by(author).eq(a.spans().filter(|span| span.start.stream.author() == author)));
+        }
         let mut both = a.clone();
         both.merge(&b);
         assert_eq!(both, a.spans().chain(b.spans()).collect());

@@ -6,6 +6,7 @@ use driftline_lab::report::Report;
 use driftline_lab::scenario::{Past, Scenario};
 use driftline_lab::sim;
 use driftline_protocol::api::Outcome;
+use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::{Splice, StreamId};
@@ -132,6 +133,25 @@ fn a_newcomer_fetches_the_past_from_its_shipmate_if_that_runs() {
     };
     let [(beside, moves), (alone, no_moves)] = [true, false].map(join);
     assert!(moves == 1 && no_moves == 0 && 2 * beside < alone, "{beside} s beside it, and {alone} s alone");
+}
+
+/// Beside a shipmate the ledger comes as one message, and from another site in chunks.
+#[test]
+fn a_newcomer_joins_though_the_ledger_is_over_16_mib() {
+    for site in [0, 3] {
+        let (past, newcomer) = (Past { starts: 30_000, returns: 1300, ..Past::default() }, 1);
+        let plan = Plan { past, founders: 1, audit_chance: 0.0, ..Plan::new(&[0, site], "Day 1.") };
+        let mut fleet = Fleet::new(Plan { site_kbit: vec![30_000], ..plan });
+        let bytes = fleet.inspect(SHORE, |it| it.ledger().unwrap().update_since(Index(0)).rest.len()).unwrap();
+        assert!(bytes > 17 << 20, "the ledger has only {bytes} bytes");
+        fleet.join_by_ticket(newcomer, SHORE);
+        let has_joined = (0..120).any(|_| {
+            fleet.run_for(Duration::from_secs(1));
+            assert_eq!(count(&mut fleet, "garbage on a link"), 0);
+            fleet.read(newcomer, Fleet::LOG).is_some()
+        });
+        assert!(has_joined, "at site {site}");
+    }
 }
 
 #[test]

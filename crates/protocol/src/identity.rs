@@ -18,8 +18,13 @@ impl fmt::Debug for Key {
 }
 
 impl Key {
+    /// Whether it is a point of small order, for which anyone can sign without a secret. `ring` accepts those.
+    pub fn is_weak(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
+    }
+
     pub(crate) fn has_signed(&self, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature.0.as_flattened()).is_ok()
+        !self.is_weak() && UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature.0.as_flattened()).is_ok()
     }
 }
 
@@ -296,5 +301,25 @@ impl From<Vec<u8>> for PeerSet {
 impl From<PeerSet> for Vec<u8> {
     fn from(set: PeerSet) -> Vec<u8> {
         set.bits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use curve25519_dalek::constants::EIGHT_TORSION;
+
+    #[test]
+    fn nobody_can_sign_for_a_key_of_small_order() {
+        let keys = EIGHT_TORSION.map(|point| Key(point.compress().0));
+        // The neutral point again, with a coordinate that is not reduced, and with the sign of its zero set.
+        let (mut unreduced, mut signed) = ([0xff; 32], keys[0].0);
+        (unreduced[0], unreduced[31], signed[31]) = (0xee, 0x7f, 0x80);
+        let signature = Signature([keys[0].0, [0; 32]]);
+        for key in keys.into_iter().chain([Key(unreduced), Key(signed)]) {
+            assert!((0..64).all(|message| !key.has_signed(&[message], &signature)) && key.is_weak(), "{key:?}");
+        }
+        let secret = Secret([1; 32]);
+        assert!(secret.key().has_signed(b"ice", &secret.sign(b"ice")));
     }
 }

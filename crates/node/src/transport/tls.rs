@@ -87,7 +87,7 @@ pub fn proven_key(connection: &quinn_proto::Connection) -> Option<Key> {
 }
 
 fn parse(presented: &[u8]) -> Option<Key> {
-    presented.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(Key)
+    presented.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(Key).filter(|key| !key.is_weak())
 }
 
 #[derive(Debug)]
@@ -172,4 +172,19 @@ impl ClientCertVerifier for Verifier {
     }
 
     verify_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_of_small_order_passes_no_handshake() {
+        let (tls, sound, weak) = (Tls::new(&Secret([1; 32]), 0).unwrap(), Secret([2; 32]).key(), Key([0; 32]));
+        for (key, passes) in [(sound, true), (weak, false)] {
+            for expected in [None, Some(key)] {
+                assert_eq!(tls.verifier(expected).check(&[PUBLIC_PREFIX, &key.0].concat()).is_ok(), passes);
+            }
+        }
+    }
 }

@@ -84,7 +84,7 @@ impl Ledger {
 
 /// Whether the roster has a place for it, given a good ticket.
 pub(crate) fn check_newcomer(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
-    require(roster.len() < PeerId::LIMIT, Denial::Invalid)?;
+    require(roster.len() < PeerId::LIMIT && !profile.key.is_weak(), Denial::Invalid)?;
     let peers = roster.iter().filter(|peer| !peer.standing.is_final());
     let sites = peers.map(|peer| peer.profile.site.as_str());
     require(misspelt_site(&profile.site, sites).is_none(), Denial::SiteMisspelt)?;

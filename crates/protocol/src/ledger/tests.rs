@@ -160,6 +160,15 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
 }
 
 #[test]
+fn a_key_of_small_order_cannot_join() {
+    let mut ledger = found(3);
+    ledger.ask(0, 0, invite(1));
+    let weak = joining(Profile { key: crate::identity::Key([0; 32]), ..profile(5) }, TICKET);
+    assert_eq!(ledger.ask(0, 0, weak), Some(Err(Denial::Invalid)));
+    assert_eq!(ledger.join(5), Some(Ok(())));
+}
+
+#[test]
 fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() {
     for (issuers, is_revoked) in [([0, 3], true), ([3, 0], true), ([0, 3], false)] {
         let mut ledger = found(3);

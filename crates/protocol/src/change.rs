@@ -98,6 +98,11 @@ impl Change {
         self.weigh(|_| 1)
     }
 
+    /// The same among the changes of one document, which need no name.
+    pub(crate) fn nameless_bytes(&self) -> u64 {
+        self.unpacked_bytes() - MAX_NAME_BYTES as u64
+    }
+
     /// The most that it can come to take. Issued again, a delete leaves out the targets that never reached the fleet,
     /// which at worst are every other character.
     pub(crate) fn most_unpacked_bytes(&self) -> u64 {

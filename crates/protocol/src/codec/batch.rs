@@ -140,6 +140,7 @@ impl ChangeEncoder {
 #[derive(Clone)]
 pub struct ChangeDecoder {
     limit: Allowance,
+    weigh: fn(&Change) -> u64,
     has_begun: bool,
     has_failed: bool,
     /// Only if the link is coded.
@@ -150,8 +151,13 @@ pub struct ChangeDecoder {
 impl ChangeDecoder {
     /// It refuses a batch whose changes' [`Change::unpacked_bytes`] come to more than this.
     pub fn new(most_unpacked_bytes: u64) -> ChangeDecoder {
-        let limit = Allowance(most_unpacked_bytes);
-        ChangeDecoder { limit, has_begun: false, has_failed: false, context: None, docs: Vec::new() }
+        let (limit, weigh) = (Allowance(most_unpacked_bytes), Change::unpacked_bytes);
+        ChangeDecoder { limit, weigh, has_begun: false, has_failed: false, context: None, docs: Vec::new() }
+    }
+
+    /// For a caller that keeps no names. It goes by [`Change::nameless_bytes`].
+    pub(crate) fn of_one_document(most_bytes: u64) -> ChangeDecoder {
+        ChangeDecoder { weigh: Change::nameless_bytes, ..ChangeDecoder::new(most_bytes) }
     }
 
     /// Appends one batch's changes to `out`, or none if it is malformed. `doc_of` is called at a name's first mention.
@@ -193,7 +199,7 @@ impl ChangeDecoder {
             context.allowance = Allowance(left.0.min(ALLOWANCE + EXPANSION * bytes.len() as u64));
             let mut reader = Reader::new(bytes);
             while let Some(coded) = context.code(&mut reader, None)? {
-                left.spend(coded.change.unpacked_bytes(), 1)?;
+                left.spend((self.weigh)(&coded.change), 1)?;
                 self.docs.extend(coded.name.map(|name| doc_of(&name)));
                 out.push((self.docs[coded.doc as usize - 1], coded.change));
             }
@@ -207,7 +213,7 @@ impl ChangeDecoder {
                 number = self.docs.len();
             }
             let change = read_change_within(&mut bytes, left)?;
-            left.spend(change.unpacked_bytes(), 1)?;
+            left.spend((self.weigh)(&change), 1)?;
             out.push((*self.docs.get(number - 1).ok_or(Malformed)?, change));
         }
         Ok(())

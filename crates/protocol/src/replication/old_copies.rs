@@ -10,6 +10,7 @@ use super::message::{EncodedCopy, Garbage, Message};
 use crate::api::Revision;
 use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
+use crate::config::Limits;
 use crate::documents::Documents;
 use crate::documents::stranded::SharedCopy;
 use crate::naming::sealed_by;
@@ -32,8 +33,8 @@ const MANY_SEAL_CHANGES: usize = 100;
 const AFTER_A_CATCH_UP: Duration = Duration::from_secs(90);
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(900);
 const MAX_BYTES: usize = 64 << 20;
-/// Some three million keystrokes.
-const MAX_UNPACKED_BYTES: u64 = 1 << 30;
+/// As for any batch of changes. That is 2.7 million keystrokes.
+const MAX_UNPACKED_BYTES: u64 = Limits::USUAL.unpacked_batch_bytes;
 
 impl EncodedCopy {
     fn of(SharedCopy { copy, changes, seen }: SharedCopy, read: Index, coding: Coding) -> EncodedCopy {
@@ -55,7 +56,7 @@ impl EncodedCopy {
             return Ok(None);
         }
         let mut decoded = Vec::new();
-        ChangeDecoder::new(MAX_UNPACKED_BYTES).decode(&self.changes, |_| DocId(0), &mut decoded)?;
+        ChangeDecoder::of_one_document(MAX_UNPACKED_BYTES).decode(&self.changes, |_| DocId(0), &mut decoded)?;
         let changes = Vec::from_iter(decoded.into_iter().map(|(_, change)| change));
         if changes.iter().any(|change| change.clock() > highest_clock(read)) {
             return Err(Garbage);
@@ -195,7 +196,7 @@ impl OldCopiesSent {
                 self.sketches.get(&doc).is_some_and(|it| it.extent == sketch.extent && it.places == sketch.places);
             self.sketches.insert(doc, sketch);
             let ids = Version::from_iter(shared.changes.iter().map(Change::span));
-            let fits = shared.changes.iter().map(Change::unpacked_bytes).sum::<u64>() <= MAX_UNPACKED_BYTES;
+            let fits = shared.changes.iter().map(Change::nameless_bytes).sum::<u64>() <= MAX_UNPACKED_BYTES;
             let copy = EncodedCopy::of(shared, cx.docs.progress.read(), batcher.medium.coding());
             *bytes += copy.len();
             if !is_sent && fits && copy.len() <= MAX_BYTES {
@@ -215,6 +216,27 @@ impl OldCopiesSent {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::change::EDIT_BYTES;
+    use crate::identity::PeerId;
+    use driftline_text::{Edit, Id};
+
+    #[test]
+    fn the_changes_of_an_old_copy_take_no_more_memory_than_one_batch() {
+        let is_taken = |keystrokes| {
+            let mut encoder = ChangeEncoder::new(Coding::Plain);
+            for counter in 0..keystrokes {
+                let id = Id { stream: PeerId(1).stream(0), counter };
+                let edits = [Edit::Insert { id, anchor: None, clock: 1, text: "a".into() }].into_iter().collect();
+                encoder.push(DocId(0), "", &Change { basis: Index(1), edits });
+            }
+            let (image, changes) = (Document::new().into_snapshot_fast(), encoder.finish());
+            let copy = EncodedCopy { read: Index(1), image, changes, seen: Version::default() };
+            assert!(copy.len() <= MAX_BYTES);
+            copy.decode(Index(1)).is_ok()
+        };
+        let most = Limits::USUAL.unpacked_batch_bytes / (EDIT_BYTES + 1);
+        assert_eq!([most, most + 1].map(is_taken), [true, false]);
+    }
 
     #[test]
     fn a_pause_shortens_when_the_link_proves_faster_and_never_grows() {

@@ -66,7 +66,7 @@ pub enum Event {
         credentials: Credentials,
     },
     /// A neighbour has acknowledged what this peer never sent. So its memory has gone back, as with a snapshot's.
-    Reverted,
+    Reverted(Key),
 }
 
 /// The state of one link, for people to read.

@@ -37,7 +37,7 @@ mod unanswered;
 mod upkeep;
 mod watch;
 mod way_in;
-mod wire;
+pub(crate) mod wire;
 
 pub use event::{Event, LinkId, LinkStatus};
 pub use gauge::Uplink;
@@ -218,7 +218,7 @@ impl Network {
         let (id, health) = (link.id, link.health());
         let (access, had_discarded) = (link.access, link.session.has_discarded());
         if matches!(packet, Packet::Segment(segment) if link.session.is_outrun_by(segment)) {
-            self.neighbours.events.extend((access == ReadAccess::Full).then_some(Event::Reverted));
+            self.neighbours.events.extend((access == ReadAccess::Full).then_some(Event::Reverted(from)));
             return self.drop_link(now, id);
         }
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();

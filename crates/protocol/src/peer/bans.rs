@@ -7,16 +7,19 @@
 //!
 //! A ban lapses by itself, and the next comes after a longer pause. The revoked peer may be running the ordinary program, and be
 //! the only way between the others.
+//!
+//! Nor can it keep a voter from voting, by saying again and again that the voter has been reverted. A sound neighbour says
+//! that once for each revert. One that repeats it is shunned by this peer alone, for twice as long each time.
 
 use super::mail::{Addressee, Mail};
 use crate::council::Council;
-use crate::identity::{PeerId, Secret};
+use crate::identity::{Key, PeerId, Secret};
 use crate::ledger::{Ban, Ledger, Motion};
 use crate::network::{Network, shun};
 use crate::store::encode;
 use crate::time::Time;
 use rand::Rng;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// An honest leader hands over its seat, and is revoked, within this time. It doubles with each ban.
@@ -26,6 +29,9 @@ const MAX_DOUBLINGS: u32 = 6;
 const LASTS: Duration = Duration::from_secs(300);
 const REPEAT: Duration = Duration::from_secs(5);
 const MOST_REMEMBERED: usize = 64;
+/// For a neighbour's second word of a revert within a day.
+const FIRST_PAUSE: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Default)]
 pub(super) struct Bans {
@@ -35,9 +41,21 @@ pub(super) struct Bans {
     /// When this peer's own revocation is overdue, and how many bans it has signed for it.
     overdue_at: Option<Time>,
     signed: u32,
+    /// How often each neighbour has said that this peer was reverted, and until when it is shunned for that.
+    accusers: BTreeMap<Key, (u32, Time)>,
 }
 
 impl Bans {
+    pub fn note_word_of_revert(&mut self, now: Time, from: Key) {
+        self.accusers.retain(|_, (_, until)| now < *until + DAY);
+        let (count, until) = self.accusers.entry(from).or_default();
+        let pause = count.checked_sub(1).map_or(Duration::ZERO, |it| FIRST_PAUSE * (1 << it.min(MAX_DOUBLINGS)));
+        (*count, *until) = (*count + 1, now + pause);
+        if !pause.is_zero() {
+            self.repeat_at = Some(now);
+        }
+    }
+
     pub fn hear(&mut self, now: Time, ledger: &Ledger, bytes: &[u8]) {
         if let Ok(ban) = postcard::from_bytes::<Ban>(bytes)
             && self.heard.iter().all(|(known, _)| (known.by, known.nonce) != (ban.by, ban.nonce))
@@ -86,11 +104,12 @@ impl Bans {
         }
         self.heard.retain(|(ban, _)| ban.is_open(ledger));
         let bans = Vec::from_iter(self.heard.iter().filter(|(_, until)| now < *until).map(|(ban, _)| ban));
-        shun(network, now, bans.iter().flat_map(|ban| ban.keys(ledger)).collect());
+        let accusers = Vec::from_iter(self.accusers.iter().filter(|(_, (_, until))| now < *until).map(|it| *it.0));
+        shun(network, now, bans.iter().flat_map(|ban| ban.keys(ledger)).chain(accusers.iter().copied()).collect());
         for neighbour in neighbours {
             bans.iter().for_each(|ban| mail.send(network, Some(ledger), neighbour, Addressee::Bans, encode(ban)));
         }
-        self.repeat_at = (!bans.is_empty()).then_some(now + REPEAT);
+        self.repeat_at = (!bans.is_empty() || !accusers.is_empty()).then_some(now + REPEAT);
     }
 
     pub fn deadline(&self) -> Time {

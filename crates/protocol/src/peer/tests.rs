@@ -31,6 +31,8 @@ struct Site {
     /// One peer's clock is behind by so much.
     lost_time: (usize, Duration),
     disks: [MemoryDisk; 3],
+    /// Changes each packet of the rogue's.
+    tamper: fn(Vec<u8>) -> Vec<u8>,
 }
 
 impl Site {
@@ -61,7 +63,7 @@ impl Site {
             Peer::open(Config { profile: profile(n), ..config(n) }, disk, seed * 3 + u64::from(n), now, wall).unwrap()
         };
         let peers = (0..3).map(open).collect();
-        let mut site = Site { peers, absent: Vec::new(), now, lost_time: Default::default(), disks };
+        let mut site = Site { peers, absent: Vec::new(), now, lost_time: Default::default(), disks, tamper: |it| it };
         site.run_for(Duration::from_secs(30));
         site
     }
@@ -79,13 +81,14 @@ impl Site {
                 let now = self.clock_of(from);
                 self.peers[from].poll(now, Wall::default(), &mut out).unwrap();
                 self.peers[from].take_job().into_iter().for_each(Job::run);
+                let tamper = if from == ROGUE { self.tamper } else { |it| it };
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };
                     let to = self.peers.iter().position(|peer| peer.config.profile.key == to).unwrap();
                     if !self.absent.contains(&to) {
                         let now = self.clock_of(to);
-                        self.peers[to].handle_packet(now, from, &bytes);
+                        self.peers[to].handle_packet(now, from, &tamper(bytes));
                     }
                 }
             }

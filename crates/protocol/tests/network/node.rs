@@ -159,7 +159,7 @@ impl Node {
             Event::Forked { .. } | Event::Revoked { .. } | Event::Introduced { .. } => {
                 unreachable!("these peers have no ledgers")
             }
-            Event::Reverted => unreachable!("these peers keep their memory"),
+            Event::Reverted(_) => unreachable!("these peers keep their memory"),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::api::Lost;
+use crate::network::wire::Packet;
 use driftline_text::Splice;
 use std::cell::RefCell;
 
@@ -223,6 +224,49 @@ fn a_packet_that_is_sent_back_is_no_proof_of_a_revert() {
     assert_eq!(site.agreed("log"), "ice OPEN");
     let counts = Vec::from_iter(site.peers[VM].inspect().unwrap().counts());
     assert!(counts.iter().all(|count| count.0 != "revert noticed"), "it is taken for reverted");
+}
+
+/// Acknowledges packets that were never sent, as a neighbour of a reverted machine does.
+fn outrun(bytes: Vec<u8>) -> Vec<u8> {
+    let Some(Packet::Segment(mut segment)) = Packet::decode(&bytes) else { return bytes };
+    segment.ack.number += 1000;
+    let mut forged = Vec::new();
+    segment.encode(&mut forged);
+    forged
+}
+
+fn reverts_noticed(site: &Site) -> u64 {
+    let counts = site.peers[..ROGUE].iter().flat_map(|peer| peer.counts());
+    counts.filter(|count| count.0 == "revert noticed").map(|count| count.1).sum()
+}
+
+#[test]
+fn a_member_with_no_seat_that_forges_reverts_costs_no_text_and_can_be_revoked() {
+    for seed in 0..3 {
+        let mut site = Site::new(seed);
+        site.peers[0].submit(site.now, RequestId(0), Motion::SetVoters(vec![PeerId(0), PeerId(1)]));
+        site.run_for(3 * MINUTE);
+        site.tamper = outrun;
+        let mut lines = String::new();
+        for round in 0..40 {
+            for peer in 0..ROGUE {
+                let line = format!("Line {round} of {peer}.\n");
+                site.append(peer, "log", &line);
+                lines += &line;
+            }
+            site.run_for(Duration::from_secs(3));
+        }
+        site.peers[0].submit(site.now, RequestId(0), revoke(ROGUE as u16));
+        site.run_for(3 * MINUTE);
+        let roster = site.peers[1].council.ledger().unwrap().roster();
+        assert!(!roster.is_member(PeerId(ROGUE as u16)), "it holds up its revocation");
+        let (noticed, text) = (reverts_noticed(&site), site.text_of(0, "log"));
+        assert!((1..=10).contains(&noticed), "{noticed} reverts");
+        site.run_for(3 * MINUTE);
+        assert_eq!(reverts_noticed(&site), noticed, "a revoked key is believed");
+        assert_eq!(site.text_of(1, "log"), text);
+        assert!(lines.lines().all(|line| text.contains(line)), "{text}");
+    }
 }
 
 #[test]

@@ -1,14 +1,25 @@
 # On a starved machine, a council that was alive was restored
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: the check from outside, seed 923911695 with folders, at 799f2bb8. Seed 647466721 did the same at b400a554.
-- Test: none
+- Test: `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` in `rigs/lab/tests/simulated/proof.rs`
 
 **How it showed.** As `M3/removal-explicit`, and it breaks M7. With the fleet at rest, an operator gave a needless `restore-council`, which must be refused. It was carried out.
 All nine peers logged the new epoch within 35 ms, so nothing forked, and no edit was lost.
 
-**Cause.** Not traced. The first time, we blamed a stalled disk, but now the folders were in memory. The 90 s of listening are 4.5 real seconds there, and the machine had a load of about 100 on 32 cores.
-Both were heavy runs with folders, and the check puts every clock two days ahead just before. The same seed passed at a load of about 45.
+Seed 3 of `make promises-short` broke the same check at d24509e6, and at 1018d544 in one run of four at a load of 100 to 280 on 32 cores. That run was traced, and both the check and the product were wrong.
 
-Seed 3 of `make promises-short` broke the same check at d24509e6, on a busy machine. Its record does not say whether a council was restored.
+**The check.** Two operators had each asked to remove the other's side, at 25 s. Neither request was answered, and such an order outlasts its request. The check took the fleet to be at rest at 87 s.
+The orders were carried out at 100 s and at 138 s, probably so late because a new leader waits three times its lag before it changes the voters.
+The second came within the check's last steps, and any new epoch there fails it. The fleet is now at rest only once [no order is undecided](../changed-checks/since-1018d544-rest-and-orders.md).
+
+**The product.** That second order removed the very peer that was to ask for the needless restoration. A removed peer can ask no voter, so its only sign of life is its own admission.
+It waited a flat 90 s for that, in a fleet whose own waits had grown with its lag, and then restored the council. Each round of a removed peer now lasts three times the lag longer, as the leader's waits do.
+
+**Cost.** Among the slowest peers, a removed operator can listen for an hour. With no lag, or with nobody in reach and none of its own, nothing changes.
+
+**Tried.** In 168 simulated fleets, a member asked again and again for a needless restoration, under sudden delays, pauses or slow syncs of 3 to 44 s. Within 15 minutes only syncs of 22 s or more on every disk got one, in 11 fleets.
+In the two that we read, the voters kept dropping out of the operator's contact. We guessed that late answers to early questions were counting as rounds, and numbered the questions. Nine of the 11 were restored all the same, so that is not kept.
+
+**Left.** A member that cannot reach the voters for 90 s cannot tell starved ones from lost ones. The first two sightings left no record, so they may have been of either kind.

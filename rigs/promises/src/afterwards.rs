@@ -134,8 +134,12 @@ fn try_dead_tickets(fleet: &Fleet, operator: &Peer, issuer: &Peer) -> Result<()>
     let before = operator.history();
     let _ = operator.api.post("/v1/fleet/revoke", &json!({"names": [issuer.name()], "preview": true}));
     let restoration = operator.api.post("/v1/fleet/restore?wait=140", &json!({"reason": "needless"}));
-    if restoration.is_ok() || operator.history() != before {
-        fleet.record.broke("M3/removal-explicit", format!("a preview or a restoration made {:?}", operator.history()));
+    let after = operator.history();
+    if restoration.is_ok() || after != before {
+        let [before, after] = [before, after].map(|epochs| epochs.and_then(|mut it| it.pop()));
+        let evidence =
+            format!("a restoration got {restoration:?}, and the last epoch went from {before:?} to {after:?}");
+        fleet.record.broke("M3/removal-explicit", evidence);
     }
     let is_revoked = operator.api.post("/v1/fleet/revoke", &json!({"names": [issuer.name()]})).is_ok();
 

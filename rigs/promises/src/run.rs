@@ -219,6 +219,11 @@ fn find_unrest(fleet: &Fleet, away: Option<PeerNo>) -> Option<(&'static str, Str
         if let Some(wait) = status["waits"].get(0) {
             return Some(("W1/waits-show", format!("{} is at rest, and has the wait {wait}", peer.name())));
         }
+        // An order outlasts its request, so a fleet that still has one is about to change. One that was refused says so.
+        let warnings = status["warnings"].as_array().into_iter().flatten().filter(|it| it["topic"] == "orders");
+        if let Some(order) = warnings.filter_map(|it| it["text"].as_str()).find(|it| !it.contains("was not done")) {
+            return Some(("F1/comes-back", format!("{} has an undecided order: {order}", peer.name())));
+        }
         let bloated = memory["documents"].as_array()?.iter().find(is_bloated)?;
         Some(("C3/cleans-up", format!("{} has {bloated}", peer.name())))
     })

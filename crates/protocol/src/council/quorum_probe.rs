@@ -63,7 +63,9 @@ impl QuorumProbe {
             (self.rounds, self.heard) = (self.rounds + 1, PeerSet::default());
         }
         self.answered_rounds += u32::from(is_answered);
-        self.round_ends = turn.now + ROUND;
+        // A removed peer can ask no voter. Its only sign of life is its own admission, which waits for the slowest of them.
+        let is_removed = !turn.ledger.roster().is_member(turn.me);
+        self.round_ends = turn.now + if is_removed { turn.patience(ROUND) } else { ROUND };
         turn.wake(self.round_ends);
         // The voters may have changed in what this peer has not read.
         for peer in BTreeSet::from_iter(turn.other_voters().into_iter().chain(turn.cx.parent)) {

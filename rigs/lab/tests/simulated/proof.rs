@@ -3,6 +3,7 @@
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::Folders;
+use driftline_protocol::api::State;
 use driftline_protocol::ledger::EpochKind;
 use driftline_protocol::wait::{Cause, Work};
 use driftline_text::Splice;
@@ -164,8 +165,8 @@ fn an_added_folder_is_arriving_until_its_newest_documents_have_come() {
     assert_eq!(listed(&mut fleet, ship), Some(10));
 }
 
-#[test]
-fn slow_voters_that_wait_for_a_paused_leader_are_not_given_up() {
+/// All peers have learnt that they lag by minutes.
+fn slow_fleet() -> (Fleet, usize, [usize; 5]) {
     let (mut fleet, [hub, voters @ ..]) = Fleet::with_text([0, 1, 2, 3, 4, 5], "wind");
     fleet.seat(hub, &voters);
     for seconds in [40; 8].into_iter().chain([100; 2]) {
@@ -174,6 +175,31 @@ fn slow_voters_that_wait_for_a_paused_leader_are_not_given_up() {
         fleet.peers().for_each(|peer| fleet.start(peer));
         fleet.run_for(Duration::from_secs(6));
     }
+    (fleet, hub, voters)
+}
+
+#[test]
+fn an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission() {
+    let (mut fleet, hub, [voters @ .., _, operator]) = slow_fleet();
+    fleet.agree(hub, Order::SetVoters(voters.into()));
+    assert!(fleet.run_until(|fleet| fleet.voters(hub).is_some_and(|it| it.len() == voters.len())));
+    fleet.run_for(Duration::from_secs(12));
+    fleet.order(hub, Order::Remove(vec![operator]));
+    fleet.run_to_the_moment(|fleet| fleet.state(operator) == Some(State::Removed));
+    voters.into_iter().for_each(|voter| fleet.pause(voter));
+    fleet.order(operator, Order::RestoreCouncil);
+    fleet.run_for(2 * MINUTE);
+    assert_eq!(fleet.state(operator), Some(State::Removed), "it has restored the council");
+    voters.into_iter().for_each(|voter| fleet.start(voter));
+    fleet.run_for(10 * MINUTE);
+    assert_eq!(fleet.state(operator), Some(State::Member));
+    let epochs = fleet.inspect(operator, |it| it.ledger().unwrap().history().to_vec()).unwrap();
+    assert!(epochs.iter().all(|epoch| epoch.event != EpochKind::Restored));
+}
+
+#[test]
+fn slow_voters_that_wait_for_a_paused_leader_are_not_given_up() {
+    let (mut fleet, hub, voters) = slow_fleet();
     fleet.agree(hub, Order::SetVoters(voters.into()));
     let led_by = fleet.inspect(hub, |it| it.ledger().unwrap().leader()).unwrap();
     let leader = voters.into_iter().find(|&voter| fleet.inspect(voter, |it| it.me()) == Some(led_by)).unwrap();

@@ -17,7 +17,8 @@ Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled 
 Of 20 soaks near 3e0c48a2, on a very busy machine, two hung with the peers that ran `mirror` spinning. The others broke no promise of history, but some broke S5, T2, T5, W3 or M7. None of these is traced.
 
 The story `camps_and_a_write_off` breaks T4 in 6 runs of 17 at 93a375ff, and in 5 of 7 near 159505ca; seed 239528466 did so every time. Camps with sound disks get reports, `exact` in those that we read, for edits beside written-off text.
-One run in between also had a false `unchecked`.
+At 1018d544 it did so in 22 runs of 25, always as `beside-a-dead-edit`. That is [known](bugs/bystander-waits-for-a-claim.md): a write-off withdraws every edit beyond its cut.
+One earlier run also had a false `unchecked`. It left no record, and none of those runs had one.
 
 Twenty more soaks near 577d7293, seeds 753100 to 753119, ran on a machine with four to eight times more work than cores. None hung, and none broke a promise of history. These are the other breaches:
 
@@ -38,3 +39,8 @@ History's oracle passed 19,999 of the 20,000 seeds from 876000000. Seed 87600904
 
 Two sightings on real peers near 2a8e42cb have no test. A move beside a deleted next line, both under `mirror`, gave a conflict with one side.
 A captured ship's correction of 45 to 60 came home as "6045", with no conflict, since cleanup had taken the marker of its delete.
+
+The soaks' script and records were not kept, so 753103 and the collision of D3 cannot be run again. The fuzzer holds each partial peer's collisions to a full one's at rest.
+By reading, they can still differ in one way: `collisions::list` takes a document that is not held to exist. So if one was renamed twice, and its creation was then revoked or written off, only a partial peer lists it. That is not shown.
+
+The storm in which no member had a saved edit was seed 1737277099. [It lost nothing](bugs/seals-outrun-a-thin-link.md): the verdict came while the edit's author was still handing it in.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-679 mended, 53 partly mended, 40 open, and 10 that no program can mend.
+687 mended, 49 partly mended, 39 open, and 12 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -17,8 +17,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | open | `known_issue_a_thiefs_delete_in_a_ships_new_text_comes_home` |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
-| [A member can make a peer believe that it has been reverted](member-forges-a-revert.md) | security | open | see its file |
-| [A shipmate's changes are not held to the size of one batch](shipmates-changes-have-no-bound.md) | security | open | see its file |
+| [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
@@ -33,7 +32,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
-| [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | open | see its file |
+| [`import` does not mark one line that both sides have added in different places](import-keeps-both-copies-of-one-line.md) | promise | open | `known_issue_one_line_that_both_add_in_different_places_is_unmarked` |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |
 | [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | promise | open | see its file |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
@@ -52,16 +51,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | partly mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
-| [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | partly mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
 | [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
-| [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
-| [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | partly mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
-| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes` |
 | [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | partly mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
-| [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | partly mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
 | [A ship that came back by itself doubled what it had restored or put back](returning-ship-doubled-restored-text.md) | wrong | partly mended | `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | partly mended | `undo and redo put nothing beside %s` |
@@ -85,6 +79,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | promise | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
+| [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | promise | partly mended | `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
@@ -107,10 +102,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
+| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | cannot be mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | cannot be mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | cannot be mended | see its file |
+| [An unused ticket from sea can be refused, or give no reading](tickets-from-sea-can-be-refused.md) | promise | cannot be mended | `known_issue_a_ticket_from_sea_ends_if_its_inviter_is_retired_first` |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
@@ -234,6 +231,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A tab that woke after a takeover could show a wrong text, and lose all later typing](woken-tab-went-on-with-shared-typing.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | mended | `and though the keys come before the other's writes` |
 | [A typed wording vanished after a rename, and an untouched one came back and took the keys](wording-was-tied-to-a-name.md) | lost | mended | `a wording that is being typed outlasts a rename of its document` |
+| [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
@@ -270,6 +268,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A running copy of a folder acknowledged for its original](copy-acknowledged-for-its-original.md) | wrong | mended | `a_copy_of_a_folder_does_not_acknowledge_for_its_original` |
 | [A voter and its running copy fork the ledger across a partition](copy-of-a-voter-forks-in-a-partition.md) | wrong | mended | `a_voter_and_its_running_copy_do_not_fork_across_a_partition` |
 | [A voter and its running copy each went on as the only voter](copy-of-a-voter-went-on-alone.md) | wrong | mended | `a_voter_whose_running_copy_became_the_only_one_decides_nothing` |
+| [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | mended | `a_council_of_copies_answers_no_read_until_an_operator_restores_it` |
 | [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
 | [A dead link passed for alive for minutes, and old text for fresh](dead-link-passes-for-alive.md) | wrong | mended | `a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag` |
 | [A delete was `exact`, though the shore and a shipmate between them had deleted all of it](delete-that-did-nothing-called-exact.md) | wrong | mended | `a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not` |
@@ -316,6 +315,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
 | [A guest never gets a renamed folder, and at a camp cannot list](guest-lacks-moved-documents.md) | wrong | mended | `a_guest_gets_the_documents_that_were_moved_into_its_folder` |
 | [A guest was told to wait for contact that it had](guest-was-told-to-wait-for-contact.md) | wrong | mended | `a_guest_whose_ticket_is_with_a_stalled_council_is_not_told_to_wait_for_contact` |
+| [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
 | [A logger's half line was imported, and then doubled](half-line-of-a-logger-was-imported.md) | wrong | mended | `a_loggers_half_line_waits_for_its_end_and_holds_up_no_update` |
 | [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [The History page showed another document, and offered to erase it](history-page-showed-another-document.md) | wrong | mended | `the page stays with its document through a rename, a reload, an erasure and the trash` |
@@ -401,6 +401,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
+| [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
 | [A save whose lines recur was taken for a stale one](recurring-lines-look-stale.md) | wrong | mended | `a_save_that_returns_to_an_earlier_value_goes_in` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
 | [After a lost disk, a saved edit's retry was refused with no word of doubt](refusal-denied-an-earlier-try.md) | wrong | mended | `a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved` |
@@ -524,6 +525,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a one-way outage, a parent never sends on a metered link again](metered-link-stays-stalled-one-way.md) | hang | mended | `every_kept_history_passes` |
 | [One mishap stopped all of a mirror](mirror-stopped-for-one-mishap.md) | hang | mended | `a_mirror_goes_on_when_its_folder_is_moved_or_its_bases_are_removed` |
 | [After a start on a full disk, Python never found the peer](never-announced-after-a-full-disk.md) | hang | mended | `a_peer_that_could_not_say_where_it_runs_does_so_once_it_can` |
+| [A newcomer took a ledger of over 16 MiB for garbage, and never joined](newcomer-took-a-large-ledger-for-garbage.md) | hang | mended | `a_newcomer_joins_though_the_ledger_is_over_16_mib` |
 | [Newcomers were locked out of text that they held](newcomers-were-locked-out.md) | hang | mended | `two_newcomers_that_are_cut_off_together_go_on_with_what_has_come` |
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
@@ -568,14 +570,17 @@ Tests that are expected to fail have "known issue" in their names.
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [Idle connections locked the owner out under a low limit on open files](idle-connections-under-a-low-limit.md) | security | mended | `idle_strangers_do_not_lock_the_owner_out_under_a_low_limit_on_open_files` |
 | [`import` published a peer's key and token](import-published-a-peers-key.md) | security | mended | `an_import_leaves_out_a_peers_own_folder` |
+| [Anyone could sign for a key of small order](keys-of-small-order.md) | security | mended | `nobody_can_sign_for_a_key_of_small_order` |
 | [Any link could sign the browser out](link-signed-the-browser-out.md) | security | mended | `a link with a bad token signs nobody out` |
 | [The logs and the rules of the link stayed readable by every user](logs-stayed-readable.md) | security | mended | `a_start_makes_the_logs_and_the_links_rules_private_again` |
+| [A member that forged reverts could stop the council, and so its own revocation](member-forges-a-revert.md) | security | mended | `a_member_with_no_seat_that_forges_reverts_costs_no_text_and_can_be_revoked` |
 | [Revoke on the page could hit a member of the thief's choice](page-revoked-by-name.md) | security | mended | `the page names a member by its key, which no renaming changes` |
 | [After a folder had been copied, other users could read the password of a proxy](proxy-password-after-a-copy.md) | security | mended | `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` |
 | [Reports quoted an emptied document, and an erased one in a dropped folder](reports-quoted-what-had-gone.md) | security | mended | `no_report_quotes_an_emptied_document` |
 | [An operator whose roster was old revoked the wrong laptop, and was told of success](revocation-by-an-old-roster.md) | security | mended | `an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked` |
 | [An accepted revocation was dropped in silence when its request ended](revocation-ended-with-its-request.md) | security | mended | `an_accepted_revocation_outlasts_its_request_and_a_restart` |
 | [A start under `sudo` took the folder if `key` was lost, and left a token readable](root-kept-a-key-that-it-put-back.md) | security | mended | `a_lost_key_is_put_back_as_its_owners_whoever_starts_the_peer` |
+| [A shipmate's changes were not held to the size of one batch](shipmates-changes-have-no-bound.md) | security | mended | `the_changes_of_an_old_copy_take_no_more_memory_than_one_batch` |
 | [A stranger that never acknowledged made a peer keep every packet that it was sent](stranger-fills-the-memory.md) | security | mended | `a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten` |
 | [The reason for a retirement could command the terminal of whoever read it](text-commands-the-terminal.md) | security | mended | `nobody_s_text_commands_the_terminal` |
 | [A thief escaped `revoke` by changing the name or the site of the laptop, or turned it on another](thief-escapes-by-renaming.md) | security | mended | `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` |

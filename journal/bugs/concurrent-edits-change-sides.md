@@ -21,3 +21,5 @@ Voyage 1409531224, with signing on 9daea3ac, fails as `ORDER` for this. A crew's
 **The proof.** The passages still change sides, and their authors are told `exact`, so the stories break T3 now and then. To pass what the old key would have passed needs the other passage's key, and cleanup has lowered that.
 `after_cleanup_no_carrier_can_know_in_which_order_a_third_peer_has_shown_two_inserts` in `crates/text/tests/text/cases.rs` has two histories with no delete. A third peer shows opposite orders in them, while the ship's edit and the shore's snapshot are the same to the byte.
 So any rule for a re-issue turns one of them, [unless cleanup waits for removed peers](../promises-that-clash.md). The proof does not cover [members' edits in old copies](members-edits-change-sides-in-old-copies.md).
+
+**Is `exact` false?** No. It says that an edit stands between the neighbours that its author saw, and neither author saw the other passage. The order that changed was only ever on the third peer, which tells its own user.

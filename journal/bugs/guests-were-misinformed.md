@@ -1,7 +1,7 @@
 # Guests were told wrongly of their tickets and last copies
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent test of the core
 - Test: `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait`, `a_guest_says_that_it_has_the_last_copy_of_its_hosts_edit` in `rigs/lab/tests/simulated/vouching.rs`
 
@@ -10,9 +10,4 @@ Code that wanted a place in the roster kept a guest from naming a last copy, and
 
 A guest's `join` now refuses another fleet's ticket. A ticket from sea counts its time from the ledger's last date, if the inviter's clock is behind that.
 
-**Open.** Each has a `known_issue_` test in that file. None loses text, and a new invitation from a member ends each.
-
-- An unused ticket from sea is refused if its inviter is retired first. The ledger takes no new signature from a retired key.
-- An unused ticket from sea gives no reading after a short contact, since the council then counts its uses.
-
-To mend either would [break another promise](../promises-that-clash.md).
+Two refusals are left, which are [no wrong answer](tickets-from-sea-can-be-refused.md).

@@ -1,10 +1,10 @@
 # An old disk was confirmed by a peer just as stale, and answered before it had caught up
 
 - Class: wrong
-- State: partly mended
+- State: cannot be mended
 - Found by: the check from outside
 - Cases: none
-- Test: `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`, `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** In the stories `old_disk`, `lost_cut` and `lone_voter_copy`. A restored laptop and a shipmate that had been off confirmed each other, and so did
 three restored voters. With members in contact, a restored disk served its old text.
@@ -35,4 +35,7 @@ the half minute was added, and left no record to trace. 16 of the 37 had a confi
 
 **The cure.** After any start, a neighbour's word [counts only with half of the voters in contact](../old-disks-without-guessing.md). That ends the third case above. In the other two the newer text is on no disk in reach, and no program can mend that.
 
-**Reopened.** F2 is still broken. [A council of copies now waits](council-of-copies-answered-with-old-text.md), but a restored laptop among unconfirmed shipmates, or an only voter's copy, answers with old text after four minutes.
+**What is left, and its proof.** [A council of copies now waits](council-of-copies-answered-with-old-text.md). A restored laptop among unconfirmed shipmates, or an only voter's copy, still answers with old text after four minutes, against F2.
+Take two histories. In both, a laptop is put back from one backup, on a ship whose link stays down. In the first nobody has typed since the backup, and in the second the shore has.
+Every disk, packet and clock aboard is the same, so any program gives the same answers in both. If it ever lets the crew read in the first, as S6 demands, it gives old text in the second.
+Its only choices are how long to wait, and what to claim. It claims neither `confirmed` nor `fresh`, so the answer is as true as that of any ship out of contact. The first test above runs both histories. The proof is model-labelled.

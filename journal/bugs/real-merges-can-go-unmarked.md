@@ -1,7 +1,7 @@
 # Over one garbled real merge in 100 showed no conflict
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: `rigs/merges.py` and `rigs/import_merges.py`, on merges that nothing was tuned on
 - Cases: none
 - Test: `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` in `rigs/lab/tests/simulated/conflicts/sides.rs`, and `a_section_that_both_add_is_a_conflict_in_another_place_or_with_more` in `crates/daemon/src/files/merge/tests.rs`
@@ -14,4 +14,4 @@
 
 **Cost.** The first two entries of a long form, appended apart, are a needless conflict. [The journal](../proof-for-conflicts.md#real-merges) has the rates.
 
-**What is left.** `import` does not mark a single line that both sides have added in different places: `known_issue_one_line_that_both_add_in_different_places_is_unmarked`.
+[One line that both sides add](import-keeps-both-copies-of-one-line.md) is still unmarked.

@@ -13,3 +13,10 @@ The seed fails for a wait of ten minutes, and then says that no member has two s
 **Cause of the wait.** The root shares its 2 kbit/s among three children, and that link is full: about 21 KB in 80 s, with bytes queued for each. Each child that catches up then publishes its seals, which the others must fetch. The storm had 247 edits and 142 changes to their seals, and 106 more of those followed it. These figures are from shortly after 291f1f70.
 
 With the limit lifted, the seed's later storms make 2,877 changes to seals for 85 edits. The seals pass 120 KB, and after hours of full contact three peers are still fetching. Why there are so many is not traced. Nor is one report that the checker rejects in that run at 10387992, where the fleet had not come to rest either.
+
+**Two more seeds**, at 1018d544, fail for a wait of ten minutes on links of 2 kbit/s. In both, what `status` said was true, and the work was advancing. The fuzzer takes any such wait for false once it has lasted that long.
+
+| Seed | Seals and text written, in bytes | What waited |
+|---|--:|---|
+| 771204702 | 29,427 and 2,406 | A returning peer was still fetching segments, one about every 20 s, and said so. The others rightly named it as behind. |
+| 771203383 | 37,395 and 2,666 | Two peers were three entries behind the leader, with 3,168 bytes queued for them. Their stable checkpoint had advanced 25 s before, so no one reason had lasted. One was seen clean 21 s later. |

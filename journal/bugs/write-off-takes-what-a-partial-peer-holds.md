@@ -1,7 +1,7 @@
 # A write-off could take text that a sound partial peer still held
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: `driftline-lab fuzz --folders`, seeds 2222155763, 1724637442, 3082893015 and 385782633: about one in 3,000
 - Test: `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt`, `rigs/lab/histories/lost-cut-beneath-an-old-disk.txt`, `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder`
 
@@ -17,9 +17,4 @@ The write-off waits until all have said so for 30 s. Full peers are asked too, s
 
 **Not chosen.** Joining from an older list breaks `join-no-older`. Waiting for a partial peer to be starved would never end, since it can hold the checkpoint.
 
-**Reopened.** The loss is mended, but the wait under "What it costs" breaks F1 and S2: all are in contact, and the fleet needs a person. The last of the tests above demands that wait.
-After `restore-council`, the holder [puts its text back](forced-write-off-took-an-absent-peers-text.md).
-`a_holder_beneath_a_shipmate_without_its_folder_puts_back_what_a_forced_write_off_took` shows that.
-
-So the wait could end by itself, as the operator's order ends it. But a holder puts back only text. Its plain deletes and renames stay undone, as
-`a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` shows, so a fleet would undo saved edits that a sound member in contact has. The wait is the lesser fault.
+That wait loses nothing, and is [a bug of its own](write-off-waits-for-a-cut-off-holder.md).

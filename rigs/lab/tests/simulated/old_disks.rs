@@ -280,6 +280,36 @@ fn known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minute
     assert_eq!(reading(&mut fleet, ship), None, "it has not caught up");
 }
 
+/// In one history the copy is current, and in the other the shore has gone on. Nothing aboard differs, so a program that
+/// lets the crew read in the first gives old text in the second. It must not vouch for that.
+#[test]
+fn a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing() {
+    let aboard = |is_old: bool| {
+        let (mut fleet, [base, _, _, ship, mate]) = shore_and_ship();
+        let backup = fleet.backup(ship);
+        fleet.stop(mate);
+        if is_old {
+            fleet.append(base, " 40 kn");
+        }
+        fleet.settle();
+        fleet.isolate(&[ship, mate]);
+        fleet.restore_copy(ship, &backup);
+        [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
+        let minutes = Vec::from_iter((0..10).map(|_| {
+            fleet.run_for(A_MINUTE);
+            reading(&mut fleet, ship)
+        }));
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(ship), fleet.text(base));
+        minutes
+    };
+    let [current, old] = [false, true].map(aboard);
+    assert_eq!(current, old);
+    assert_eq!(old.last(), Some(&Some(("wind".into(), false))));
+    assert!(old.iter().flatten().all(|(_, confirmed)| !confirmed));
+}
+
 #[test]
 fn copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes() {
     let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();

@@ -37,6 +37,17 @@ Otherwise a shipmate may yet bring that delete, so the repeat takes the old text
 
 ## What is one, and what is not
 
-`Typist` (`retyped/typist.rs`) types and notes for a fork, a thief, a write-off, an emptying and a revocation. `seals/marks.rs` carries their conflicts, but for a revocation's and an emptying's.
-Three planners remain: the replay, the comparison and `Survivor`. The comparison cannot go, since a fork's abandoned side need not have been restored, and `bring-home` also brings what others wrote.
-`rigs/lab/tests/simulated/leaving_a_thief.rs` runs the first two side by side on random voyages, and holds the replay against a plain model when a thief types too. `FIRST` and `SEEDS` choose the seeds.
+| Job | Where | Serves |
+|---|---|---|
+| Typing, and the notes of old and new ids | `retyped/typist.rs` | A fork, a thief, a write-off, an emptying, rival copies and a revocation |
+| Placing a surviving copy's text | `retyped/planner.rs` | The same. It replaced one planner in `abandoned.rs` and one in `repair/survivor.rs`. |
+| Placing a saved change | `abandoned/replay.rs` | A thief |
+| Carrying conflicts | `seals/marks.rs` | A fork, a thief and a write-off |
+
+The planner first ran beside both old ones, with an assertion that they place every character alike. It never fired, in the scripted stories, 300 random voyages and SIDE_SEEDS seeds of `fuzz --deletions`.
+They did differ on paper: if a neighbour stands out of order here, one ignored it and the other followed it. The planner follows it.
+
+Comparing texts cannot go, since a fork's abandoned side need not have been restored, and `bring-home` also brings what others wrote. "Only once" still rests on claims for a put-back, and on the notes for a fork.
+A give-up, a damaged leader, repeated deletes and history's restore keep their own code: the first types one text into an empty document, the next two keep the old ids, and the last is a client's edit.
+
+`rigs/lab/tests/simulated/leaving_a_thief.rs` runs the replay and the comparison side by side on random voyages, and holds the replay against a plain model when a thief types too. `FIRST` and `SEEDS` choose the seeds.

@@ -29,15 +29,12 @@ use crate::identity::PeerId;
 use crate::ledger::{Extent, Ledger, Standing, WriteOff};
 use crate::naming::hash_of;
 use crate::recovery::Recovery;
-use crate::retyped::{Retyped, Typist, split};
+use crate::retyped::{Part, Passage, Retyped, Typist, passages, split};
 use crate::seals::{Editor, mark_again};
 use driftline_text::{Document, Span, Version, last_ids};
 use replay::{Known, Replay};
 use std::collections::BTreeMap;
 use step::{Step, gaps, is_retyped};
-
-/// Longer text is made in several changes, each of which any peer takes.
-const MOST_CHARS: u64 = 1 << 16;
 
 struct Plan {
     /// From left to right.
@@ -49,29 +46,19 @@ struct Plan {
     known: Known,
 }
 
-/// Each passage of `text` that is not `known` goes after the nearest character on its left that `ours` still shows.
+/// A step for each passage of `text` that is not `known`.
 fn inserts(ours: &Document, known: &Version, runs: &[Span], text: &str) -> Vec<Step> {
-    let (mut steps, mut chars) = (Vec::<Step>::new(), text.chars());
-    let (mut position, mut is_moved, mut room) = (0, false, 0);
-    for (mut ids, is_known) in runs.iter().flat_map(|&run| split(run, known)) {
-        if is_known {
-            chars.by_ref().take(ids.len as usize).for_each(drop);
-            position = ours.stretches_of(ids).last().map_or(position, |it| it.end);
-            (is_moved, room) = (ours.stretches_of(ids.start.plus(ids.len - 1).into()).is_empty(), 0);
-        }
-        while !is_known && ids.len > 0 {
-            if room == 0 {
-                let what = Brought { is_moved, ..Brought::default() };
-                steps.push(Step { position, old_ids: Vec::new(), what });
-                room = MOST_CHARS;
-            }
-            let (step, len) = (steps.last_mut().expect("one has room"), ids.len.min(room));
-            step.what.inserted.extend(chars.by_ref().take(len as usize));
-            step.old_ids.push(Span { len, ..ids });
-            (ids, room) = (Span { start: ids.start.plus(len), len: ids.len - len }, room - len);
-        }
-    }
-    steps
+    let mut chars = text.chars();
+    let parts = runs.iter().flat_map(|&run| split(run, known)).map(|(ids, is_known)| {
+        let text = chars.by_ref().take(ids.len as usize).collect();
+        (ids, if is_known { Part::Known } else { Part::Due(text) })
+    });
+    let step = |Passage { position, is_moved, old_ids, text, .. }| Step {
+        position,
+        old_ids,
+        what: Brought { inserted: text, is_moved, ..Brought::default() },
+    };
+    passages(ours, parts).into_iter().map(step).collect()
 }
 
 /// Of the characters that the other side `had`, those that are not among its `runs`.

@@ -14,9 +14,11 @@
 //! marked SET                               those new ids repeat earlier ones, and have been put under a conflict
 //! ```
 
+mod planner;
 mod typist;
 
-pub use typist::{Made, Typist, slice, split};
+pub use planner::{Part, Passage, passages, split};
+pub use typist::{Made, Typist, slice};
 
 use crate::api::{AbandonedCopy, Rejection};
 use crate::change::DocId;

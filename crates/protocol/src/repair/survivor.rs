@@ -4,11 +4,10 @@ use crate::api::{AbandonedCopy, Mark, Rejection};
 use crate::codec::Malformed;
 use crate::documents::look_at;
 use crate::naming::{is_hidden, is_valid_identity};
-use crate::retyped::{Retyped, Typist};
+use crate::retyped::{Part, Passage, Retyped, Typist, passages, split};
 use crate::store;
 use driftline_text::{Document, Id, Span, Version, last_ids};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
 
 /// A neighbour's [`Survivor`] may name so many characters that no cut has: those of stranded changes.
 const MOST_UNCUT: u64 = 1 << 24;
@@ -39,13 +38,6 @@ pub(super) struct Work {
     pub added: Vec<Span>,
     /// Text that is gone, and that a person may have deleted. Only another holder can put it back.
     pub awaited: Vec<Span>,
-}
-
-/// Text to type at one place, in place of so many `deleted` characters.
-struct Passage {
-    position: usize,
-    deleted: usize,
-    characters: Vec<(Id, char)>,
 }
 
 pub(super) fn ids_of(runs: &[Span]) -> impl Iterator<Item = Id> {
@@ -159,9 +151,8 @@ impl Survivor {
         if !passages.is_empty() {
             typist.env.counts.bump("text put back");
         }
-        for Passage { position, deleted, characters } in passages.into_iter().rev() {
-            let (old, text): (Vec<_>, String) = in_stretches(&characters).unzip();
-            typist.type_in(position..position + deleted, &text, &old)?;
+        for (replaced, Passage { position, old_ids, text, .. }) in passages.into_iter().rev() {
+            typist.type_in(position..position + replaced, &text, &old_ids)?;
         }
         typist.retyped.note_done(&deleted);
         typist.retyped.note_done(&won.intersection(&added));
@@ -184,41 +175,30 @@ impl Survivor {
         deleted
     }
 
-    /// What puts the `due` characters into the text as it is `now`, from left to right.
-    fn passages(&self, now: &Document, due: &Version, retyped: &Retyped) -> Vec<Passage> {
+    /// What puts the `due` characters into the text as it is `now`, from left to right. Each passage takes the place of so many
+    /// characters, which it had replaced there.
+    fn passages(&self, now: &Document, due: &Version, retyped: &Retyped) -> Vec<(usize, Passage)> {
         let characters =
             self.missing.iter().flat_map(|(ids, text)| (0..).map(|at| ids.start.plus(at)).zip(text.chars()));
-        let missing = rustc_hash::FxHashMap::from_iter(characters);
-        let (undeleted, settled) = (Version::from(self.undeleted.clone()), retyped.settled());
-        let (mut passages, mut text, mut start, mut follows_anothers) = (Vec::new(), Vec::new(), 0, false);
-        for (id, newest) in ids_of(&self.runs).zip(ids_of(&retyped.translate(self.runs.iter().copied()))) {
-            if let Some(&character) = missing.get(&id).filter(|_| !settled.contains(id)) {
-                follows_anothers |= text.is_empty() && !due.contains(id);
-                text.extend(due.contains(id).then_some((id, character)));
-            } else if let Some(next) = position(now, newest).filter(|&it| it >= start) {
-                passages.extend(fill(now, start..next, std::mem::take(&mut text), follows_anothers, &undeleted));
-                (start, follows_anothers) = (next + 1, false);
+        let (characters, settled) = (rustc_hash::FxHashMap::from_iter(characters), retyped.settled());
+        let with_text =
+            self.missing.iter().map(|(ids, text)| Span { len: ids.len.min(text.chars().count() as u64), ..*ids });
+        let open = Version::from(Vec::from_iter(with_text.filter(|ids| ids.len > 0))).without(&settled);
+        let mut parts = Vec::new();
+        for (ids, is_open) in self.runs.iter().flat_map(|&run| split(run, &open)) {
+            if is_open {
+                let text = |ids| ids_of(&[ids]).map(|id| characters[&id]).collect();
+                let part = |(ids, is_due)| (ids, if is_due { Part::Due(text(ids)) } else { Part::Anothers });
+                parts.extend(split(ids, due).into_iter().map(part));
+            } else {
+                parts.extend(retyped.translate([ids]).into_iter().map(|ids| (ids, Part::Known)));
             }
         }
-        passages.extend(fill(now, start..now.len(), text, follows_anothers, &undeleted));
-        passages
+        let undeleted = Version::from(self.undeleted.clone());
+        let replaced =
+            |it: &Passage| ids_of(&now.runs(it.position..it.limit)).take_while(|&id| undeleted.contains(id)).count();
+        passages(now, parts).into_iter().map(|it| (replaced(&it), it)).collect()
     }
-}
-
-/// Puts `characters` into the `gap` between their old neighbours. They take the place of whatever they had replaced there.
-fn fill(
-    now: &Document,
-    gap: Range<usize>,
-    characters: Vec<(Id, char)>,
-    is_last: bool,
-    undeleted: &Version,
-) -> Option<Passage> {
-    (!characters.is_empty()).then(|| {
-        let position = if is_last { gap.end } else { gap.start };
-        let runs = now.runs(position..gap.end);
-        let after = ids_of(&runs);
-        Passage { position, deleted: after.take_while(|&id| undeleted.contains(id)).count(), characters }
-    })
 }
 
 #[test]

@@ -31,16 +31,6 @@ pub struct Made {
     pub last: Option<Id>,
 }
 
-/// `ids` in order, each part with whether it is among the `known`.
-pub fn split(ids: Span, known: &Version) -> Vec<(Span, bool)> {
-    let all = Version::from_iter([ids]);
-    let new = all.without(known);
-    let mut parts =
-        Vec::from_iter(all.without(&new).spans().map(|it| (it, true)).chain(new.spans().map(|it| (it, false))));
-    parts.sort_unstable_by_key(|(part, _)| part.start);
-    parts
-}
-
 /// The ids of `len` characters of `runs`, after the first `skipped`.
 pub fn slice(runs: &[Span], mut skipped: u64, mut len: u64) -> Vec<Span> {
     let parts = runs.iter().map(|run| {

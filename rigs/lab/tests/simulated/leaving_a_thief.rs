@@ -203,6 +203,30 @@ fn an_emptying_that_the_ship_made_at_the_thiefs_order_stays_behind() {
 }
 
 #[test]
+fn a_recorded_edit_that_the_fleet_had_and_a_write_off_has_kept_is_not_made_again() {
+    let (mut fleet, [.., camp]) = Fleet::with_text([0, 1, 1, 1, 2], ORDERS);
+    fleet.seat(BASE, &[BASE]);
+    fleet.stop(camp);
+    fleet.append(SHIP, " Day 2.");
+    fleet.run_to_the_moment(|fleet| fleet.text(BASE).contains("Day 2"));
+    fleet.isolate(&[BASE, camp]);
+    fleet.append(BASE, " Day 3.");
+    fleet.run_for(A_WHILE);
+    fleet.agree(BASE, Order::Revoke(vec![THIEF]));
+    fleet.agree(THIEF, Order::RestoreCouncil);
+    fleet.flip_a_bit(BASE, "Day 3");
+    fleet.start(BASE);
+    fleet.start(camp);
+    for _ in 0..2 {
+        fleet.run_for(A_WHILE * 6);
+        fleet.order(BASE, Order::RestoreCouncil);
+    }
+    fleet.run_for(A_WHILE * 6);
+    assert!(fleet.counts().contains_key("cut written off"), "{:?}", fleet.counts());
+    assert_eq!(come_back(&mut fleet, &[SHIP]), format!("{ORDERS} Day 2."));
+}
+
+#[test]
 fn a_restored_passage_stands_once_however_much_of_it_has_changed_since() {
     for (wiper, is_pasted) in [(THIEF, false), (THIEF, true), (MATE, false), (MATE, true)] {
         let (mut fleet, whole) = (captured(), format!("{ORDERS} Day 2."));

@@ -53,6 +53,7 @@ impl Notices {
 
 pub fn make_room_for_notices() {}
 
+/// No read is announced here, so none has to be left out.
 pub fn unnoticed<T>(_: &Path, call: impl FnOnce() -> T) -> T {
     call()
 }

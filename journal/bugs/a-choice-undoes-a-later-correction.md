@@ -1,10 +1,10 @@
 # Choosing a side undoes a later correction inside the conflict
 
 - Class: lost
-- State: open
+- State: mended
 - Found by: an independent test of the fixes
 - Cases: none
-- Test: `known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_is_in_no_side`
+- Test: `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` and `a_later_correction_of_the_line_above_outlasts_either_choice`
 
 **How it shows.** Someone adds a line inside a conflict, while in contact.
 
@@ -14,3 +14,5 @@
 With no new line, a choice also undoes a later change to the undisputed line above (24 of 24).
 
 **Cause**, by reading. `asides::find` keeps only whole lines whose writers have all published a note, and a corrector publishes none. The sides keep their old wording of any other line.
+
+**Fix.** [A choice is worked out apart from its side](../choosing-a-side.md), by ids. What no seal of the conflict names stays, and what every side had and is gone stays gone.

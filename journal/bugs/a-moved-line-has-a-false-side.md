@@ -1,7 +1,7 @@
 # A moved line has a false side that deletes it
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: an independent test of the fixes
 - Cases: none
 - Test: `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it`
@@ -15,4 +15,6 @@ It came with [the marking of moved lines](a-moved-line-undid-a-delete.md).
 
 **Cost.** One who has really deleted the line, and has changed a line beside it too, can have a partial side.
 
-**What is left.** The needless conflict still shows. Under `mirror` the corrected line has one too, whose cause is not traced, and no whole side of it has both changes. Before moved lines were marked, that case had no conflict.
+**A second fix.** The corrected line had a conflict too, in which one side undid the correction and the other doubled the moved line. [A choice now leaves the sentences that its author did not change](../choosing-a-side.md), so both leave the text as it is.
+
+The needless conflict still shows. It loses nothing, and **Keep** ends it.

@@ -1,10 +1,10 @@
 # Settling deleted text that nobody had deleted
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: an independent test of the fixes to conflicts and write-offs
 - Cases: none
-- Test: `a_side_has_what_its_author_went_on_to_do_beside_the_passage`, `several_changes_by_both_leave_true_sides_and_no_undone_delete` and `two_who_each_choose_another_copy_of_a_paragraph_leave_both` in `rigs/lab/tests/simulated/conflicts/sides.rs`
+- Test: `a_choice_keeps_what_its_author_went_on_to_do_beside_the_passage`, `several_changes_by_both_leave_true_sides_and_no_undone_delete` and `two_who_each_choose_another_copy_of_a_paragraph_leave_both` in `rigs/lab/tests/simulated/conflicts/sides.rs`
 
 **How it showed.** In random crossings on real peers, in two ways.
 
@@ -27,4 +27,4 @@ To type anew only the words that stand twice would still leave nothing of "A B" 
 | A rival wrote down an author's side before all of that author's edits had come. | Such a side is partial once its passage has changed. |
 | Lines that an author put among its own added lines, or appended earlier, were in no seal. | A side has all of its author's characters within its reach. |
 
-**What is left.** `known_issue_a_side_can_lack_words_after_several_changes_by_both` has the one such seed that we have read among the failures of 20,000 fresh ones. A merge can also scatter one author's line over two conflicts, with the rival's new copy in the first. That author's side of the first is true as far as it goes, but the rest of the line is then only in a side of the second.
+**The last fix.** Those rules still left a side that lacked words in 1 of 20,000 seeds, such as 634002497. [A choice now deletes only rival wordings](../choosing-a-side.md), whatever its side lacks, and `sequels.rs` is gone.

@@ -1,13 +1,14 @@
 // What the conflict panel offers after restores, log entries and choices that were made apart.
 
+import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Conflict } from "../src/peer/types";
-import { comesToSay, comesToShow, openDoc } from "./support/browser";
+import { comesToSay, comesToShow, isUsable, newProfile, openDoc, PHONE } from "./support/browser";
 import { type Peer, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
 const conflicts = (peer: Peer) => peer.ask<Conflict[]>("GET", "/conflicts");
-const sides = async (peer: Peer) => (await conflicts(peer)).map((it) => it.sides.map(({ text }) => text).sort());
+const sides = async (peer: Peer) => (await conflicts(peer)).map((it) => it.sides.map(({ had }) => had).sort());
 
 async function sharing(text: string) {
   const { station, ship, link } = await stationAndShip();
@@ -35,6 +36,91 @@ async function with58Psi() {
   for (const peer of [fleet.station, fleet.ship]) await expect.poll(() => sides(peer)).toEqual([["48", "55"]]);
   return fleet;
 }
+
+const change = async (peer: Peer, old: string, text: string) =>
+  peer.edit(DOC, [(await peer.text(DOC)).indexOf(old), old.length, text]);
+
+async function withHoursAndSeconds(more = "") {
+  const fleet = await sharing("Run it for ten minutes.");
+  await fleet.apart(async () => {
+    await change(fleet.station, "minutes", "hours");
+    if (more) await fleet.station.edit(DOC, ["Run it for ten hours.".length, 0, more]);
+    await change(fleet.ship, "minutes", "seconds");
+  });
+  await expect.poll(async () => (await sides(fleet.station))[0]?.length).toBe(2);
+  return { ...fleet, page: await openDoc(fleet.station, DOC) };
+}
+
+/** Returns what was struck out. */
+async function choose(page: Page, author: string): Promise<string[]> {
+  await page.getByRole("button", { name: `Use this wording, ${author}’s` }).click();
+  await page.locator(".confirmation .primary[aria-disabled=false]").waitFor();
+  const struck = await page.locator(".result del").allTextContents();
+  await page.getByRole("button", { name: "Apply" }).click();
+  return struck;
+}
+
+test("a choice keeps a sentence that was added later, and asks again if that comes meanwhile", async () => {
+  const { station, ship, page } = await withHoursAndSeconds();
+  await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
+  const garbled = await ship.text(DOC);
+  await ship.edit(DOC, [garbled.length, 0, " Never leave it unattended."]);
+  await comesToSay(page, "The passage has changed since you chose");
+  await isUsable(page);
+  expect(await station.text(DOC)).toBe(`${garbled} Never leave it unattended.`);
+  await page.getByRole("button", { name: "Cancel" }).click();
+  expect(await choose(page, "ada")).toEqual([garbled.split(" ").at(-1)]);
+  await ship.comesToShow(DOC, "Run it for ten hours. Never leave it unattended.");
+});
+
+test("choosing one word keeps a section that only the other side wrote", async () => {
+  const section = "\n4. Check the oil.\n5. Stop it.\n\n## Safety\n\nNever refuel while it runs.";
+  const { ship, page } = await withHoursAndSeconds(section);
+  await choose(page, "bo");
+  await ship.comesToShow(DOC, `Run it for ten seconds.${section}`);
+});
+
+test("a choice keeps a line that was added inside the conflict, as a colleague has corrected it", async () => {
+  const { station, ship, apart } = await sharing("Start\nOpen valve 1.\nWait 2 minutes.\nEnd\n");
+  await apart(async () => {
+    await change(station, "Open valve 1.\nWait 2 minutes.\n", "Open valve 3.\nWait 4 minutes.\n");
+    await change(ship, "Open valve 1.\nWait 2 minutes.\n", "Open valve 5.\nWait 6 minutes.\n");
+  });
+  await expect.poll(async () => (await sides(station))[0]?.length).toBe(2);
+  await station.edit(DOC, [(await station.text(DOC)).indexOf("Wait 4"), 0, "Wear ear plugs.\n"]);
+  await expect.poll(() => ship.text(DOC)).toContain("plugs");
+  await change(ship, "plugs", "muffs");
+  await expect.poll(() => station.text(DOC)).toContain("muffs");
+  await choose(await openDoc(station, DOC), "ada");
+  await ship.comesToShow(DOC, "Start\nOpen valve 3.\nWear ear muffs.\nWait 4 minutes.\nEnd\n");
+});
+
+test("an undo that would delete a colleague's later correction is refused, and says so", async () => {
+  const { station, ship, page } = await withHoursAndSeconds();
+  await choose(page, "ada");
+  await ship.comesToShow(DOC, "Run it for ten hours.");
+  await change(ship, "hours", "days");
+  await comesToShow(page, "Run it for ten days.");
+  await page.keyboard.press("ControlOrMeta+z");
+  await comesToSay(page, "Not undone");
+  expect(await station.text(DOC)).toBe("Run it for ten days.");
+});
+
+test("on a small phone, Keep and Edit are in view under long wordings", async () => {
+  const steps = (psi: number) => Array.from({ length: 9 }, (_, step) => `Set valve ${step} to ${psi} psi.\n`).join("");
+  const { station, ship, apart } = await sharing(`Pump\n${steps(45)}End\n`);
+  await apart(async () => {
+    await change(station, steps(45), steps(48));
+    await change(ship, steps(45), steps(55));
+  });
+  await expect.poll(async () => (await sides(station))[0]?.length).toBe(2);
+  const page = await openDoc(station, DOC, await newProfile({ ...PHONE, viewport: { width: 360, height: 640 } }));
+  const panel = (await page.locator(".conflict-panel").boundingBox())!;
+  for (const name of ["Keep it as it reads", "Edit the passage"]) {
+    const { y, height } = (await page.getByRole("button", { name }).boundingBox())!;
+    expect(y + height).toBeLessThanOrEqual(Math.min(640, panel.y + panel.height));
+  }
+});
 
 test("a side that knows one line of a manual that was pasted anew cannot be chosen", async () => {
   const manual = Array.from({ length: 30 }, (_, step) => `Turn valve ${step} by hand.\n`).join("");
@@ -68,6 +154,7 @@ test("Keep and Use this, chosen apart, are a new conflict", async () => {
   await apart(async () => {
     await ashore.getByRole("button", { name: "Keep it as it reads" }).click();
     await aboard.getByRole("button", { name: "Use this wording, bo’s" }).click();
+    await aboard.getByRole("button", { name: "Apply" }).click();
     for (const peer of [station, ship]) await expect.poll(() => sides(peer)).toEqual([]);
   });
   await expect.poll(() => sides(station)).toEqual([["55", "58"]]);
@@ -81,6 +168,7 @@ test("a correction by hand leaves both wordings in the panel", async () => {
   await station.comesToShow(DOC, "Set 52 psi.");
   await expect.poll(() => page.locator(".conflict mark").textContent()).toBe("52");
   await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
+  await page.getByRole("button", { name: "Apply" }).click();
   await comesToShow(page, "Set 48 psi.");
 });
 

@@ -58,6 +58,7 @@ test("a conflict shows in the list and the editor, and a click or an edit settle
   await comesToShow(page, manual("58", "15"));
   await page.getByRole("button", { name: "line 3" }).waitFor();
   await page.getByRole("button", { name: "Use this wording, bo’s" }).click();
+  await page.getByRole("button", { name: "Apply" }).click();
   await ship.comesToShow(DOC, manual("55", "15"));
   await page.locator(".conflict-panel, [data-conflict]").first().waitFor({ state: "detached" });
   await expect.poll(() => wordings(ship)).toEqual([]);
@@ -69,11 +70,17 @@ test("all conflicts have a page, which fits a phone in the dark", async () => {
   await page.getByRole("link", { name: "See the conflicts" }).click();
   await comesToSay(page, "1<b>4");
   await isUsable(page);
+  const garbled = await station.text(DOC);
   await page.getByRole("button", { name: "Use this wording, ada’s" }).last().dblclick();
+  await page.getByRole("button", { name: "Apply" }).click();
   await expect.poll(() => page.locator(".conflict").count()).toBe(1);
   await page.getByRole("button", { name: "Keep it as it reads" }).click();
   await comesToSay(page, "No conflicts");
   await station.comesToShow(DOC, manual("58", "16"));
+  await page.getByRole("button", { name: "Undo" }).click();
+  await expect.poll(() => page.locator(".conflict").count()).toBe(1);
+  await page.keyboard.press("ControlOrMeta+z");
+  await station.comesToShow(DOC, garbled);
 });
 
 testInChromium("the preview and paper mark each conflict, and paper has the wordings", async () => {
@@ -150,23 +157,36 @@ test("a side is its author's last wording, and not one that they have undone", a
   expect((await wordings(ship))[0]).toEqual(["ada 45", "bo 55"]);
 });
 
-test.each(["ada", "bo"])("undo after settling with the wording of %s adds no digit to it", async (author) => {
-  const { station, ship, link } = await withManual();
-  const page = await openDoc(station, DOC);
-  link.isCut = true;
-  await page.getByText("Set 45 psi.").click();
-  for (const key of ["Home", ...Array(4).fill("ArrowRight"), "Delete", "5"]) await page.keyboard.press(key);
-  await ship.edit(DOC, [15, 1, "8"]);
-  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
-  link.isCut = false;
-  await expect.poll(() => wordings(station)).toEqual([["ada 55", "bo 48"]]);
-  await page.getByRole("button", { name: `Use this wording, ${author}’s` }).click();
-  const settled = manual(author === "ada" ? "55" : "48", "12");
-  await comesToShow(page, settled);
-  for (const key of ["ControlOrMeta+z", "ControlOrMeta+z", "ControlOrMeta+End", "!"])
-    await page.locator(".cm-content").press(key);
-  await ship.comesToShow(DOC, `${settled}!\n`);
-});
+test.each(["ada", "bo"])(
+  "undo takes back a settlement with the wording of %s, and redo makes it again",
+  async (author) => {
+    const { station, ship, link } = await withManual();
+    const page = await openDoc(station, DOC);
+    link.isCut = true;
+    await page.getByText("Set 45 psi.").click();
+    for (const key of ["Home", ...Array(4).fill("ArrowRight"), "Delete", "5"]) await page.keyboard.press(key);
+    await ship.edit(DOC, [15, 1, "8"]);
+    await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+    link.isCut = false;
+    await expect.poll(() => wordings(station)).toEqual([["ada 55", "bo 48"]]);
+    await page.getByRole("button", { name: `Use this wording, ${author}’s` }).click();
+    await page.getByRole("button", { name: "Apply" }).click();
+    const settled = manual(author === "ada" ? "55" : "48", "12");
+    await comesToShow(page, settled);
+    await page.locator(".conflict-panel").waitFor({ state: "detached" });
+    await page.keyboard.press("ControlOrMeta+z");
+    await ship.comesToShow(DOC, manual("58", "12"));
+    await expect.poll(() => wordings(ship)).toEqual([["ada 55", "bo 48"]]);
+    await page.keyboard.press("ControlOrMeta+Shift+Z");
+    await comesToShow(page, settled);
+    await expect.poll(() => wordings(ship)).toEqual([]);
+    // The step before it typed a digit that is no longer there.
+    await page.keyboard.press("ControlOrMeta+z");
+    await comesToShow(page, manual("58", "12"));
+    for (const key of ["ControlOrMeta+z", "ControlOrMeta+End", "!"]) await page.keyboard.press(key);
+    await ship.comesToShow(DOC, `${manual("58", "12")}!\n`);
+  },
+);
 
 test("a wording that is being typed outlasts other conflicts, a colleague's key and their settlement", async () => {
   const { station } = await correctedApart();

@@ -227,6 +227,7 @@ test.each([
     link.isCut = false;
     for (const page of pages) expect(await page.locator(".merged .wording mark").textContent()).toBe(doubled);
     await pages[0].getByRole("button", { name: "Use this" }).first().click();
+    await pages[0].getByRole("button", { name: "Apply" }).click();
     for (const page of pages) await comesToShow(page, "Torque\n120 Nm\n");
   },
 );

@@ -161,7 +161,7 @@ impl From<Rejection> for Problem {
             Rejection::BadName | Rejection::OddName => Code::BadName,
             Rejection::NameTaken(_) | Rejection::LooksLike(_) => Code::NameTaken,
             Rejection::NotOperator => Code::NotOperator,
-            Rejection::NoSuchConflict => Code::NoSuchConflict,
+            Rejection::NoSuchConflict | Rejection::NoSuchSettlement => Code::NoSuchConflict,
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
             Rejection::TooLarge => Code::TooLarge,

@@ -183,6 +183,11 @@ pub enum Request {
         /// Takes the place of the passage. Without it, that stays as it reads.
         text: Option<String>,
     },
+    /// Undoes a `Settle` that this peer has made since it started, so that the conflict is back. Answers `Done`.
+    Reopen {
+        /// As it was settled.
+        conflict: ConflictId,
+    },
     /// Replaces [`Config::folders`](crate::config::Config::folders) until the next start, and answers `Done`.
     ChooseFolders(crate::selection::Selection),
     /// Has the sizes of the fleet's folders fetched anew, and answers `Done` at once.
@@ -281,6 +286,11 @@ pub enum Rejection {
     /// A `Settle` came too late, or named nothing.
     #[error("no conflict has that id: it may be settled, or its passage may have changed")]
     NoSuchConflict,
+    /// A `Reopen` came too late, or named nothing.
+    #[error(
+        "the passage has changed since it was settled, or this peer does not remember settling it; its history has the earlier text"
+    )]
+    NoSuchSettlement,
     /// The document's name is empty, too long, or has a control character.
     #[error("a document's name has 1 to 255 bytes and no control characters")]
     BadName,
@@ -724,6 +734,11 @@ pub struct Conflict {
     pub before: Option<Id>,
     /// One may be missing until its author's peer has heard of the conflict.
     pub sides: Vec<Side>,
+    /// For each side, how the passage reads if that is chosen: its wording, with all that is in no dispute. None if that cannot
+    /// be worked out.
+    pub choices: Vec<Option<String>>,
+    /// The stretches of `text` that were written after every side, in characters.
+    pub later: Vec<std::ops::Range<usize>>,
 }
 
 /// How one peer had the passage of a [`Conflict`].

@@ -28,8 +28,13 @@ export function useConflicts(doc?: string, isTrashed = false): Conflict[] | unde
 }
 
 /** With no `text`, the passage stays as it reads. */
-export async function settle({ id }: Conflict, text?: string): Promise<void> {
-  await ask("POST", `/conflicts/${id}/settle`, { text });
+export const settle = ({ id }: Conflict, text?: string) => change(`/conflicts/${id}/settle`, { text });
+
+/** Undoes its settlement. */
+export const takeBack = ({ id }: Conflict) => change(`/conflicts/${id}/reopen`);
+
+async function change(path: string, body?: object): Promise<void> {
+  // After a refusal too, since the passage may have changed.
+  await ask("POST", path, body).finally(() => settled.value++);
   noteSaved();
-  settled.value++;
 }

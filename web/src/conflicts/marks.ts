@@ -62,13 +62,13 @@ export function showMarks(view: EditorView, replica: Replica, conflicts: Conflic
     view.dispatch({ effects: setMarks.of(marks) });
 }
 
-/** Marks each block of the preview in which a conflict begins. The sheet must show the editor's present text. */
+/** Marks each block of the preview that has any of a conflict. The sheet must show the editor's present text. */
 export function markBlocks(sheet: Sheet, state: EditorState): void {
   const numbers = new Map<HTMLElement | undefined, number[]>();
   for (const { from, to, number } of state.field(conflictMarks)) {
-    const blank = /^\s*/.exec(state.sliceDoc(from, Math.min(to, from + 100)))![0];
-    const element = sheet.leafAt(from + blank.length)?.element;
-    numbers.set(element, [...(numbers.get(element) ?? []), number]);
+    const starts = [...state.sliceDoc(from, to).matchAll(/\S.*/g)].map(({ index }) => from + index);
+    for (const element of new Set((starts.length > 0 ? starts : [to]).map((at) => sheet.leafAt(at)?.element)))
+      numbers.set(element, [...(numbers.get(element) ?? []), number]);
   }
   for (const element of marked.get(sheet) ?? []) if (!numbers.has(element)) delete element?.dataset.conflict;
   for (const [element, all] of numbers) {

@@ -2,9 +2,10 @@
 // change the passage or settle it, and as the user steps through the conflicts.
 
 import { signal } from "@preact/signals";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { CopyButton } from "../parts/copy-button";
 import type { Conflict } from "../peer/types";
+import { Result, usePreview } from "./result";
 
 interface Draft {
   /** As it was when the typing began. */
@@ -44,7 +45,11 @@ export function OwnWording(props: { draft: Draft; conflict: Conflict; onSave(tex
     return () => void (isTyped(draft) || endDraft(draft));
   }, [draft]);
   const hasChanged = conflict.text !== draft.of.text;
-  const save = () => props.onSave(draft.text.replaceAll("\n", conflict.text.includes("\r\n") ? "\r\n" : "\n"));
+  const [, redraw] = useState("");
+  const wording = () => draft.text.replaceAll("\n", conflict.text.includes("\r\n") ? "\r\n" : "\n");
+  const { parts, isCurrent } = usePreview(conflict, wording());
+  const isUnseen = hasChanged && !isCurrent;
+  const save = () => isUnseen || props.onSave(wording());
   function onKeyDown(event: KeyboardEvent) {
     if (event.isComposing) return;
     if (event.key === "Escape") onCancel();
@@ -60,13 +65,16 @@ export function OwnWording(props: { draft: Draft; conflict: Conflict; onSave(tex
           ref={box}
           aria-label="How it should read"
           rows={Math.min(6, draft.of.text.split("\n").length + 1)}
-          onInput={(event) => (draft.text = event.currentTarget.value)}
+          onInput={(event) => redraw((draft.text = event.currentTarget.value))}
           onKeyDown={onKeyDown}
         />
-        {hasChanged && <small role="alert">The passage has changed since you began. Saving replaces all of it.</small>}
+        <Result conflict={conflict} parts={parts} />
+        {hasChanged && (
+          <small role="alert">The passage has changed since you began. Saving deletes all that is struck out.</small>
+        )}
       </dd>
       <dd class="choices screen-only">
-        <button class="primary" onClick={save}>
+        <button class="primary" aria-disabled={isUnseen} onClick={save}>
           Save
         </button>
         <button class="quiet" onClick={onCancel}>

@@ -11,6 +11,7 @@ import { ConflictCard } from "./card";
 import { useConflicts } from "./list";
 import { conflictMarks, showMarks } from "./marks";
 import { UnusedWordings } from "./own-wording";
+import { noteSettlement, undoRefusal } from "./undoing";
 
 export function ConflictPanel({
   view,
@@ -40,7 +41,14 @@ export function ConflictPanel({
   }, [conflicts]);
   if (!conflicts) return null;
   const unused = (
-    <UnusedWordings conflicts={conflicts} doc={{ name: session.name.value, identity: session.identity! }} />
+    <>
+      <UnusedWordings conflicts={conflicts} doc={{ name: session.name.value, identity: session.identity! }} />
+      {undoRefusal.value && (
+        <p class="notice waiting unused-wording screen-only" role="alert">
+          {undoRefusal.value}
+        </p>
+      )}
+    </>
   );
   if (conflicts.length === 0) return unused;
 
@@ -66,6 +74,7 @@ export function ConflictPanel({
         <ConflictCard
           key={conflict.after}
           onDone={returnToText}
+          onSettled={(text) => noteSettlement(view, conflict, text)}
           conflict={conflict}
           identity={session.identity}
           isReadOnly={isReadOnly}
@@ -74,11 +83,11 @@ export function ConflictPanel({
             Conflict{conflicts.length > 1 && ` ${number(shown)} of ${number(conflicts.length)}`}
           </h2>
           <span class="faint">
-            People changed{" "}
+            <span class="why">People changed </span>
             <button class="inline" onClick={() => goOn(0)}>
               line {number(conflict.line)}
-            </button>{" "}
-            while they were apart.
+            </button>
+            <span class="why"> while they were apart.</span>
           </span>
           <span class="steps" hidden={conflicts.length === 1}>
             <button class="quiet" data-repeats onClick={() => goOn(-1)}>
@@ -98,7 +107,7 @@ export function ConflictPanel({
 function OnPaper({ conflicts }: { conflicts: Conflict[] }) {
   const quoted = (text: string) => (text.trim() ? `“${text.trim()}”` : "nothing");
   const lines = conflicts.map(({ text, sides }, index) => {
-    const wordings = sides.map(({ author, text }) => `${author || "someone"} had ${quoted(text)}`);
+    const wordings = sides.map(({ author, had }) => `${author || "someone"} had ${quoted(had)}`);
     return `Conflict ${index + 1} reads ${quoted(text)}, but ${wordings.join(", and ")}.`;
   });
   return (

@@ -76,7 +76,7 @@ export async function settlePressure(doc: string, station: Site): Promise<void> 
   for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline;) {
     const conflict = await pressureConflict(doc, station);
     if (!conflict) return;
-    const side = conflict.sides.find(({ author }) => author === peer.name);
+    const side = conflict.sides.find(({ author, partial }) => author === peer.name && !partial);
     if (side) return askAt(peer, "POST", `/conflicts/${conflict.id}/settle`, { text: side.text });
     await new Promise((resolve) => setTimeout(resolve, 200));
   }

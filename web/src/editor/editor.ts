@@ -13,6 +13,7 @@ import {
 } from "@codemirror/state";
 import { EditorView, keymap, placeholder, ViewPlugin } from "@codemirror/view";
 import { conflictMarks } from "../conflicts/marks";
+import { settlementHistory } from "../conflicts/undoing";
 import { composeAll } from "../sync/patches";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
@@ -78,6 +79,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       authorColours,
       colleaguesCarets,
       conflictMarks,
+      settlementHistory,
       search({ top: true }),
       placeholder("Start writing. Markdown works here."),
       EditorView.lineWrapping,

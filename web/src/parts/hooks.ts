@@ -6,7 +6,7 @@ const RETRY_MS = 1500;
 export const MODIFIER = /Mac/.test(navigator.userAgent) ? "⌘" : "Ctrl";
 
 /** Ctrl, or ⌘, with `key`. A function key works by itself. */
-export function useShortcut(key: string, action: () => void): void {
+export function useShortcut(key: string, action: () => void, applies = (_: KeyboardEvent) => true): void {
   const latest = useRef(action);
   latest.current = action;
   useLayoutEffect(() => {
@@ -17,7 +17,8 @@ export function useShortcut(key: string, action: () => void): void {
         (event.shiftKey && key.length === 1) ||
         isModified === /^F\d/.test(key) ||
         event.altKey ||
-        event.defaultPrevented
+        event.defaultPrevented ||
+        !applies(event)
       )
         return;
       event.preventDefault();

@@ -270,6 +270,7 @@ export interface Conflict {
 
 export interface Side {
   author: string;
+  had: string;
   partial: boolean;
   text: string;
 }
@@ -635,6 +636,12 @@ export interface RevokedEdits {
   holder: string;
   id: string;
   inserted: number;
+}
+
+export interface Rewording {
+  deleted: string;
+  inserted: string;
+  kept: string;
 }
 
 export interface Sample {

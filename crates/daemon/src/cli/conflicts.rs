@@ -3,11 +3,11 @@
 use super::words::{count, harmless, list};
 use super::{Format, say};
 use crate::client::Client;
-use crate::http::conflicts::{Conflict, Settle, Settled, Side};
+use crate::http::conflict_preview::{Rewording, rewordings};
+use crate::http::conflicts::{Conflict, Settle, Settled, Side, parse};
 use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use driftline_protocol::api::ConflictId;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// How much of each wording a warning quotes.
@@ -32,6 +32,14 @@ enum Action {
         id: String,
         #[command(flatten)]
         choice: Choice,
+        /// Only print what it would do
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Undo a settlement that was made on this peer, so that the conflict is back
+    Reopen {
+        /// As it was settled
+        id: String,
     },
 }
 
@@ -51,8 +59,12 @@ struct Choice {
 
 impl Conflicts {
     pub async fn run(self, peer: &Client) -> Result<()> {
+        if let Some(Action::Reopen { id }) = &self.action {
+            peer.post::<Settled>(&format!("/v1/conflicts/{:016x}/reopen", parse(id)?.0), &()).await?;
+            return say("It reads as before, and is a conflict again.");
+        }
         let all = fetch(peer, self.doc.as_deref()).await?;
-        let Some(Action::Settle { id, choice }) = self.action else {
+        let Some(Action::Settle { id, choice, dry_run }) = self.action else {
             let Status { collisions, .. } = peer.get("/v1/status?members=false").await?;
             if collisions > 0 && self.doc.is_none() {
                 eprintln!(
@@ -62,7 +74,7 @@ impl Conflicts {
             }
             return self.format.print(&all, |all| in_words(all));
         };
-        let parsed = |id: &str| u64::from_str_radix(id, 16).ok().map(ConflictId);
+        let parsed = |id: &str| parse(id).ok();
         let conflict =
             all.iter().find(|it| parsed(&it.id).zip(parsed(&id)).is_some_and(|(a, b)| a.is_of_same_passage(b)));
         let conflict =
@@ -75,13 +87,38 @@ impl Conflicts {
                 );
                 let side = number.checked_sub(1).and_then(|at| conflict.sides.get(at));
                 let side = side.with_context(|| format!("it has {}", count(conflict.sides.len(), "wording")))?;
-                ensure!(!side.partial, "only part of that wording is known; give all of it with --text");
+                ensure!(
+                    !side.partial,
+                    "only part of that wording is known, or choosing it might delete other text; give the whole passage with --text"
+                );
                 Some(side.text.clone())
             }
             None => choice.text,
         };
+        let (result, place) =
+            (result(conflict, text.as_deref()), format!("line {} of {}", conflict.line, harmless(&conflict.doc)));
+        if dry_run {
+            return say(format!("{result}Nothing has changed. Without --dry-run, that settles {place}."));
+        }
         peer.post::<Settled>(&format!("/v1/conflicts/{id}/settle"), &Settle { text }).await?;
-        say(format!("Settled line {} of {}.", conflict.line, conflict.doc))
+        say(format!("{result}Settled {place}. `driftline conflicts reopen {id}` undoes it."))
+    }
+}
+
+/// The passage in its lines, with `[-what goes-]` and `{+what comes+}`.
+fn result(Conflict { text, context: [before, after], .. }: &Conflict, wording: Option<&str>) -> String {
+    let marked = |open, words: String, close| if words.is_empty() { words } else { format!("{open}{words}{close}") };
+    let parts = rewordings(text, wording.unwrap_or(text)).into_iter();
+    let parts = parts.map(|Rewording { kept, deleted, inserted }| {
+        kept + &marked("[-", deleted, "-]") + &marked("{+", inserted, "+}")
+    });
+    indented(&format!("{before}{}{after}", String::from_iter(parts)))
+}
+
+fn indented(text: &str) -> String {
+    match text {
+        "" => "      (nothing)\n".into(),
+        _ => String::from_iter(text.lines().map(|line| format!("      {}\n", harmless(line)))),
     }
 }
 
@@ -104,11 +141,11 @@ pub async fn warn(peer: &Client, doc: Option<&str>) -> Result<()> {
 
 /// Wordings that are too long to quote whole are quoted from the word in which they first differ.
 fn warning(Conflict { doc, line, text, sides, .. }: &Conflict) -> String {
-    let in_common = |side: &Side| text.bytes().zip(side.text.bytes()).take_while(|(a, b)| a == b).count();
+    let in_common = |side: &Side| text.bytes().zip(side.had.bytes()).take_while(|(a, b)| a == b).count();
     let shared = text.floor_char_boundary(sides.iter().map(in_common).min().unwrap_or(0).saturating_sub(1));
     let shared = text[..shared].trim_end_matches(|c: char| !c.is_whitespace()).len();
     let skipped = if text.chars().count() > QUOTED_CHARACTERS { shared } else { 0 };
-    let sides = sides.iter().map(|side| format!("{} had {}", author_of(side), quoted(&side.text, skipped)));
+    let sides = sides.iter().map(|side| format!("{} had {}", author_of(side), quoted(&side.had, skipped)));
     format!(
         "{doc} has a conflict in line {line}: it reads {}, but {}",
         quoted(text, skipped),
@@ -131,10 +168,6 @@ fn in_words(all: &[Conflict]) -> String {
     if all.is_empty() {
         return "There are no conflicts.".into();
     }
-    let indented = |text: &str| match text {
-        "" => "      (nothing)\n".into(),
-        _ => String::from_iter(text.lines().map(|line| format!("      {}\n", harmless(line)))),
-    };
     let mut words = String::new();
     for Conflict { id, doc, line, text, context: [before, after], sides, .. } in all {
         words += &format!("{id}  {}, line {line}\n", harmless(doc));
@@ -143,8 +176,15 @@ fn in_words(all: &[Conflict]) -> String {
         }
         words += &format!("  It reads:\n{}", indented(text));
         for (number, side) in (1..).zip(sides) {
-            let in_part = if side.partial { ", in part" } else { "" };
-            words += &format!("  {number}. {} had{in_part}:\n{}", harmless(author_of(side)), indented(&side.text));
+            let in_part = match side.partial {
+                true if side.had.contains('…') => ", in part",
+                true => ", which cannot be chosen",
+                false => "",
+            };
+            words += &format!("  {number}. {} had{in_part}:\n{}", harmless(author_of(side)), indented(&side.had));
+            if side.text != side.had {
+                words += &format!("     Choosing it gives:\n{}", indented(&side.text));
+            }
         }
         words += "\n";
     }
@@ -158,7 +198,7 @@ mod tests {
     #[test]
     fn a_warning_quotes_the_part_in_which_long_wordings_differ() {
         let row = |end: &str| format!("Tromsø,69.6492,18.9553,1009.8,overcast\nRothera,{end}");
-        let side = |author: &str, end| Side { author: author.into(), text: row(end), partial: false };
+        let side = |author: &str, end| Side { author: author.into(), had: row(end), text: row(end), partial: false };
         let (id, context, position, after, before) = Default::default();
         let sides = vec![side("bo", "55"), side("ada", "48")];
         let conflict =

@@ -1,5 +1,6 @@
 //! Passages that people changed while they were apart, and settling them.
 
+use super::conflict_preview::{Rewording, rewordings};
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -34,9 +35,13 @@ pub struct Conflict {
 pub struct Side {
     /// The name of a peer. Empty if nothing says whose it is.
     pub author: String,
-    /// How that peer had the whole passage. Empty if it had deleted it.
+    /// A quotation of how that peer had the passage. Empty if it had deleted it. `…` stands for what is not known.
+    #[serde(default)]
+    #[schema(required)]
+    pub had: String,
+    /// How the passage reads if this side is chosen: its wording, with all that is in no dispute.
     pub text: String,
-    /// Part of the wording has not got here, and `…` stands in its place.
+    /// The side cannot be chosen, and `text` is only the quotation. Part of it is not known, or choosing might delete other text.
     pub partial: bool,
 }
 
@@ -53,17 +58,18 @@ pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Quer
     let conflicts = app.engine.inspect(move |node| {
         let mut all = Conflicts(&mut node.peer).list(doc.as_deref())?;
         all.sort_by(|a, b| a.0.cmp(&b.0));
-        let side = |api::Side { author, text, is_partial }| Side {
+        let side = |(api::Side { author, text: had, .. }, choice): (api::Side, Option<String>)| Side {
             author: author.map(|author| node.name_of(author)).unwrap_or_default(),
-            text,
-            partial: is_partial,
+            partial: choice.is_none(),
+            text: choice.unwrap_or_else(|| had.clone()),
+            had,
         };
-        let all =
-            all.into_iter().map(|(doc, api::Conflict { id, position, line, text, context, after, before, sides })| {
-                let [after, before] = [after, before].map(|id| id.map(|id| Ids(id.into())));
-                let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().map(side).collect());
-                Conflict { id, doc: doc.to_string(), position, line, text, context, after, before, sides }
-            });
+        let all = all.into_iter().map(|(doc, conflict)| {
+            let api::Conflict { id, position, line, text, context, after, before, sides, choices, .. } = conflict;
+            let [after, before] = [after, before].map(|id| id.map(|id| Ids(id.into())));
+            let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().zip(choices).map(side).collect());
+            Conflict { id, doc: doc.to_string(), position, line, text, context, after, before, sides }
+        });
         Ok(all.collect())
     });
     conflicts.await.map(Json)
@@ -98,6 +104,33 @@ pub(super) async fn settle(
     Path(Identified { id }): Path<Identified>,
     Body(Settle { text }): Body<Settle>,
 ) -> Answer<Settled> {
-    let conflict = u64::from_str_radix(&id, 16).map(ConflictId).or(Err(Rejection::NoSuchConflict))?;
-    app.engine.request(Request::Settle { conflict, text }).await.map(|_| Json(Settled { id }))
+    app.engine.request(Request::Settle { conflict: parse(&id)?, text }).await.map(|_| Json(Settled { id }))
+}
+
+/// What `settle` would do with the same request. It changes nothing
+#[utoipa::path(
+    post, path = "/v1/conflicts/{id}/preview", operation_id = "preview_settlement", params(Identified), request_body = Settle,
+    responses((status = OK, body = [Rewording]))
+)]
+pub(super) async fn preview(
+    State(app): State<App>,
+    Path(Identified { id }): Path<Identified>,
+    Body(Settle { text }): Body<Settle>,
+) -> Answer<Vec<Rewording>> {
+    let id = parse(&id)?;
+    let passage = app.engine.inspect(move |node| {
+        let mut all = Conflicts(&mut node.peer).list(None)?.into_iter().map(|(_, conflict)| conflict);
+        Ok(all.find(|it| it.id.is_of_same_passage(id)).ok_or(Rejection::NoSuchConflict)?.text)
+    });
+    passage.await.map(|old| Json(rewordings(&old, text.as_ref().unwrap_or(&old))))
+}
+
+/// Undo a settlement that this peer has made since it started. The passage reads as before, and is a conflict again
+#[utoipa::path(post, path = "/v1/conflicts/{id}/reopen", params(Identified), responses((status = OK, body = Settled)))]
+pub(super) async fn reopen(State(app): State<App>, Path(Identified { id }): Path<Identified>) -> Answer<Settled> {
+    app.engine.request(Request::Reopen { conflict: parse(&id)? }).await.map(|_| Json(Settled { id }))
+}
+
+pub fn parse(id: &str) -> Result<ConflictId, Rejection> {
+    u64::from_str_radix(id, 16).map(ConflictId).or(Err(Rejection::NoSuchConflict))
 }

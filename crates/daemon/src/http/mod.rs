@@ -2,6 +2,7 @@
 
 pub mod attempts;
 mod cleanup;
+pub mod conflict_preview;
 pub mod conflicts;
 pub mod documents;
 pub mod fleet;
@@ -127,7 +128,9 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(names::take_back))
         .routes(routes!(names::collisions))
         .routes(routes!(conflicts::conflicts))
+        .routes(routes!(conflicts::preview))
         .routes(routes!(conflicts::settle))
+        .routes(routes!(conflicts::reopen))
         .routes(routes!(losses::losses))
         .routes(routes!(losses::dismiss))
         .routes(routes!(give_up::give_up))

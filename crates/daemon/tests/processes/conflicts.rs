@@ -33,7 +33,15 @@ async fn every_command_that_shows_a_garbled_text_warns_of_it_until_it_is_settled
     assert_eq!(code(bo.client().post::<Settled>("/v1/conflicts/none/settle", &json!({})).await), Code::NoSuchConflict);
 
     let number = sides.iter().position(|side| side.author == "ada").unwrap() + 1;
-    bo.says(&format!("conflicts settle {id} --side {number}"));
+    let settle = format!("conflicts settle {id} --side {number}");
+    assert!(bo.says(&format!("{settle} --dry-run")).contains("Set [-58-]{+55+} psi."));
+    assert_eq!(bo.says("cat log"), "Set 58 psi.\n");
+    assert!(bo.says(&settle).contains("Set [-58-]{+55+} psi."));
     ada.shows("Set 55 psi.\n").await;
     ada.reaches("no conflicts", |status| status.conflicts == 0).await;
+
+    ada.refuses(&format!("conflicts reopen {id}"), "does not remember settling it");
+    bo.says(&format!("conflicts reopen {id}"));
+    ada.shows("Set 58 psi.\n").await;
+    ada.reaches("the conflict is back", |status| status.conflicts == 1).await;
 }

@@ -36,6 +36,7 @@ async fn either_wording_of_an_import_in_conflict_can_be_chosen() {
             put_file(&ada, "work/log", file);
             ada.says("import work");
             let Conflict { id, sides, .. } = conflict(&ada).await;
+            assert!(!sides[side].partial, "{sides:?}");
             let settle = format!("/v1/conflicts/{id}/settle");
             ada.client().post::<Settled>(&settle, &json!({"text": sides[side].text})).await.unwrap();
             texts.push(ada.read("log").await.unwrap().text);

@@ -20,7 +20,7 @@ impl Stepped {
 
     async fn keeps(&self, line: &str) -> bool {
         let conflicts = self.0.client().get::<Vec<Conflict>>("/v1/conflicts").await.unwrap();
-        conflicts.iter().flat_map(|it| &it.sides).any(|it| it.text.contains(line))
+        conflicts.iter().flat_map(|it| &it.sides).any(|it| it.had.contains(line))
             || self.0.read("log").await.unwrap().text.contains(line)
     }
 }

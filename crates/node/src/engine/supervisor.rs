@@ -342,6 +342,7 @@ pub fn needs_room(request: &Request) -> bool {
         | BeginAnew { .. }
         | BringHome(_)
         | DecideRevoked { .. }
+        | Reopen { .. }
         | Settle { .. } => true,
         // A filing is a short line, and the way to empty the trash.
         File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) | EndBringingHome => false,

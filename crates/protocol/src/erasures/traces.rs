@@ -80,9 +80,11 @@ impl Traces {
         if let Some(work) = self.owed.get_mut(&doc).filter(|work| work.lines == lines) {
             work.is_due = is_due;
         } else if !lines.is_empty() && self.done_about(store, doc, &lines).is_none_or(|done| !done.is_final) {
-            // Every member has acknowledged a stable order. So this peer was none then, or its disk has forgotten.
-            let is_stable = has_all(documents.purge_level(doc), &lines);
-            let unaware = if is_stable { documents.progress.admitted() } else { held_before };
+            // Every member has acknowledged a stable order. So this peer was none when it held that checkpoint, or its disk has
+            // forgotten, and the checkpoint may well have the order.
+            let has_forgotten =
+                has_all(documents.purge_level(doc), &lines) && documents.progress.admitted() <= held_before;
+            let unaware = if has_forgotten { Index::default() } else { held_before };
             self.owed.insert(doc, Work { lines, cut: Index(level.max(unaware).0.saturating_add(1)), is_due });
         }
     }
@@ -152,6 +154,7 @@ impl Traces {
         reports.forget_deleted_text(env, documents, doc);
         reports.forget_dropped(&mut env.store, |of| *of == **documents.identity(doc));
         forget_deleted_excerpts(env, documents, doc);
+        seals.reader.settlements.forget_all(doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
         // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.
         let _damaged = seals::forget_deleted_text(editor, doc, |documents, line, author, seen| match seen {

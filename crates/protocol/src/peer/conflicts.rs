@@ -87,6 +87,22 @@ pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Res
     seals::rewrite(&mut Editor { env, documents, recovery }, doc, lines, &[]).map(|()| Reply::Done)
 }
 
+/// The old text and its mark come back in one commit.
+pub(super) fn reopen(peer: &mut Peer, conflict: ConflictId) -> Result<Reply, Rejection> {
+    super::filing::require_standing(peer, false)?;
+    advance(peer, Before::Edit);
+    let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
+    let made = seals.reader.settlements.find(conflict)?;
+    let (splices, place) = made.reversal(env, documents)?;
+    let revision = documents.catalog[made.doc].revision;
+    let (id, draft) = (format!("reopen-{:016x}", revision.0), Draft::Patches(Some(revision), splices));
+    let issuer = Issuer { recovery, author: Some(&mut seals.author), intent: Intent::Settling(&place) };
+    let saved = edit::save(env, documents, reports, issuer, made.doc, Attempt { id, run: None }, draft)?;
+    let Reply::Saved { ids, .. } = saved else { unreachable!("an edit is answered with its ids") };
+    seals.reader.settlements.forget(conflict);
+    made.mark_again(&mut Editor { env, documents, recovery }, place, ids.start.plus(ids.len - 1)).map(|()| Reply::Done)
+}
+
 /// What an [`Inspector`] can say of conflicts.
 pub struct Conflicts<'a, 'peer>(pub &'a mut Inspector<'peer>);
 

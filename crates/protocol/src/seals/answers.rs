@@ -281,13 +281,6 @@ impl Candidate<'_> {
     /// Whether it is a side of `clash`, of which the published seals say less.
     fn answers(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
         let is_late = seals.iter().any(|seal| self.is_published_as(seal));
-        let is_implied = || {
-            let is_in_it = |added: &Version, ids| text.has_all(ids) && !added.touches(ids);
-            self.ours.newest().is_some()
-                && clash
-                    .only_additions(text, seals)
-                    .is_some_and(|it| self.ours.passage.all_runs().all(|run| is_in_it(&it.sealed, run.ids)))
-        };
         let (all, mut seals) = (seals, clash.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
         let others = seals.clone().map(Seal::author).filter(|&author| author != self.ours.author());
         if BTreeSet::from_iter(others).len() >= MOST_SIDES {
@@ -299,7 +292,6 @@ impl Candidate<'_> {
         let mut published = seals.clone().filter(|seal| self.is_published_as(seal)).peekable();
         match published.peek() {
             Some(_) => !published.any(|seal| says_all(seal) || says(seal) == says(self.ours)),
-            None if is_implied() => false,
             None if seals.clone().any(|seal| self.is_outdated_by(seal) && says_all(seal)) => false,
             None => {
                 let is_informed =

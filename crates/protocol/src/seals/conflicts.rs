@@ -1,10 +1,9 @@
 //! The conflicts of a text: a pure function of its live characters and its seals, and so the same on every peer.
 
-use super::asides;
+use super::choices::{Choices, Quotation};
 use super::kept::UNCUT;
 use super::passage::stand_in_a_row;
 use super::seal::{Demand, Seal, Verdict};
-use super::sequels::{self, Sequels};
 use super::text::{IdSet, Text, covers, hull, touch};
 use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
@@ -21,8 +20,8 @@ pub struct Clash {
 }
 
 /// What was put into a passage from which the late authors deleted nothing.
-pub struct Additions {
-    pub sealed: Version,
+struct Additions {
+    sealed: Version,
     /// By their prompt rivals.
     unsealed: Version,
 }
@@ -89,10 +88,22 @@ fn may_have_deleted(text: Text, seal: &Seal) -> Range<usize> {
 impl Clash {
     /// Each author's wording for all of its extent, in the order in which they were published.
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
+        self.quotations(text, seals).iter().map(Quotation::side).collect()
+    }
+
+    /// Those, and what choosing each would do.
+    pub fn choices(&self, text: Text, seals: &[&Seal]) -> Choices {
+        let parties = Vec::from_iter(self.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
+        text.for_judging(self.seals.len(), |text| {
+            Choices::of(text, self.extent.clone(), &parties, &self.quotations(text, seals))
+        })
+    }
+
+    fn quotations(&self, text: Text, seals: &[&Seal]) -> Vec<Quotation> {
         text.for_judging(self.seals.len(), |text| self.read_sides(text, seals))
     }
 
-    fn read_sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
+    fn read_sides(&self, text: Text, seals: &[&Seal]) -> Vec<Quotation> {
         let additions = self.only_additions(text, seals);
         let unsealed = additions.as_ref().map(|it| it.unsealed.clone()).unwrap_or_default();
         let around = IdSet::of(text.ids(self.extent.start.saturating_sub(1)..self.extent.end + 1).into_iter());
@@ -109,7 +120,8 @@ impl Clash {
                 for Side { author, text: words, is_partial } in disputed.iter().cloned() {
                     let is_outdated = is_outdated(text, seal, author, &words);
                     let is_bounded = [replaces.start == self.extent.start, replaces.end == self.extent.end];
-                    let wording = Wording { replaces: replaces.clone(), text: words, is_partial, is_bounded };
+                    let wording =
+                        Wording { replaces: replaces.clone(), text: words, pieces: None, is_partial, is_bounded };
                     let wording = vec![if is_outdated { wording.cut_short() } else { wording }];
                     let unseen = beside_a_dispute(text, &near, seal);
                     sides.push((author, wording::join(text, wording, self.extent.clone(), &unseen)));
@@ -119,24 +131,26 @@ impl Clash {
                 sides.push((Some(seal.author()), self.wording_of(text, &seals, &near, seal.author(), &unsealed)));
             }
         }
+        let published = sides.len();
         if let Some((Additions { sealed, .. }, longest)) = additions.zip(unsealed.spans().max_by_key(|ids| ids.len)) {
             let wording =
                 wording::join(text, Vec::new(), self.extent.clone(), &Unseen { added: sealed, ..Unseen::default() });
             sides.push((Some(PeerId::author_of(longest.start.stream)), wording));
         }
-        let (mut distinct, asides) = (Vec::new(), asides::find(text, &self.extent, &seals));
-        for (author, wording) in sides {
-            let Wording { text, is_partial, .. } = asides::put_into(text, &asides, wording);
-            let side = Side { author, text, is_partial };
-            if !distinct.contains(&side) {
-                distinct.push(side);
+        let mut distinct = Vec::<Quotation>::new();
+        for (at, (author, wording)) in sides.into_iter().enumerate() {
+            let mut own = seals.iter().filter(|seal| Some(seal.author()) == author && !seal.only_marks());
+            let only_adds = at < published && wording.pieces.is_some() && own.all(|seal| seal.demand.only_adds());
+            let quotation = Quotation { author, wording, only_adds, is_inferred: at >= published };
+            if !distinct.iter().any(|it| it.side() == quotation.side()) {
+                distinct.push(quotation);
             }
         }
         distinct
     }
 
-    /// If its late authors have only added, the other side is the merged text without their additions, and needs no answer.
-    pub fn only_additions(&self, text: Text, seals: &[&Seal]) -> Option<Additions> {
+    /// If its late authors have only added, the other side is the merged text without their additions, until it answers.
+    fn only_additions(&self, text: Text, seals: &[&Seal]) -> Option<Additions> {
         let (all, mut seals) = (seals, self.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
         let bounds = |Seal { demand, passage, is_answer, .. }: &Seal| {
             let end = if passage.right.is_none() { text.len() } else { passage.end(text)? };
@@ -175,8 +189,7 @@ impl Clash {
         let cut_off = own.iter().filter(|seal| seal.passage.right.is_some() && seal.passage.end(text).is_none());
         let cuts = cut_off.filter_map(|seal| Some(seal.passage.remains(text)?.end)).collect();
         let unseen = Unseen { added, changed, cuts, disputed: intact.flat_map(|seal| seal.passage.added()).collect() };
-        let sequels = Sequels::of(text, author, self.extent.clone(), near);
-        let wordings = own.iter().filter_map(|seal| sequels::wording(text, seal, &sequels));
+        let wordings = own.iter().filter_map(|seal| wording::of_seal(text, seal, &self.extent));
         let wording = wording::join(text, wordings.collect(), self.extent.clone(), &unseen);
         // A rival's new end can land among lines that this author put above the old one, which would then be lost with it.
         let has_replaced_the_end = |seal: &&Seal| {

@@ -5,6 +5,7 @@
 //! with any edit that takes a conflict off a word that nobody wrote, and leaves that word.
 
 use super::changed::{Changed, Stretch};
+use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
 use super::crossing::A_WORD;
 use super::kept::UNCUT;
@@ -113,7 +114,7 @@ impl Touched {
             let replaces =
                 |it: &Stretch| it.new.len() > 1 && !it.old.is_empty() && it.old.start < end && start < it.old.end;
             let parties = Vec::from_iter(clash.seals.iter().map(|&at| seals[at]));
-            let sides = clash.sides(text, seals);
+            let sides = clash.choices(text, seals).carried();
             let is_deleted =
                 start < end && changed.touching(&clash.extent).iter().any(|it| covers(&it.old, &clash.extent));
             let is_garbled = sides.iter().all(|side| side.text != text.slice(start..end));
@@ -197,13 +198,13 @@ impl Touched {
             let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
             let is_a_word = !now.is_empty() && ![&merged, &now].iter().any(|it| it.contains(ends_word));
             if is_within && is_a_word && !left.is_empty() && !left.iter().any(has_all_sides) {
-                return Some((seals, Some(dispute(text, new, sides, edit, seen))));
+                return Some((seals, Some(dispute(text, new, after_an_edit(sides, &merged, &now), edit, seen))));
             }
             let is_bare =
                 |(place, word): &(_, _)| garbled.contains(word) && !left.iter().any(|it| covers(&it.extent, place));
             let extent = hull(text.words(new).into_iter().filter(is_bare).map(|(place, _)| place))?;
             let seals = seals.into_iter().filter(|&at| !matches!(all[at].demand, Demand::Disputed(_))).collect();
-            let mut sides = Clash { extent: extent.clone(), seals }.sides(text, all);
+            let mut sides = Clash { extent: extent.clone(), seals }.choices(text, all).carried();
             sides.retain(|side| {
                 !side.is_partial
                     && side.text.len() <= LONGEST_SIDE_OF_A_REMNANT
@@ -221,6 +222,7 @@ impl Touched {
                 for side in &mut sides {
                     side.text = [&before[head..], &side.text, &after[..after.len() - tail]].concat();
                 }
+                sides = after_an_edit(sides, &old[head..old.len() - tail], &now[head..now.len() - tail]);
                 head..now.len() - tail
             }
         };

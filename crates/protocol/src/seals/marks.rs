@@ -19,7 +19,12 @@ pub fn marks_in(env: &mut Env, documents: &mut Documents, doc: DocId, copy: &Doc
     let seals = Vec::from_iter(published.seals.iter().map(|(_, seal)| seal).filter(is_shown));
     let text = Text::new(copy, &documents.renumberings);
     let mark = |clash: conflicts::Clash| Mark {
-        sides: clash.sides(text, &seals).into_iter().map(|it| (it.author, it.text, it.is_partial)).collect(),
+        sides: clash
+            .choices(text, &seals)
+            .carried()
+            .into_iter()
+            .map(|it| (it.author, it.text, it.is_partial))
+            .collect(),
         edits: clash.seals.iter().map(|&at| seals[at].edit).collect(),
         ids: copy.runs(clash.extent),
     };

@@ -1,8 +1,10 @@
 //! Conflicts as clients see them: listing them, and finding what it takes to settle one.
 
 use super::budget::Budget;
+use super::choices::Choices;
 use super::conflicts;
 use super::published::{Published, companion, look_at, rest_after};
+use super::reopening::Settlements;
 use super::seal::Seal;
 use super::settling;
 use super::text::Text;
@@ -69,6 +71,7 @@ impl Counted {
 /// Remembers what it has found, so that only a document which has seals and has changed is loaded.
 #[derive(Default)]
 pub struct Reader {
+    pub settlements: Settlements,
     found: BTreeMap<DocId, Found>,
     /// Conflicts that were listed and are no longer, each with its neighbours.
     gone: VecDeque<(ConflictId, DocId, [Option<Id>; 2])>,
@@ -115,7 +118,9 @@ impl Reader {
                 let splices = new.map(|wording| settling::splices(conflict, wording)).unwrap_or_default();
                 let place =
                     Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
-                return Ok(Settlement { doc, splices, place, lines: lines.clone() });
+                let (conflict, lines) = (conflict.clone(), lines.clone());
+                self.settlements.note(doc, conflict, wording);
+                return Ok(Settlement { doc, splices, place, lines });
             }
         }
         let &(_, doc, [after, before]) =
@@ -213,24 +218,31 @@ fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(C
         let (position, words) = (clash.extent.start, text.slice(clash.extent.clone()));
         line += text.slice(std::mem::replace(&mut counted, position)..position).matches('\n').count();
         let (after, before) = (position.checked_sub(1).and_then(id_at), id_at(clash.extent.end));
-        let sides = clash.sides(text, seals);
-        let id = id_of(identity, [after, before], &words, &sides);
+        let Choices { sides, results: choices, later } = clash.choices(text, seals);
+        let id = id_of(identity, [after, before], &words, &sides, &choices);
         let lines = clash.seals.iter().map(|&at| lines[at]).collect();
         let around = text.line_around(clash.extent.clone());
         let context = [around.start..position, clash.extent.end..around.end].map(|side| text.slice(side));
-        all.push((Conflict { id, position, line, text: words, context, after, before, sides }, lines));
+        all.push((Conflict { id, position, line, text: words, context, after, before, sides, choices, later }, lines));
     }
     all
 }
 
 /// It changes with the passage, so that nobody replaces text that they have not seen. Its last bits change with the sides, so that
 /// nobody takes another wording than the one that was listed.
-fn id_of(identity: &str, neighbours: [Option<Id>; 2], text: &str, sides: &[Side]) -> ConflictId {
+fn id_of(
+    identity: &str,
+    neighbours: [Option<Id>; 2],
+    text: &str,
+    sides: &[Side],
+    choices: &[Option<String>],
+) -> ConflictId {
     let hash =
         |bytes: &[u8]| u64::from_be_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"));
     let sides = Vec::from_iter(sides.iter().map(|side| (&side.text, side.is_partial)));
     ConflictId(
-        hash(&encode(&(identity, neighbours, text))) << SIDE_BITS | hash(&encode(&sides)) >> (u64::BITS - SIDE_BITS),
+        hash(&encode(&(identity, neighbours, text))) << SIDE_BITS
+            | hash(&encode(&(sides, choices))) >> (u64::BITS - SIDE_BITS),
     )
 }
 

@@ -7,11 +7,10 @@ use super::conflicts::Clash;
 use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::seal::{Demand, Seal};
-use super::sequels;
 use super::text::{Text, hull, touch};
 use crate::api::Side;
 use crate::change::Index;
-use driftline_text::Version;
+use driftline_text::{Id, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -72,7 +71,7 @@ impl<'a> Gone<'a> {
         };
         let is_at = |at| {
             had_end && anew.bounds.has_cut_the_end
-                || touch(&sequels::with_what_follows(text, anew, place.clone()), &(at..at))
+                || touch(&with_what_follows(text, anew, place.clone()), &(at..at))
                 || is_after_its_text(at)
         };
         if added.next().is_none() && !is_overruled || !self.at.map_or_else(is_likely_there, is_at) {
@@ -96,6 +95,28 @@ impl<'a> Gone<'a> {
     }
 }
 
+/// The `place` of `seal`, with all that its author has since typed right after it. Whatever its edit deleted lay beyond that.
+fn with_what_follows(text: Text, seal: &Seal, place: Range<usize>) -> Range<usize> {
+    const STEP: usize = 200;
+    let (first, mut end) = (first_edit(seal), place.end);
+    loop {
+        let later = text
+            .ids(end..end + STEP)
+            .into_iter()
+            .take_while(|ids| ids.start.stream == first.stream && ids.start > first);
+        let len = later.map(|ids| ids.len as usize).sum::<usize>();
+        end += len;
+        if len < STEP {
+            return place.start..end;
+        }
+    }
+}
+
+/// Of those that it stands for, as far as it tells.
+fn first_edit(seal: &Seal) -> Id {
+    seal.passage.added().map(|ids| ids.start).filter(|id| id.stream == seal.edit.stream).min().unwrap_or(seal.edit)
+}
+
 /// A dispute, if both have deleted the end of the text and either has typed another. Readers take that for appended entries.
 pub fn dispute_over_the_end(text: Text, mut both: [&Seal; 2], is_one_broken: bool) -> Option<Seal> {
     both.sort_by_key(|seal| seal.edit);
@@ -112,6 +133,6 @@ pub fn dispute_over_the_end(text: Text, mut both: [&Seal; 2], is_one_broken: boo
         return None;
     }
     let extent = text.without_half_words(hull(places)?);
-    let sides = Clash { extent: extent.clone(), seals: vec![0, 1] }.sides(text, &both);
+    let sides = Clash { extent: extent.clone(), seals: vec![0, 1] }.choices(text, &both).carried();
     Some(dispute(text, extent, sides, both[0].edit, UNCUT).brief())
 }

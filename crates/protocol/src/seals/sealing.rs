@@ -8,8 +8,8 @@ use super::disputes::Touched;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
-use super::text::{IdSet, Text, hull, touch};
-use super::{asides, conflicts, entering, moves};
+use super::text::{IdSet, Text, hull};
+use super::{conflicts, entering, moves};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
@@ -211,12 +211,6 @@ impl Sealing {
             removed.extend(seals);
             new.extend(disputes);
         }
-        new.extend(notes(
-            text,
-            &changed,
-            near.iter().filter(|(at, _)| !removed.contains(at)).map(|(at, it)| (published[*at], it)),
-            ids.start,
-        ));
         let broken = near.iter().filter(|(at, it)| !published[*at].is_answer && matches!(it, Verdict::Broken(_)));
         let follows = Vec::from_iter(broken.map(|&(at, _)| published[at].edit).take(MOST_FOLLOWED));
         // The inside of a paste is not checked, but for the words that a later edit has gone on with.
@@ -309,33 +303,6 @@ impl Sealing {
         new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
         Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed, dormant }
     }
-}
-
-/// For each place where the `edit` adds a line within a broken seal that is `near`, an [`asides::note`], unless it has one there.
-fn notes<'a>(
-    text: Text,
-    changed: &Changed,
-    near: impl Iterator<Item = (&'a Seal, &'a Verdict)> + Clone,
-    edit: Id,
-) -> Vec<Seal> {
-    let broken =
-        near.filter_map(|(seal, it)| if let Verdict::Broken(extent) = it { Some((seal, extent)) } else { None });
-    let mut notes = Vec::new();
-    for stretch in changed.0.iter().filter(|it| it.old.is_empty()) {
-        let is_noted = |extent: &Range<usize>| {
-            broken
-                .clone()
-                .any(|(seal, at)| asides::is_a_note(seal) && seal.edit.stream == edit.stream && touch(at, extent))
-        };
-        if let Some((seal, extent)) = broken.clone().find(|(_, extent)| touch(extent, &stretch.old))
-            && (text.slice(stretch.new.clone()).contains('\n') || text.is_whole_lines(stretch.new.clone()))
-            && !is_noted(extent)
-        {
-            notes.push(asides::note(seal, edit));
-        }
-    }
-    notes.dedup();
-    notes
 }
 
 /// [`Sealing::cuts`], from the old text and the `earlier` seals with their places there.

@@ -1,7 +1,8 @@
 //! The edit that puts a wording in the place of a conflict.
 //!
 //! Two people may settle one conflict differently while they are apart. If each kept the copy of a line that the other deletes,
-//! neither would be left. So a settlement keeps only what every side has in the same place, and types the rest anew.
+//! neither would be left. So a settlement keeps only what every choice has in the same place, and what was written later.
+//! It types the rest anew.
 
 use super::text::ends_word;
 use crate::api::Conflict;
@@ -14,10 +15,12 @@ const MOST_KEPT: usize = 500;
 
 /// From right to left.
 pub fn splices(conflict: &Conflict, wording: &str) -> Vec<Splice> {
-    let all = [&conflict.text, wording].into_iter().chain(conflict.sides.iter().map(|side| &*side.text));
+    let sides = conflict.sides.iter().zip(&conflict.choices).map(|(side, it)| it.as_deref().unwrap_or(&side.text));
+    let all = [&conflict.text, wording].into_iter().chain(sides);
     let all = Vec::from_iter(all.map(words_and_spaces));
     // A side that has yet to come may lack any word.
     let mut kept = if conflict.sides.len() > 1 { shared_stretches(&all) } else { Vec::new() };
+    conflict.later.iter().take(MOST_KEPT).for_each(|later| keep_also(&mut kept, [&all[0], &all[1]], later));
     kept.truncate(MOST_KEPT);
     kept.push([0, 1].map(|text| all[text].len()..all[text].len()));
     let len = |words: Range<usize>| all[0][words].iter().map(|word| word.chars().count()).sum::<usize>();
@@ -31,6 +34,20 @@ pub fn splices(conflict: &Conflict, wording: &str) -> Vec<Splice> {
     }
     splices.reverse();
     splices
+}
+
+/// Adds the `later` characters of the `old` words to the stretches that are `kept`, if the `new` words have them there.
+fn keep_also(kept: &mut Vec<[Range<usize>; 2]>, [old, new]: [&[&str]; 2], later: &Range<usize>) {
+    let starts = old.iter().scan(0, |at, word| Some(std::mem::replace(at, *at + word.chars().count())));
+    let [start, end] = [later.start, later.end].map(|edge| starts.clone().take_while(|&at| at < edge).count());
+    let next = kept.partition_point(|it| it[0].end <= start);
+    if start == end || kept.get(next).is_some_and(|it| it[0].start < end) {
+        return;
+    }
+    let gap = kept[..next].last().map_or(0, |it| it[1].end)..kept.get(next).map_or(new.len(), |it| it[1].start);
+    if let Some(at) = new[gap.clone()].windows(end - start).rposition(|it| it == &old[start..end]) {
+        kept.insert(next, [start..end, gap.start + at..gap.start + at + end - start]);
+    }
 }
 
 fn words_and_spaces(text: &str) -> Vec<&str> {

@@ -16,8 +16,9 @@ pub fn carry_over(editor: &mut Editor, doc: DocId, remains: &Document, successor
     let is_shown = |seal: &&Seal| last_ids(remains).any(|last| last.stream == seal.edit.stream && last >= seal.edit);
     let seals = Vec::from_iter(published.seals.iter().map(|(_, seal)| seal).filter(is_shown));
     let old = Text::new(remains, &documents.renumberings);
-    let all =
-        Vec::from_iter(conflicts::find(old, &seals).into_iter().map(|clash| (clash.sides(old, &seals), clash.extent)));
+    let all = Vec::from_iter(
+        conflicts::find(old, &seals).into_iter().map(|clash| (clash.choices(old, &seals).carried(), clash.extent)),
+    );
     let seen = documents.shown(successor).index;
     let disputes = look_at(env, documents, successor, |text| {
         let edit = last_ids(text.document).next();

@@ -3,32 +3,44 @@
 use super::passage::{Origin, Run};
 use super::seal::{Demand, LONGEST_REPEATED, Seal};
 use super::text::{Text, ends_word, hull, touch};
-use driftline_text::Version;
+use driftline_text::{Id, Span, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// What an author has in place of a stretch of the merged text.
-#[derive(PartialEq, Eq)]
 pub struct Wording {
     pub replaces: Range<usize>,
     pub text: String,
+    /// Where its characters stand. None for the side of a dispute, which has no ids.
+    pub pieces: Option<Vec<Piece>>,
     /// Some of it may have been deleted, of which the seal has no copy.
     pub is_partial: bool,
     /// Its author is known to have had nothing more within the conflict before it, and after it.
     pub is_bounded: [bool; 2],
 }
 
+impl PartialEq for Wording {
+    fn eq(&self, other: &Wording) -> bool {
+        (&self.replaces, &self.text, self.is_partial, self.is_bounded)
+            == (&other.replaces, &other.text, other.is_partial, other.is_bounded)
+    }
+}
+
 impl Wording {
     /// Its author may have had more.
     pub fn cut_short(self) -> Wording {
-        Wording { text: if self.is_partial { self.text } else { self.text + "…" }, is_partial: true, ..self }
+        let pieces = self.pieces.map(|pieces| [pieces, vec![Piece::Unknown]].concat());
+        Wording { text: if self.is_partial { self.text } else { self.text + "…" }, pieces, is_partial: true, ..self }
     }
 }
 
 /// Part of a run.
-enum Piece {
+#[derive(Clone)]
+pub enum Piece {
     Live(Range<usize>),
-    Deleted(char),
+    Deleted(char, Id),
+    /// Deleted, and the seal has no copy.
+    Lost(Span),
     Unknown,
 }
 
@@ -51,21 +63,22 @@ fn pieces_of(text: Text, run: &Run, is_earlier: bool) -> Vec<Piece> {
         _ if run.origin == Origin::Pasted && run.ids.len <= LONGEST_REPEATED && stretches.is_empty() => Vec::new(),
         _ if run.origin == Origin::Pasted => vec![hull(stretches).map_or(Piece::Unknown, Piece::Live)],
         Some(copy) if !is_all_live => {
-            let piece =
-                |(n, c)| text.position(run.ids.start.plus(n)).map_or(Piece::Deleted(c), |at| Piece::Live(at..at + 1));
-            (0..).zip(copy.chars()).map(piece).collect()
+            let piece = |(id, c)| text.position(id).map_or(Piece::Deleted(c, id), |at| Piece::Live(at..at + 1));
+            (0..).map(|n| run.ids.start.plus(n)).zip(copy.chars()).map(piece).collect()
         }
         _ if is_all_live => stretches.into_iter().map(Piece::Live).collect(),
         _ => {
             let (mut pieces, mut next) = (Vec::new(), run.ids.start);
+            let lost = |start: Id, end: Id| {
+                let len = end.counter.checked_sub(start.counter).filter(|_| start.stream == end.stream);
+                (start != end).then(|| len.map_or(Piece::Unknown, |len| Piece::Lost(Span { start, len })))
+            };
             for stretch in stretches {
                 let first = text.ids(stretch.start..stretch.start + 1)[0].start;
-                pieces.extend(
-                    (std::mem::replace(&mut next, first.plus(stretch.len() as u64)) != first).then_some(Piece::Unknown),
-                );
+                pieces.extend(lost(std::mem::replace(&mut next, first.plus(stretch.len() as u64)), first));
                 pieces.push(Piece::Live(stretch));
             }
-            pieces.extend((next != run.ids.end()).then_some(Piece::Unknown));
+            pieces.extend(lost(next, run.ids.end()));
             pieces
         }
     }
@@ -91,10 +104,10 @@ pub fn of_runs<'a>(
     let [has_start, has_end] = seal.has_text_ends();
     let replaces = within(reach.start)..within(reach.end);
     // Whoever deleted the last character that it names may have deleted any amount beyond that.
-    if !has_start && matches!(pieces.first(), Some(Piece::Deleted(_))) {
+    if !has_start && matches!(pieces.first(), Some(Piece::Deleted(..) | Piece::Lost(_))) {
         pieces.insert(0, Piece::Unknown);
     }
-    if !has_end && matches!(pieces.last(), Some(Piece::Deleted(_))) {
+    if !has_end && matches!(pieces.last(), Some(Piece::Deleted(..) | Piece::Lost(_))) {
         pieces.push(Piece::Unknown);
     }
 
@@ -103,18 +116,18 @@ pub fn of_runs<'a>(
     let (mut pieces, mut is_cut) = (&pieces[first..], false);
     if let Some(end) = pieces.iter().position(|it| live(it).is_some_and(|it| it.start >= extent.end)) {
         // Others' text stands between the two halves of its last word.
-        is_cut = matches!(&pieces[..=end], [.., Piece::Deleted(c), Piece::Live(next)] if !ends_word(*c) && next.start > extent.end && !text.slice(next.clone()).starts_with(ends_word));
+        is_cut = matches!(&pieces[..=end], [.., Piece::Deleted(c, _), Piece::Live(next)] if !ends_word(*c) && next.start > extent.end && !text.slice(next.clone()).starts_with(ends_word));
         pieces = &pieces[..end];
     }
     // White space that only bounded the seal is not put back where other white space has taken its place.
     let is_bounded = |range: Range<usize>| text.slice(range).chars().all(ends_word);
-    if let [Piece::Deleted(c), rest @ ..] = pieces
+    if let [Piece::Deleted(c, _), rest @ ..] = pieces
         && ends_word(*c)
         && is_bounded(replaces.start.saturating_sub(1)..replaces.start)
     {
         pieces = rest;
     }
-    if let [rest @ .., Piece::Deleted(c)] = pieces
+    if let [rest @ .., Piece::Deleted(c, _)] = pieces
         && ends_word(*c)
         && replaces.end < text.len()
         && is_bounded(replaces.end..replaces.end + 1)
@@ -123,14 +136,15 @@ pub fn of_runs<'a>(
     }
     let spelt = pieces.iter().map(|piece| match piece {
         Piece::Live(stretch) => text.slice(within(stretch.start)..within(stretch.end)),
-        Piece::Deleted(c) => c.to_string(),
-        Piece::Unknown => "…".into(),
+        Piece::Deleted(c, _) => c.to_string(),
+        Piece::Lost(_) | Piece::Unknown => "…".into(),
     });
     Some(Wording {
         replaces,
         text: spelt.chain(is_cut.then(|| "…".into())).collect(),
-        is_partial: is_cut || pieces.iter().any(|it| matches!(it, Piece::Unknown)),
+        is_partial: is_cut || pieces.iter().any(|it| matches!(it, Piece::Lost(_) | Piece::Unknown)),
         is_bounded: has_edges,
+        pieces: Some(pieces.iter().cloned().chain(is_cut.then_some(Piece::Unknown)).collect()),
     })
 }
 
@@ -175,7 +189,7 @@ pub struct Unseen {
 impl Unseen {
     /// The merged text of a `gap` without their additions. None unless that is proved to be what the author had: wherever they
     /// may have deleted, the characters that are left must have been typed one after the other.
-    fn taken_from(&self, text: Text, gap: Range<usize>) -> Option<String> {
+    fn taken_from(&self, text: Text, gap: Range<usize>) -> Option<(String, Vec<Piece>)> {
         let outer = gap.start.saturating_sub(1)..gap.end + 1;
         let ids = text.ids(outer.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));
         let all = text.slice(outer.clone());
@@ -190,8 +204,11 @@ impl Unseen {
             }
             (next, next_id) = (at + 1, Some(id.plus(1)));
         }
-        let kept = seen.iter().filter(|((at, _), _)| gap.contains(at)).map(|&(_, c)| c);
-        (next > gap.end || !is_changed(next..gap.end)).then(|| kept.collect())
+        let kept = seen.iter().filter(|((at, _), _)| gap.contains(at));
+        let mut places = Vec::from_iter(kept.clone().map(|&((at, _), _)| at..at + 1));
+        places.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+        (next > gap.end || !is_changed(next..gap.end))
+            .then(|| (kept.map(|&(_, c)| c).collect(), places.into_iter().map(Piece::Live).collect()))
     }
 }
 
@@ -212,19 +229,21 @@ pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &U
     let is_bounded =
         [chosen.first().is_some_and(|it| it.is_bounded[0]), chosen.last().is_some_and(|it| it.is_bounded[1])];
     let fill = |gap: Range<usize>, is_beyond: bool| {
-        if is_beyond { Some(String::new()) } else { unseen.taken_from(text, gap) }
+        if is_beyond { Some(Default::default()) } else { unseen.taken_from(text, gap) }
     };
     let (mut parts, mut at) = (Vec::new(), extent.start);
     for wording in &chosen {
         let gap = fill(at..wording.replaces.start, parts.is_empty() && is_bounded[0]);
-        parts.extend([gap, Some(wording.text.clone())]);
+        parts.extend([gap, Some((wording.text.clone(), wording.pieces.clone().unwrap_or_default()))]);
         at = wording.replaces.end;
     }
     parts.push(fill(at..extent.end, is_bounded[1]));
-    let is_partial = parts.contains(&None) || chosen.iter().any(|wording| wording.is_partial);
-    let mut joined = String::from_iter(parts.iter().map(|part| part.as_deref().unwrap_or("…")));
+    let is_partial = parts.iter().any(Option::is_none) || chosen.iter().any(|wording| wording.is_partial);
+    let parts = parts.into_iter().map(|part| part.unwrap_or_else(|| ("…".into(), vec![Piece::Unknown])));
+    let (mut joined, pieces): (String, Vec<_>) = parts.unzip();
+    let pieces = chosen.iter().all(|wording| wording.pieces.is_some()).then(|| pieces.concat());
     while is_partial && joined.contains("……") {
         joined = joined.replace("……", "…");
     }
-    Wording { replaces: extent, text: joined, is_partial, is_bounded }
+    Wording { replaces: extent, text: joined, pieces, is_partial, is_bounded }
 }

@@ -93,4 +93,10 @@ impl Fleet {
         let [reply] = self.call(peer, [&request]).expect("the peer is awake");
         reply.map(drop)
     }
+
+    /// Undoes this peer's settlement. The checker is not told.
+    pub fn reopen_conflict(&mut self, peer: usize, conflict: &Conflict) -> Result<(), Rejection> {
+        let [reply] = self.call(peer, [&Request::Reopen { conflict: conflict.id }]).expect("the peer is awake");
+        reply.map(drop)
+    }
 }

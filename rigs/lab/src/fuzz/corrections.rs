@@ -2,7 +2,9 @@
 //!
 //! Every word that no author ever had must lie under a conflict, and all peers must list the same conflicts. No two people type
 //! at once, and an outage lasts minutes, so no two edits that cross are both live. A fleet that is never apart must have none.
+//! The conflicts then end as [`super::settlements`] says.
 
+use super::settlements::edit_and_settle;
 use crate::chance::generator;
 use crate::fleet::{Crash, Fleet, Plan};
 use crate::host::Order;
@@ -45,7 +47,8 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     }
     let mut failures = voyage.judge(is_ever_apart);
     voyage.counts.extend(voyage.fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
-    failures.extend(voyage.fleet.judge().failures);
+    failures.extend(voyage.fleet.judge_so_far().failures);
+    failures.extend(edit_and_settle(&mut voyage.fleet, seed, &mut voyage.counts).err());
     (failures, voyage.counts)
 }
 

@@ -9,6 +9,7 @@ mod logs;
 mod places;
 mod readers;
 mod removal_races;
+mod settlements;
 mod storm;
 mod voyages;
 mod writing;

@@ -74,7 +74,7 @@ impl Shown {
         let copies = |side: &str| {
             if line.is_empty() { count(&side.replace('…', ""), line) } else { side.matches(line).count() }
         };
-        self.conflicts.iter().filter_map(|it| it.sides.iter().map(|side| copies(&side.text)).max()).sum()
+        self.conflicts.iter().filter_map(|it| it.sides.iter().map(|side| copies(&side.had)).max()).sum()
     }
 
     /// How many copies of a line are in a conflict.

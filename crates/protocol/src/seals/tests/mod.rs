@@ -388,9 +388,9 @@ fn a_side_with_thousands_of_scattered_later_keys_is_read_in_good_time() {
         ship.next = ship.document.insert(ship.next, 6 + rng.random_range(0..=count), key).unwrap().span().end();
     }
     let began = std::time::Instant::now();
-    let sequels = super::sequels::Sequels::of(ship.text(), PeerId(1), 0..ship.text().len(), &[]);
-    let side = super::sequels::wording(ship.text(), &ship.pending[0], &sequels).unwrap();
-    assert_eq!(side.text, ship.document.text());
+    let clash = super::conflicts::Clash { extent: 4..ship.text().len(), seals: vec![0] };
+    let choices = clash.choices(ship.text(), &[&ship.pending[0]]);
+    assert!(choices.sides[0].text.starts_with("55") && !choices.later.is_empty());
     assert!(began.elapsed().as_secs() < 30, "{:?}", began.elapsed());
 }
 

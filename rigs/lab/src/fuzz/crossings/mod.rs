@@ -4,13 +4,16 @@
 //! 2. With no conflict, the text is just what the one change and then the other would give.
 //! 3. A line that neither author had lies under a conflict.
 //! 4. Changes with whole lines between them, and entries that both append, raise none.
-//! 5. A whole side is a text that its author had, and choosing it loses no word of that text.
+//! 5. A whole side is a text that its author had, and choosing it loses no word of its author's, and no line that anyone added.
 //! 6. Two changes by hand within one line give two whole sides.
 //! 7. Settling gives exactly the wording. Equal choices made apart leave one copy and no conflict, and others a conflict.
 //! 8. No word goes that every choice has.
+//!
+//! A history that has conflicts is then played again, and ends as [`super::settlements`] says.
 
 mod deeds;
 
+use super::settlements::{edit_and_settle, require, settled};
 use crate::chance::generator;
 use crate::fleet::{Crash, Fleet, Plan};
 use crate::host::Order;
@@ -64,16 +67,31 @@ enum Besides {
     SequelsAndOtherAbsences,
 }
 
+/// What becomes of the conflicts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    SettledApart,
+    EditedInContact,
+}
+
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
-    let (mut failures, mut counts) = run_with(seed, Besides::Nothing, trace);
-    let (more_failures, more_counts) = run_with(seed, Besides::SequelsAndOtherAbsences, trace);
-    failures.extend(more_failures);
-    more_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    let (mut failures, mut counts) = (Vec::new(), BTreeMap::new());
+    for besides in [Besides::Nothing, Besides::SequelsAndOtherAbsences] {
+        for ending in [Ending::SettledApart, Ending::EditedInContact] {
+            let (more_failures, more_counts) = run_with(seed, besides, ending, trace);
+            let goes_on = more_failures.is_empty() && more_counts.contains_key("crossings: conflicts");
+            failures.extend(more_failures);
+            more_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+            if !goes_on {
+                break;
+            }
+        }
+    }
     (failures, counts)
 }
 
-fn run_with(seed: u64, besides: Besides, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let is_plain = besides == Besides::Nothing;
     let (mut rng, mut words) = (generator(seed, "crossings", 0), Words::default());
     let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
@@ -98,13 +116,13 @@ fn run_with(seed: u64, besides: Besides, trace: bool) -> (Vec<String>, BTreeMap<
     };
     let mut crossing =
         Crossing { rng, restarts: more, absence, fleet, words, base, deeds, sequels, had, counts: BTreeMap::new() };
-    let failure = crossing.play().err().map(|failure| {
+    let failure = crossing.play(seed, ending).err().map(|failure| {
         let Crossing { absence, base, deeds, sequels, fleet, .. } = &mut crossing;
         let shown = fleet
             .conflicts(READER)
             .into_iter()
             .flatten()
-            .map(|it| (it.text, Vec::from_iter(it.sides.into_iter().map(|it| it.text))));
+            .map(|it| (it.text, Vec::from_iter(it.sides.into_iter().map(|it| it.text)), it.choices));
         let shown = Vec::from_iter(shown);
         format!(
             "{failure}: {absence:?} {deeds:?} and then {sequels:?} on {base:?} gave {:?} with {shown:?}",
@@ -114,16 +132,8 @@ fn run_with(seed: u64, besides: Besides, trace: bool) -> (Vec<String>, BTreeMap<
     (Vec::from_iter(failure), crossing.counts)
 }
 
-fn require(is_so: bool, failure: &str) -> Result<(), String> {
-    if is_so { Ok(()) } else { Err(failure.into()) }
-}
-
-fn settled(text: &str, conflict: &Conflict, wording: &str) -> String {
-    [&text[..conflict.position], wording, &text[conflict.position + conflict.text.len()..]].concat()
-}
-
 impl Crossing {
-    fn play(&mut self) -> Result<(), String> {
+    fn play(&mut self, seed: u64, ending: Ending) -> Result<(), String> {
         self.meet()?;
         if self.absence == Absence::Metered {
             // A document counts as open for a minute after it is read.
@@ -158,6 +168,10 @@ impl Crossing {
         self.count("crossings: held back by a metered link", self.absence == Absence::Metered);
         self.stay_apart();
         let (text, conflicts) = self.meet()?;
+        if ending == Ending::EditedInContact {
+            self.counts.clear();
+            return edit_and_settle(&mut self.fleet, seed, &mut self.counts);
+        }
         self.judge_lines(&text, &conflicts)?;
         if self.sequels.iter().all(Vec::is_empty) {
             self.judge_marks(&text, &conflicts)?;
@@ -230,20 +244,48 @@ impl Crossing {
         Ok(())
     }
 
+    /// Each author's, after each of its changes.
+    fn texts(&self) -> Vec<String> {
+        let deeds = std::iter::zip(&self.deeds, &self.sequels).map(|(first, rest)| [first].into_iter().chain(rest));
+        let done = |text: &mut String, deed: &Deed| {
+            *text = deed.done_to(text);
+            Some(text.clone())
+        };
+        deeds.flat_map(|all| all.scan(self.base.clone(), done)).collect()
+    }
+
+    /// The words of the whole lines that were added in the place of nothing.
+    fn added_lines(&self) -> impl Iterator<Item = &str> {
+        let deeds = self.deeds.iter().chain(self.sequels.iter().flatten());
+        deeds.filter(|it| it.old.is_empty() && it.new.ends_with('\n')).flat_map(|it| it.new.split_whitespace())
+    }
+
     fn judge_sides(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
         let had = &self.had;
-        let whole = Vec::from_iter(conflict.sides.iter().filter(|side| !side.is_partial));
-        for side in &whole {
-            let after = settled(text, conflict, &side.text);
-            let mut authors = had.iter().filter(|had| had.contains(&side.text)).peekable();
-            require(authors.peek().is_some(), "nobody had a whole side")?;
+        let whole = Vec::from_iter(conflict.choices.iter().flatten());
+        for (side, choice) in conflict.sides.iter().zip(&conflict.choices) {
+            require(
+                side.is_partial || self.texts().iter().any(|it| it.contains(&side.text)),
+                "nobody had a whole side",
+            )?;
+            let Some(choice) = choice else { continue };
+            let after = settled(text, conflict, choice);
+            let mut authors = had
+                .iter()
+                .zip(AUTHORS)
+                .filter(|&(_, peer)| side.author.is_none_or(|it| usize::from(it.0) == peer))
+                .map(|it| it.0);
+            require(
+                self.added_lines().all(|word| after.contains(word) || !text.contains(word)),
+                "a choice deletes a line that only one side added",
+            )?;
             let lost = Vec::from_iter(text.split_whitespace().filter(|word| word.len() == 5 && !after.contains(word)));
             require(
                 authors.any(|had| !lost.iter().any(|word| had.contains(word))),
-                "a whole side lacks a word of its author's",
+                "a choice lacks a word of its author's",
             )?;
             let is_known = |word| [text, &had[0], &had[1]].iter().any(|it| it.split_whitespace().any(|it| it == word));
-            require(after.split_whitespace().all(is_known), "a whole side makes a new word")?;
+            require(after.split_whitespace().all(is_known), "a choice makes a new word")?;
         }
         let is_within_a_line =
             |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');
@@ -256,7 +298,7 @@ impl Crossing {
 
     /// One author settles it, or both do while they are apart.
     fn settle(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
-        let sides = conflict.sides.iter().filter(|side| !side.is_partial).map(|side| Some(side.text.as_str()));
+        let sides = conflict.choices.iter().flatten().map(|it| Some(it.as_str()));
         let choices = Vec::from_iter(sides.chain([None, Some("5"), Some("55")]));
         let (mut choice, mut due) = (None, Vec::new());
         self.fleet.isolate(&[SHIP]);

@@ -52,6 +52,29 @@ fn a_disk_that_has_forgotten_an_erasure_spares_later_conflicts() {
 }
 
 #[test]
+fn so_does_the_disk_of_a_peer_that_has_since_been_readmitted() {
+    for is_empty in [false, true] {
+        let mut fleet = fleet(MANUAL);
+        let backup = if is_empty { Backup::default() } else { fleet.backup(SHIP) };
+        assert!(fleet.erase_history(SHORE, Fleet::LOG));
+        fleet.run_for(HOUR);
+        cross(&mut fleet);
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        let before = shown(&mut fleet, READER);
+        assert!(before[0].concat().contains("valve"), "{before:?}");
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.agree(SHORE, Order::Remove(vec![SHIP, MATE]));
+        meet(&mut fleet);
+        fleet.run_for(HOUR);
+        fleet.restore_copy(SHIP, &backup);
+        fleet.start(SHIP);
+        fleet.run_for(HOUR);
+        assert_eq!(shown(&mut fleet, READER), before);
+    }
+}
+
+#[test]
 fn a_ship_that_hears_late_of_an_erasure_takes_the_text_out_of_its_seals() {
     for is_removed in [false, true] {
         let mut fleet = fleet(MANUAL);

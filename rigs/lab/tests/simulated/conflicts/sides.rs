@@ -1,11 +1,11 @@
-//! A side has all that its author had, and settling deletes nothing that every choice has.
+//! A choice deletes only rival wordings, and settling deletes nothing that every choice has.
 
 use super::crossings::apart;
 use super::*;
 use driftline_text::Splice;
 
 #[test]
-fn a_side_has_what_its_author_went_on_to_do_beside_the_passage() {
+fn a_choice_keeps_what_its_author_went_on_to_do_beside_the_passage() {
     const BASE: &str = "Mast up\nBoat out\n";
     for [busy, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
         for (first, then, rival) in [
@@ -22,13 +22,16 @@ fn a_side_has_what_its_author_went_on_to_do_beside_the_passage() {
                 had.extend([busy, other].map(|peer| fleet.text(peer)));
             });
             let (text, conflict) = (fleet.text(READER), fleet.conflicts(READER).unwrap().remove(0));
-            let mut whole = conflict.sides.iter().filter(|side| !side.is_partial).peekable();
-            assert!(whole.peek().is_some(), "{conflict:?}");
-            for side in whole {
+            let whole = Vec::from_iter(conflict.sides.iter().zip(&conflict.choices).filter(|(_, it)| it.is_some()));
+            assert!(!whole.is_empty(), "{conflict:?}");
+            for (side, choice) in whole {
                 let mut settled = text.clone();
-                settled.replace_range(conflict.position..conflict.position + conflict.text.len(), &side.text);
+                settled.replace_range(
+                    conflict.position..conflict.position + conflict.text.len(),
+                    choice.as_ref().unwrap(),
+                );
                 let keeps = |had: &String| had.split_whitespace().all(|it| settled.contains(it) || !text.contains(it));
-                assert!(had.iter().any(|had| had.contains(&side.text) && keeps(had)), "{had:?}: {conflict:?}");
+                assert!(keeps(&had[usize::from(usize::from(side.author.unwrap().0) != busy)]), "{had:?}: {conflict:?}");
             }
         }
     }
@@ -67,7 +70,8 @@ fn an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line(
 fn several_changes_by_both_leave_true_sides_and_no_undone_delete() {
     let seeds = [
         311001594, 311002899, 311003878, 594498436, 849747587, 849748455, 849749386, 849750399, 849751550, 849757050,
-        849760295, 849762155, 849762880, 849763467, 849765605, 849766320,
+        849760295, 849762155, 849762880, 849763467, 849765605, 849766320, 634002497, 901000532, 901001415, 193, 325,
+        459, 489, 5361,
     ];
     for seed in seeds {
         let tally = fuzz::run_crossings(seed, false);
@@ -80,7 +84,7 @@ fn choices(fleet: &mut Fleet) -> Vec<String> {
     let (text, conflicts) = (fleet.text(READER), fleet.conflicts(READER).unwrap());
     let [it] = &conflicts[..] else { panic!("{conflicts:?}") };
     let choose = |side: &str| [&text[..it.position], side, &text[it.position + it.text.len()..]].concat();
-    let mut all = Vec::from_iter(it.sides.iter().map(|side| choose(&side.text)));
+    let mut all = Vec::from_iter(it.choices.iter().flatten().map(|choice| choose(choice)));
     all.sort();
     all
 }
@@ -170,13 +174,6 @@ fn a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_for
 }
 
 #[test]
-#[should_panic(expected = "a whole side lacks a word")]
-fn known_issue_a_side_can_lack_words_after_several_changes_by_both() {
-    let tally = fuzz::run_crossings(634002497, false);
-    assert!(tally.failures.is_empty(), "{tally}");
-}
-
-#[test]
 #[should_panic(expected = "a word is back")]
 fn known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes() {
     let tally = fuzz::run_crossings(634012193, false);
@@ -211,13 +208,18 @@ fn one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it() {
         for conflict in fleet.conflicts(READER).unwrap().iter().filter(|it| it.text.contains("Fill")) {
             assert!(conflict.sides.iter().all(|side| side.is_partial || side.text.contains("Fill")), "{conflict:?}");
         }
+        for conflict in fleet.conflicts(READER).unwrap() {
+            let copies = |text: &str| text.matches("Fill").count();
+            let is_harmless =
+                |it: &String| if case < 2 { *it == conflict.text } else { copies(it) == copies(&conflict.text) };
+            assert!(conflict.choices.iter().flatten().all(is_harmless), "{case}: {conflict:?}");
+        }
         assert_eq!(fleet.text(READER).matches("Fill to 80 litres.").count(), 1);
     }
 }
 
 #[test]
-#[should_panic(expected = "a choice deletes it")]
-fn known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_is_in_no_side() {
+fn a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice() {
     let mut fleet = apart("Time\n12:00 4\n13:00 9\n", |fleet| {
         fleet.import_lines(SHIP, 13..21, "13:00 5\n");
         fleet.import_lines(SHORE, 13..21, "13:00 6\n");
@@ -226,6 +228,60 @@ fn known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_i
         fleet.splice(writer, range, words);
         meet(&mut fleet);
     }
-    assert!(fleet.text(READER).contains("12:30 2\n"));
-    assert!(choices(&mut fleet).iter().all(|it| it.contains("12:30 2\n")), "a choice deletes it");
+    assert_eq!(choices(&mut fleet), [5, 6].map(|it| format!("Time\n12:00 4\n12:30 2\n13:00 {it}\n")));
+}
+
+#[test]
+fn a_later_correction_of_the_line_above_outlasts_either_choice() {
+    for corrector in [READER, SHIP, SHORE] {
+        let mut fleet = apart("Time\n12:00 4\n13:00 9\n", |fleet| {
+            fleet.import_lines(SHIP, 13..21, "13:00 5\n");
+            fleet.import_lines(SHORE, 13..21, "13:00 6\n");
+        });
+        fleet.splice(corrector, 11..12, "7");
+        meet(&mut fleet);
+        assert_eq!(choices(&mut fleet), [5, 6].map(|it| format!("Time\n12:00 7\n13:00 {it}\n")));
+    }
+}
+
+#[test]
+fn a_choice_of_one_word_keeps_what_only_the_rival_added_and_what_was_added_later() {
+    const SECTION: &str = "\n4. Stop it.\n\n## Safety\n\nNever refuel while it runs.";
+    for [writer, rival] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        for (apart_adds, later) in [(SECTION, ""), (" Never refuel.", ""), ("", " Never leave it."), (SECTION, " Go.")]
+        {
+            let mut fleet = apart("Run it for ten minutes.", |fleet| {
+                fleet.splice(rival, 15..22, "seconds");
+                fleet.splice(writer, 15..22, "hours");
+                (0..apart_adds.len()).for_each(|key| fleet.splice(writer, 21 + key..21 + key, &apart_adds[key..=key]));
+            });
+            let end = fleet.text(writer).len();
+            (0..later.len()).for_each(|key| fleet.splice(writer, end + key..end + key, &later[key..=key]));
+            meet(&mut fleet);
+            let due = ["hours", "seconds"].map(|it| format!("Run it for ten {it}.{apart_adds}{later}"));
+            assert_eq!(choices(&mut fleet), due);
+        }
+    }
+}
+
+#[test]
+fn two_lines_with_no_word_in_common_that_replace_one_are_rivals() {
+    let mut fleet = apart("Top\nBoat out\nEnd\n", |fleet| {
+        fleet.splice(SHIP, 4..12, "Sled lost");
+        fleet.splice(SHORE, 4..12, "Mast down");
+    });
+    assert_eq!(choices(&mut fleet), ["Top\nMast down\nEnd\n", "Top\nSled lost\nEnd\n"]);
+}
+
+#[test]
+fn a_choice_keeps_the_rivals_change_to_a_sentence_that_its_author_left_alone() {
+    for [busy, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart("Top\nRun ten minutes. Then stop it.\nEnd\n", |fleet| {
+            fleet.splice(other, 12..19, "seconds");
+            fleet.import_lines(busy, 4..35, "Run ten hours. Then stop and cool it.\n");
+        });
+        let due = ["hours", "seconds"].map(|it| format!("Top\nRun ten {it}. Then stop and cool it.\nEnd\n"));
+        let all = choices(&mut fleet);
+        assert!(!all.is_empty() && all.iter().all(|it| due.contains(it)), "{all:?}");
+    }
 }

@@ -1,0 +1,450 @@
+//! How a conflict's passage reads if one side is chosen. A choice deletes only rival wordings.
+//!
+//! A side is a quotation, and may be old or wrong. So a character goes only if a rival's seal names it, that rival's side has it,
+//! and it lies in a sentence that is in dispute. Any other stays: what was written later, and the sentences that only a rival
+//! has. Where those have no clear place beside the chosen wording, the side cannot be chosen.
+
+use super::letters::{self, Letter, Place, Word, line_breaks, spell};
+use super::seal::{Demand, Seal};
+use super::sentences::{self, Sentence};
+use super::text::{Text, ends_word, touch};
+use super::wording::Wording;
+use crate::api::Side;
+use crate::identity::PeerId;
+use driftline_text::{Id, Version};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// No side of a longer passage can be chosen. Each character takes 40 bytes here, for each side.
+const LONGEST_PASSAGE: usize = 200_000;
+/// Enough of the text around a passage to see whether a sentence ends there.
+const MARGIN: usize = 16;
+
+/// What one author had in place of a conflict's passage.
+pub struct Quotation {
+    pub author: Option<PeerId>,
+    pub wording: Wording,
+    /// Its author is known to have deleted nothing there.
+    pub only_adds: bool,
+    /// Its author has not answered. It is the passage without the others' additions, so it may have later text too.
+    pub is_inferred: bool,
+}
+
+impl Quotation {
+    pub fn side(&self) -> Side {
+        Side { author: self.author, text: self.wording.text.clone(), is_partial: self.wording.is_partial }
+    }
+}
+
+/// As in [`crate::api::Conflict`].
+pub struct Choices {
+    pub sides: Vec<Side>,
+    pub results: Vec<Option<String>>,
+    pub later: Vec<Range<usize>>,
+}
+
+impl Choices {
+    /// For the conflict that these `seals` make in this `extent`.
+    pub fn of(text: Text, extent: Range<usize>, seals: &[&Seal], quotations: &[Quotation]) -> Choices {
+        let sides = Vec::from_iter(quotations.iter().map(Quotation::side));
+        if extent.len() > LONGEST_PASSAGE {
+            return Choices { results: vec![None; sides.len()], sides, later: Vec::new() };
+        }
+        let merged = Merged::read(text, extent, seals, quotations);
+        let words = letters::words(&merged.letters);
+        let place =
+            |run: Range<usize>| Some(words[run.start].places().next()?..words[run.end - 1].places().last()? + 1);
+        let later = runs(&words, |word| word.places().all(|at| !merged.is_named[at])).into_iter().filter_map(place);
+        Choices { results: (0..sides.len()).map(|side| merged.choose(side)).collect(), sides, later: later.collect() }
+    }
+
+    /// The sides for a dispute that takes this conflict's place. That has no ids by which to tell later text, so each side has
+    /// such text in it, or else counts as partial.
+    pub fn carried(self) -> Vec<Side> {
+        let carry = |(side, result): (Side, Option<String>)| Side {
+            author: side.author,
+            is_partial: result.is_none(),
+            text: result.unwrap_or(side.text),
+        };
+        self.sides.into_iter().zip(self.results).map(carry).collect()
+    }
+}
+
+/// The carried `sides` of a dispute whose passage an edit has changed from `old` to `new`. A correction of the very words in
+/// dispute is one more rival wording. Any other would be undone by a choice, so none is offered.
+pub fn after_an_edit(mut sides: Vec<Side>, old: &str, new: &str) -> Vec<Side> {
+    let [old, new] = [old, new].map(|text| Vec::from_iter(text.split(ends_word)));
+    let is_disputed = |word: &str| sides.iter().any(|side| !side.text.split(ends_word).any(|it| it == word));
+    if old.len() != new.len() || old.iter().zip(new).any(|(&old, new)| old != new && !is_disputed(old)) {
+        sides.iter_mut().for_each(|side| side.is_partial = true);
+    }
+    sides
+}
+
+fn is_a_dispute(seal: &Seal) -> bool {
+    matches!(seal.demand, Demand::Disputed(_))
+}
+
+/// The longest stretches of `words` that all pass the `test`.
+fn runs(words: &[Word], test: impl Fn(&Word) -> bool) -> Vec<Range<usize>> {
+    let mut runs = Vec::from_iter((0..words.len()).filter(|&at| test(&words[at])).map(|at| at..at + 1));
+    runs.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+    runs
+}
+
+/// The passage as it reads, and each side's letters in it.
+struct Merged<'a> {
+    letters: Vec<Letter>,
+    /// For each of those, whether a seal of the conflict names it.
+    is_named: Vec<bool>,
+    /// And whether a dispute does. Its passage has only its sides, and what merging made of them.
+    is_disputed: Vec<bool>,
+    ids: Vec<Id>,
+    /// The id that follows that of the character before the passage.
+    first_due: Option<Id>,
+    /// By any seal's author.
+    added: Version,
+    /// For each side, all that the passages of its author's seals name.
+    sealed: Vec<Version>,
+    quotations: &'a [Quotation],
+    sides: Vec<Vec<Letter>>,
+    /// Someone has since deleted from what a side wrote.
+    is_corrected: bool,
+    /// Whether it begins in mid-sentence, and whether it ends so.
+    is_open: [bool; 2],
+}
+
+/// A word of the result.
+#[derive(Clone, Copy)]
+struct Placed<'a> {
+    word: Word<'a>,
+    source: Source,
+}
+
+/// Between two words of the result stands the white space of the one whose source comes last here.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Chosen,
+    Rival,
+    Later,
+}
+
+impl<'a> Merged<'a> {
+    fn read(text: Text, extent: Range<usize>, seals: &[&Seal], quotations: &'a [Quotation]) -> Merged<'a> {
+        let passage = text.slice(extent.clone());
+        let letters = Vec::from_iter(passage.chars().enumerate().map(|(at, c)| Letter { c, place: Place::At(at) }));
+        let ids = text.ids(extent.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));
+        let ids = Vec::from_iter(ids);
+        let first_due = text.ids(extent.start.saturating_sub(1)..extent.start).pop().map(|ids| ids.end());
+        let among = |named: Version| Vec::from_iter(ids.iter().map(|&id| named.contains(id)));
+        let named_by = |seal: &&Seal| Vec::from_iter(seal.passage.all_runs().map(|run| run.ids));
+        let is_named = among(seals.iter().flat_map(named_by).collect());
+        let is_disputed = among(seals.iter().filter(|seal| is_a_dispute(seal)).flat_map(named_by).collect());
+        let added = seals.iter().flat_map(|seal| seal.passage.added()).collect();
+        let sealed_by =
+            |it: &Quotation| seals.iter().filter(|seal| Some(seal.author()) == it.author).flat_map(named_by).collect();
+        let sealed = quotations.iter().map(sealed_by).collect();
+        let is_corrected = seals.iter().any(|seal| {
+            seal.passage.runs.iter().any(|run| (run.is_added() || is_a_dispute(seal)) && !text.has_all(run.ids))
+        });
+        // Beyond a dispute, its sides are filled in from the text.
+        let inner = is_disputed.iter().position(|&it| it).zip(is_disputed.iter().rposition(|&it| it));
+        let is_later = |at: usize| !is_named[at] && inner.is_some_and(|(first, last)| first < at && at < last);
+        let mut standing = letters::words(&letters);
+        standing.retain(|word| !word.places().any(is_later));
+        let side = |Quotation { wording, .. }: &Quotation| match &wording.pieces {
+            Some(pieces) => letters::of_pieces(pieces, &letters, extent.start),
+            None => letters::of_text(&wording.text, &standing),
+        };
+        let sides = quotations.iter().map(side).collect();
+        let edges = [extent.start, extent.end];
+        let is_open = edges.map(|at| {
+            let before = text.slice(at.saturating_sub(MARGIN)..at);
+            let mut line = before.rsplit('\n').next().unwrap_or_default().split_whitespace();
+            line.next_back().is_some_and(|word| !sentences::has_a_stop(word, line.next().is_none()))
+        });
+        let is_open = [is_open[0], is_open[1] && !text.is_line_end(extent.end)];
+        Merged {
+            letters,
+            is_named,
+            is_disputed,
+            ids,
+            first_due,
+            added,
+            sealed,
+            quotations,
+            sides,
+            is_corrected,
+            is_open,
+        }
+    }
+
+    fn rivals(&self, side: usize) -> impl Iterator<Item = usize> {
+        (0..self.sides.len()).filter(move |&it| it != side)
+    }
+
+    fn choose(&self, side: usize) -> Option<String> {
+        let Quotation { author, wording, .. } = &self.quotations[side];
+        let own = self.without_later_deletes(side);
+        let is_whole = if wording.pieces.is_some() { own.iter().all(Letter::is_known) } else { !wording.is_partial };
+        if !is_whole || self.rivals(side).any(|it| self.quotations[it].is_inferred) {
+            return None;
+        }
+        let (own_words, all) = (letters::words(&own), letters::words(&self.letters));
+        // A letter comes back only if a rival deleted it, and not whoever has made a correction since.
+        let is_gone = |it: &Letter| it.at().is_none() && !it.c.is_whitespace();
+        if self.is_corrected && own.iter().any(is_gone) || !self.has_a_rival_deleted_all(side, &own) {
+            return None;
+        }
+        let mut may_go = self.is_disputed.clone();
+        let result = self.with_undisputed(side, &own_words, &mut may_go)?;
+        let result = self.with_later(result, &all, &may_go)?;
+        // What seems later may be the wording of a rival who has yet to answer.
+        let has_a_rival = self.rivals(side).any(|it| self.quotations[it].author != *author || wording.pieces.is_none());
+        if !has_a_rival && result.iter().any(|it| it.source == Source::Later) {
+            return None;
+        }
+        Some(self.spell_out(&result, &own))
+    }
+
+    /// Whether each stretch of its `own` letters that is gone lies where some rival's wording is known in full.
+    fn has_a_rival_deleted_all(&self, side: usize, own: &[Letter]) -> bool {
+        let is_unknown = |it: &Letter| it.place == Place::Unknown;
+        let unknown = Vec::from_iter(self.rivals(side).map(|it| letters::gaps(&self.sides[it], is_unknown)));
+        let gone = letters::gaps(own, |it| matches!(it.place, Place::Deleted(Some(_))) && !it.c.is_whitespace());
+        let is_known = |gap: &Range<usize>| unknown.iter().any(|all| !all.iter().any(|it| touch(it, gap)));
+        unknown.is_empty() || gone.iter().all(is_known)
+    }
+
+    /// A deleted character that every side had was deleted by none of them.
+    fn without_later_deletes(&self, side: usize) -> Vec<Letter> {
+        let own = &self.sides[side];
+        let mut had = vec![0; own.len()];
+        for theirs in self.rivals(side).map(|it| &self.sides[it]) {
+            let id = |it: &Letter| if let Place::Deleted(id) = it.place { id } else { None };
+            let deleted = BTreeSet::from_iter(theirs.iter().filter_map(id));
+            let mut shared =
+                BTreeSet::from_iter((0..own.len()).filter(|&at| id(&own[at]).is_some_and(|id| deleted.contains(&id))));
+            if self.is_corrected && self.quotations[side].wording.pieces.is_none() {
+                let (ours, theirs) = (letters::words(own), letters::words(theirs));
+                let len = |word: &Word| word.letters.len() + word.after.len();
+                let first = ours.first().map_or(0, |it| it.before.len());
+                let spans =
+                    Vec::from_iter(ours.iter().scan(first, |at, it| Some(std::mem::replace(at, *at + len(it))..*at)));
+                for (a, b) in letters::same_words(&ours, &theirs) {
+                    if ours[a].places().chain(theirs[b].places()).next().is_none() {
+                        shared.extend(spans[a].clone().filter(|&at| !matches!(own[at].c, '\r' | '\n')));
+                    }
+                }
+            }
+            shared.into_iter().for_each(|at| had[at] += 1);
+        }
+        own.iter().zip(had).filter(|&(_, had)| had == 0 || had + 1 < self.sides.len()).map(|(&it, _)| it).collect()
+    }
+
+    /// The `own` words of a side, with the sentences that only its rivals have. Notes that the rest of their wordings `may_go`.
+    fn with_undisputed<'w>(&'w self, side: usize, own: &[Word<'w>], may_go: &mut [bool]) -> Option<Vec<Placed<'w>>> {
+        let mut taken = BTreeSet::from_iter(own.iter().flat_map(Word::places));
+        let mut added = vec![Vec::new(); own.len() + 1];
+        let mut yielded = self.deleted_beside(side, own);
+        for rival in self.rivals(side) {
+            let words = letters::words(&self.sides[rival]);
+            let mut all = sentences::pair(own, &words, self.is_open);
+            let texts = |words: &[Word]| Vec::from_iter(words.iter().map(Word::text));
+            let differs = |it: &Sentence| {
+                it.ours.clone().is_some_and(|ours| texts(&own[ours]) != texts(&words[it.words.clone()]))
+            };
+            all.retain(|it| {
+                it.ours.is_some()
+                    || words[it.words.clone()].iter().flat_map(Word::places).any(|at| !taken.contains(&at))
+            });
+            let is_reworded =
+                |it: &Sentence| it.ours.is_none() && self.has_deleted_from(side, &words[it.words.clone()]);
+            let is_explained = all.iter().any(|it| differs(it) || is_reworded(it));
+            let unpaired = Vec::from_iter(all.iter().filter(|it| it.ours.is_none()));
+            // If no sentence has two versions, the rival may have replaced one with another that has no word in common with it.
+            let odd = sentences::odd_one(own, &all, !self.is_open[0]);
+            let has_no_ids = self.quotations[side].wording.pieces.is_none();
+            let is_the_wording = match unpaired[..] {
+                [_] if has_no_ids && odd.is_some_and(|it| it.iter().flat_map(Word::places).next().is_none()) => true,
+                _ if is_explained || self.quotations[side].only_adds => false,
+                [] => false,
+                [only] if self.is_a_fragment(&words, only.words.clone()) => true,
+                _ if self.quotations[rival].only_adds && !self.is_a_fragment(&words, 0..words.len()) => false,
+                [only] if self.is_in_an_old_line(&words[only.words.clone()]) => true,
+                [only] if odd.is_some_and(|it| sentences::share_a_word(it, &words[only.words.clone()])) => true,
+                _ => return None,
+            };
+            let mut next = 0;
+            for it in &all {
+                let (sentence, ours) = (&words[it.words.clone()], it.ours.clone());
+                let is_gone = |words: &[Word]| words.iter().flat_map(|it| it.letters).any(|it| it.at().is_none());
+                let yields = |ours: &Range<usize>| {
+                    let ours = &own[ours.clone()];
+                    (differs(it) || is_gone(ours)) && self.has_left_alone(side, ours)
+                        || differs(it) && self.is_built_on(ours, sentence)
+                };
+                if let Some(ours) = ours.clone().filter(yields) {
+                    for word in ours.clone().filter(|&word| yielded.insert(word)) {
+                        own[word].places().for_each(|at| _ = taken.remove(&at));
+                    }
+                    next = ours.end;
+                } else if ours.is_some() || is_the_wording || is_reworded(it) {
+                    sentence.iter().flat_map(Word::places).for_each(|at| may_go[at] = self.is_named[at]);
+                    next = ours.map_or(next, |it| it.end);
+                    continue;
+                }
+                // It keeps its order with the sentences that only this side has.
+                let start = sentence.iter().flat_map(Word::places).next();
+                next +=
+                    own[next..].iter().take_while(|it| it.places().next().is_some_and(|at| Some(at) < start)).count();
+                for &word in sentence.iter().filter(|it| it.places().next().is_some()) {
+                    if !word.letters.iter().all(|it| it.at().is_some_and(|at| taken.insert(at))) {
+                        return None;
+                    }
+                    added[next].push(Placed { word, source: Source::Rival });
+                }
+            }
+        }
+        let chosen = |(at, &word)| (!yielded.contains(&at)).then_some(Placed { word, source: Source::Chosen });
+        let own = own.iter().enumerate().map(chosen).chain([None]);
+        Some(added.into_iter().zip(own).flat_map(|(added, own)| added.into_iter().chain(own)).collect())
+    }
+
+    fn id(&self, letter: &Letter) -> Option<Id> {
+        match letter.place {
+            Place::At(at) => Some(self.ids[at]),
+            Place::Deleted(id) => id,
+            Place::Unknown => None,
+        }
+    }
+
+    /// Whether this `side` is known not to have changed this `sentence` of its own: it lies outside its seals' passages, or it
+    /// was there before, and still has consecutive ids.
+    fn has_left_alone(&self, side: usize, sentence: &[Word]) -> bool {
+        let (before, after) = (sentence[0].before, sentence[sentence.len() - 1].after);
+        let inner = Vec::from_iter(sentence.iter().flat_map(|word| word.letters.iter().chain(word.after)));
+        let all =
+            before.last().into_iter().chain(inner[..inner.len() - after.len()].iter().copied()).chain(after.first());
+        let Some(all) = all.map(|it| Some((self.id(it)?, it.c))).collect::<Option<Vec<_>>>() else { return false };
+        let has_its_start = !before.is_empty() || self.first_due == Some(all[0].0);
+        let is_in_one_piece = has_its_start && !after.is_empty() && all.is_sorted_by(|a, b| a.0.plus(1) == b.0);
+        let mut ids = all.iter().filter(|it| it.1 != '\n').map(|it| it.0);
+        self.quotations[side].wording.pieces.is_some()
+            && ids.all(|id| !self.sealed[side].contains(id) || is_in_one_piece && !self.added.contains(id))
+    }
+
+    /// Whether a `rival`'s sentence has every letter that was added to a side's `own`. Its author had seen those, and came later.
+    fn is_built_on(&self, own: &[Word], rival: &[Word]) -> bool {
+        let ids = |words: &[Word]| Vec::from_iter(words.iter().flat_map(|it| it.letters).filter_map(|it| self.id(it)));
+        let (mut added, theirs) = (ids(own), BTreeSet::from_iter(ids(rival)));
+        added.retain(|&id| self.added.contains(id));
+        !added.is_empty() && added.iter().all(|id| theirs.contains(id))
+    }
+
+    /// Among a side's `own` words, those of the sentences that a rival has deleted, if it has changed none of them. They are
+    /// then in no dispute, and do not come back.
+    fn deleted_beside(&self, side: usize, own: &[Word]) -> BTreeSet<usize> {
+        let mut all = sentences::split(own, !self.is_open[0]);
+        all.retain(|it| own[it.clone()].iter().flat_map(|word| word.letters).any(|it| it.at().is_none()));
+        if !all.iter().all(|it| self.has_left_alone(side, &own[it.clone()])) {
+            return BTreeSet::new();
+        }
+        all.into_iter().filter(|it| own[it.clone()].iter().flat_map(Word::places).next().is_none()).flatten().collect()
+    }
+
+    /// Whether a rival's `sentence` has a letter that is gone, and that this `side` lacks.
+    fn has_deleted_from(&self, side: usize, sentence: &[Word]) -> bool {
+        let mut letters = sentence.iter().flat_map(|word| word.letters).filter(|it| it.c.is_alphanumeric());
+        let gone = letters.find(|it| matches!(it.place, Place::Deleted(Some(_))));
+        !self.is_corrected && gone.is_some_and(|it| !self.sides[side].contains(it))
+    }
+
+    /// Whether this `part` of a side's `words` goes on with a sentence that lies partly outside the passage.
+    fn is_a_fragment(&self, words: &[Word], part: Range<usize>) -> bool {
+        part.start == 0 && self.is_open[0] && line_breaks(words[0].before) == 0
+            || part.end == words.len() && self.is_open[1] && line_breaks(words[part.end - 1].after) == 0
+    }
+
+    /// Whether no seal's author has added a line break for this `sentence`.
+    fn is_in_an_old_line(&self, sentence: &[Word]) -> bool {
+        let mut spaces = sentence.iter().flat_map(|word| word.before.iter().chain(word.after));
+        let is_known = sentence.iter().flat_map(|word| word.letters).all(Letter::is_known);
+        is_known && !spaces.any(|it| it.c == '\n' && self.id(it).is_some_and(|id| self.added.contains(id)))
+    }
+
+    /// Adds to the words that are `kept` those among `all` of the passage that have any other letter which must stay.
+    fn with_later<'w>(&self, kept: Vec<Placed<'w>>, all: &[Word<'w>], may_go: &[bool]) -> Option<Vec<Placed<'w>>> {
+        let owners = kept.iter().enumerate().flat_map(|(n, it)| it.word.places().map(move |at| (at, n)));
+        let owners = BTreeMap::from_iter(owners);
+        let owners_of = |word: &Word| BTreeSet::from_iter(word.places().filter_map(|at| owners.get(&at).copied()));
+        let (mut added, mut corrected) = (vec![Vec::new(); kept.len() + 1], BTreeSet::new());
+        for run in runs(all, |word| word.places().any(|at| !may_go[at] && !owners.contains_key(&at))) {
+            let mut replaced = Vec::new();
+            for word in &all[run.clone()] {
+                let of = owners_of(word);
+                let is_within = |&it: &usize| kept[it].word.letters.iter().all(|it| word.letters.contains(it));
+                if of.len() > 1
+                    || !of.iter().all(is_within)
+                    || word.places().any(|at| may_go[at] && !owners.contains_key(&at))
+                {
+                    return None;
+                }
+                replaced.extend(of);
+            }
+            let (first, last) = (all[run.start], all[run.end - 1]);
+            let left = all[..run.start].last().filter(|_| line_breaks(first.before) == 0).map(owners_of);
+            let right = all.get(run.end).filter(|_| line_breaks(last.after) == 0).map(owners_of);
+            // It may have replaced a word of the wording that would go.
+            if self.is_corrected && [&left, &right].into_iter().flatten().any(BTreeSet::is_empty) {
+                return None;
+            }
+            let after_its_line = || {
+                let nearest = all[..run.start].iter().rev().find_map(|it| owners_of(it).pop_last());
+                let end = |from| (from..kept.len()).find(|&at| line_breaks(kept[at].word.after) > 0);
+                nearest.map_or(0, |at| end(at).map_or(kept.len(), |at| at + 1))
+            };
+            let at = (replaced.first().copied())
+                .or((run.end == all.len()).then_some(kept.len()))
+                .or((run.start == 0).then_some(0))
+                .or_else(|| Some(left.as_ref()?.last()? + 1))
+                .or_else(|| right.as_ref()?.first().copied())
+                .or_else(|| (left.is_none() && right.is_none()).then(after_its_line))?;
+            added[at].extend(all[run].iter().map(|&word| Placed { word, source: Source::Later }));
+            corrected.extend(replaced);
+        }
+        let kept = kept.into_iter().enumerate().map(|(at, it)| (!corrected.contains(&at)).then_some(it)).chain([None]);
+        Some(added.into_iter().zip(kept).flat_map(|(added, kept)| added.into_iter().chain(kept)).collect())
+    }
+
+    /// Puts white space between the `words`. The chosen side had these letters of its `own`.
+    fn spell_out(&self, words: &[Placed], own: &[Letter]) -> String {
+        let Some((first, last)) = words.first().zip(words.last()) else { return spell(own) };
+        let (starts, ends) =
+            (|it: &Placed| it.word.letters[0].at(), |it: &Placed| Some(it.word.letters.last()?.at()? + 1));
+        // What stands between two words that are neighbours already is left alone, unless a side has had a hand in it.
+        let standing = |start: Option<usize>, end: Option<usize>, is_chosen: bool| {
+            let (range, is_space) = (start?..end?, |it: &Letter| it.c.is_whitespace());
+            let space = self.letters.get(range.clone()).filter(|it| it.iter().all(is_space))?;
+            (!is_chosen || self.is_named[range].contains(&false)).then_some(space)
+        };
+        let own_words = letters::words(own);
+        let head = own_words.first().map_or(first.word.before, |it| it.before);
+        let tail = own_words.last().map_or(last.word.after, |it| it.after);
+        let mut text = spell(standing(Some(0), starts(first), first.source != Source::Later).unwrap_or(head));
+        for (left, right) in words.iter().zip(&words[1..]) {
+            let (after, before) = (left.word.after, right.word.before);
+            let is_later = left.source.max(right.source) == Source::Later;
+            let rank =
+                |space: &[Letter], source| (!space.is_empty(), if is_later { 0 } else { line_breaks(space) }, source);
+            let space = if rank(after, left.source) >= rank(before, right.source) { after } else { before };
+            let space = standing(ends(left), starts(right), !is_later).filter(|it| !it.is_empty()).unwrap_or(space);
+            text += &left.word.text();
+            // Two texts that each lacked a last line break.
+            text +=
+                &if space.is_empty() && left.source != right.source && !is_later { "\n".into() } else { spell(space) };
+        }
+        let tail = standing(ends(last), Some(self.letters.len()), last.source != Source::Later).unwrap_or(tail);
+        text + &last.word.text() + &spell(tail)
+    }
+}

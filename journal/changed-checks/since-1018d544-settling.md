@@ -1,0 +1,15 @@
+# Checks changed for settling
+
+A side used to be both a quotation and the text that a choice applies. [Those are now apart](../choosing-a-side.md), so each check of what a choice does reads `choices`.
+
+| Check | Change | Why |
+|---|---|---|
+| `fuzz --crossings`, "nobody had a whole side" | The side must be in a text that its author had after any of its changes, and not only the last | A side is a quotation. |
+| The same, "lacks a word" and "makes a new word" | Judge each choice, against the side's own author | It took any author whose text had the side. New: no choice deletes a line that one side added, and all of `fuzz/settlements.rs`. |
+| `a_side_has_what_its_author_went_on_to_do_beside_the_passage` | Is `a_choice_keeps_what_…`, with the same cases | It demanded that sides be brought up to date. It still demands a choice, and that none loses a word of its author's. |
+| `choices` in `conflicts/sides.rs` | Reads `choices` | As above. The expected texts are the same. |
+| Two `known_issue_` tests in that file | Now demand the right result | Mended. |
+| `a_side_with_thousands_of_scattered_later_keys_is_read_in_good_time` | Reads a conflict's choices | It timed `sequels.rs`, which is gone. |
+| `undo after settling with the wording of %s adds no digit to it` | Replaced by `undo takes back a settlement…` | It demanded that undo do nothing. The new one still demands that the step before adds no digit. |
+| `mirror_days/judge.rs` and `mirror_loads.rs` | Read a side's `had` | That is now the quotation. |
+| Browser tests that click Use this | Also click Apply | The page asks. |

@@ -1,0 +1,36 @@
+# Choosing a side
+
+## The problem
+
+"Use this" put a side in the place of the whole passage. A side came from its author's seals, and the passage from the merged text, so whatever lay in the one and not the other was deleted:
+a sentence typed after the outage (4 of 4 tries), a section that only the rival wrote (2 of 2), a later line that a colleague had corrected (16 of 16).
+Two rounds had patched how sides are worked out, with `sequels.rs` and `asides.rs`. Each patch was one more way for a side to be wrong.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Go on bringing sides up to date | 7 of 20,000 seeds still failed, and the oracle made no edit after the meeting. |
+| A tally of sentences in each change | Modelled twice. Live typing defeats or floods it, and it marked 52 of 61 garbled real merges, where seals mark 58. |
+| Only a preview | It asks each reader to notice a struck-out line, and does nothing for scripts. |
+| **A preview, and a choice that is worked out apart from its side, or withheld** | Chosen. |
+
+A character goes only if a rival's seal names it and it lies in a sentence of which the chosen side has another version. All else stays, or no choice is offered.
+The API's `text` became the result, so a program that passes it to `settle` is made safe unchanged.
+
+## What failed on the way
+
+| Rule | What it deleted or undid | Now |
+|---|---|---|
+| If no sentence has two versions, the rival's odd one is its wording | A line that the rival added where it had also deleted: seeds 193, 459 and 311002899 | Only in an old line, in mid-sentence, or with a word in common. Otherwise withheld. |
+| A deleted letter of the side comes back unless every side had it | A later delete, where the rival's wording was "…": 6 of 400 seeds | Only where a rival's wording is known. |
+| Any correction by hand withholds every choice | Nothing, but "58" made "52" could no longer be made "48" | A correction of a disputed word is one more rival. |
+| A sentence that the side left alone, and that is gone, is dropped | Both copies, if the rival had typed it anew: seeds 325 and 489 | The rival's copy stays. |
+
+The price is fewer buttons. In the first 400 seeds of `--crossings`, 200 of 415 conflicts had two whole sides before, and about 175 have two choices.
+Most of those lost are a delete against lines that the rival typed anew: no published seal tells those from lines that it added.
+
+## Undo
+
+The editor cannot take a settlement back as an edit, since the mark must return with the text. So the peer remembers its last 100 settlements, and `reopen` makes both in one commit.
+They are in memory only: they quote deleted text, and history has the passage after a restart.

@@ -75,7 +75,9 @@ impl Choices {
 pub fn after_an_edit(mut sides: Vec<Side>, old: &str, new: &str) -> Vec<Side> {
     let [old, new] = [old, new].map(|text| Vec::from_iter(text.split(ends_word)));
     let is_disputed = |word: &str| sides.iter().any(|side| !side.text.split(ends_word).any(|it| it == word));
-    if old.len() != new.len() || old.iter().zip(new).any(|(&old, new)| old != new && !is_disputed(old)) {
+    if old.len() != new.len()
+        || old.iter().zip(new).any(|(&old, new)| old != new && (old.is_empty() || !is_disputed(old)))
+    {
         sides.iter_mut().for_each(|side| side.is_partial = true);
     }
     sides
@@ -102,6 +104,8 @@ struct Merged<'a> {
     ids: Vec<Id>,
     /// The id that follows that of the character before the passage.
     first_due: Option<Id>,
+    /// The first letter and the last, if a side added it in one piece with the word beyond. No choice may tear that apart.
+    cut_at: Vec<usize>,
     /// By any seal's author.
     added: Version,
     /// For each side, all that the passages of its author's seals name.
@@ -140,7 +144,7 @@ impl<'a> Merged<'a> {
         let named_by = |seal: &&Seal| Vec::from_iter(seal.passage.all_runs().map(|run| run.ids));
         let is_named = among(seals.iter().flat_map(named_by).collect());
         let is_disputed = among(seals.iter().filter(|seal| is_a_dispute(seal)).flat_map(named_by).collect());
-        let added = seals.iter().flat_map(|seal| seal.passage.added()).collect();
+        let added: Version = seals.iter().flat_map(|seal| seal.passage.added()).collect();
         let sealed_by =
             |it: &Quotation| seals.iter().filter(|seal| Some(seal.author()) == it.author).flat_map(named_by).collect();
         let sealed = quotations.iter().map(sealed_by).collect();
@@ -157,6 +161,14 @@ impl<'a> Merged<'a> {
             None => letters::of_text(&wording.text, &standing),
         };
         let sides = quotations.iter().map(side).collect();
+        let is_one_piece = |at: Range<usize>| {
+            at.end <= text.len() && text.ids(at.clone()).len() == 1 && !text.slice(at).contains('\n')
+        };
+        let is_added = |at: &usize| added.contains(ids[*at]) && !letters[*at].c.is_whitespace();
+        let cuts = [(0, extent.start.checked_sub(2)), (ids.len().saturating_sub(1), extent.end.checked_sub(1))];
+        let cuts =
+            cuts.into_iter().filter(|(_, from)| !ids.is_empty() && from.is_some_and(|it| is_one_piece(it..it + 3)));
+        let cut_at = cuts.map(|(at, _)| at).filter(is_added).collect();
         let edges = [extent.start, extent.end];
         let is_open = edges.map(|at| {
             let before = text.slice(at.saturating_sub(MARGIN)..at);
@@ -170,6 +182,7 @@ impl<'a> Merged<'a> {
             is_disputed,
             ids,
             first_due,
+            cut_at,
             added,
             sealed,
             quotations,
@@ -196,15 +209,29 @@ impl<'a> Merged<'a> {
         if self.is_corrected && own.iter().any(is_gone) || !self.has_a_rival_deleted_all(side, &own) {
             return None;
         }
+        if self.rivals(side).any(|it| self.quotations[it].wording.is_partial) && self.has_a_stray_line(&all) {
+            return None;
+        }
         let mut may_go = self.is_disputed.clone();
         let result = self.with_undisputed(side, &own_words, &mut may_go)?;
         let result = self.with_later(result, &all, &may_go)?;
+        let stays = |at: usize| result.iter().flat_map(|it| it.word.places()).any(|it| it == at);
+        if !self.cut_at.iter().all(|&at| stays(at)) {
+            return None;
+        }
         // What seems later may be the wording of a rival who has yet to answer.
         let has_a_rival = self.rivals(side).any(|it| self.quotations[it].author != *author || wording.pieces.is_none());
         if !has_a_rival && result.iter().any(|it| it.source == Source::Later) {
             return None;
         }
         Some(self.spell_out(&result, &own))
+    }
+
+    /// Whether a dispute has a line, among `all` its words, of which no side has anything. One word may be a garbled one.
+    fn has_a_stray_line(&self, all: &[Word]) -> bool {
+        let had = BTreeSet::from_iter(self.sides.iter().flatten().filter_map(Letter::at));
+        let mut lines = all.chunk_by(|word, _| line_breaks(word.after) == 0).filter(|line| line.len() > 1);
+        lines.any(|line| line.iter().flat_map(Word::places).all(|at| self.is_disputed[at] && !had.contains(&at)))
     }
 
     /// Whether each stretch of its `own` letters that is gone lies where some rival's wording is known in full.

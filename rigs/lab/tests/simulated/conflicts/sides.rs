@@ -71,7 +71,7 @@ fn several_changes_by_both_leave_true_sides_and_no_undone_delete() {
     let seeds = [
         311001594, 311002899, 311003878, 594498436, 849747587, 849748455, 849749386, 849750399, 849751550, 849757050,
         849760295, 849762155, 849762880, 849763467, 849765605, 849766320, 634002497, 901000532, 901001415, 193, 325,
-        459, 489, 5361,
+        459, 489, 5361, 880300260,
     ];
     for seed in seeds {
         let tally = fuzz::run_crossings(seed, false);
@@ -284,4 +284,10 @@ fn a_choice_keeps_the_rivals_change_to_a_sentence_that_its_author_left_alone() {
         let all = choices(&mut fleet);
         assert!(!all.is_empty() && all.iter().all(|it| due.contains(it)), "{all:?}");
     }
+}
+
+#[test]
+fn a_choice_keeps_what_is_typed_where_a_passage_in_conflict_was_deleted() {
+    let tally = fuzz::run_corrections(880210147, false);
+    assert!(tally.failures.is_empty(), "{tally}");
 }

@@ -3,5 +3,5 @@
 | Check | Change | Why |
 |---|---|---|
 | `Ask::is_met_by` in `rigs/lab/src/check/record.rs` | A change may leave out as many characters of the asked insert as it leaves out of the asked delete. | A replacement keeps the words that both texts have. The client still checks the text that it gives. |
-| `Fleet::splice`, and one case of `web/tests/conflict-sides.test.ts` | A replacement goes as a delete and an insert. | Those tests are about text that is typed anew, which one patch no longer does. Their changes are the same as before. |
+| `Fleet::splice`, one case each of `web/tests/conflict-sides.test.ts` and `unsaved.test.ts`, and the colleague of `web/tests/random/run.ts` | A replacement goes as a delete and an insert. | Those tests are about text that is typed anew, which one patch no longer does. Their changes are the same as before. |
 | `common`'s window of 16 tokens in tests | It holds only for that module's own tests. | The module has moved from the daemon to the protocol, so the daemon's tests use the real window. |

@@ -146,7 +146,15 @@ export class Run {
     const { doc, record } = this.setting;
     const [position, count, inserted] = patch;
     for (const { label } of this.text.slice(position, position + count)) record.deleted.add(label);
-    const edit = { id: freshId(), base: this.version, patches: [patch] };
+    // As one patch, it would leave the words that both have, and its last ids would not be those of its text.
+    const patches =
+      count > 0 && inserted
+        ? [
+            [position, count, ""],
+            [position, 0, inserted],
+          ]
+        : [patch];
+    const edit = { id: freshId(), base: this.version, patches };
     const { ids } = await this.station.ask<{ ids: string }>("POST", `${docPath(doc)}/edits`, edit);
     for (const id of inserted ? eachId([ids]).slice(-[...inserted].length) : []) record.written.add(id);
     record.colleaguesNumber = ids.slice(...PEER_DIGITS);

@@ -44,7 +44,7 @@ Otherwise a shipmate may yet bring that delete, so the repeat takes the old text
 | Placing a saved change | `abandoned/replay.rs` | A thief |
 | Carrying conflicts | `seals/marks.rs` | A fork, a thief and a write-off |
 
-The planner first ran beside both old ones, with an assertion that they place every character alike. It never fired, in the scripted stories, 300 random voyages and SIDE_SEEDS seeds of `fuzz --deletions`.
+The planner first ran beside both old ones, with an assertion that they place every character alike. It never fired, in the scripted stories, 300 random voyages and 3,000 seeds of `fuzz --deletions`.
 They did differ on paper: if a neighbour stands out of order here, one ignored it and the other followed it. The planner follows it.
 
 Comparing texts cannot go, since a fork's abandoned side need not have been restored, and `bring-home` also brings what others wrote. "Only once" still rests on claims for a put-back, and on the notes for a fork.

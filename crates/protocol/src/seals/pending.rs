@@ -315,11 +315,11 @@ impl Pending {
 
     /// Nothing says how long the peer was off, so they are all late.
     pub fn load(store: &mut Store, doc: DocId, now: Time) -> Pending {
-        let mut lines = Vec::<String>::new();
+        let (mut lines, mut is_damaged) = (Vec::<String>::new(), false);
         for entry in store.load_each::<Vec<String>>(Kind::Seals.slot(doc.0)) {
             // What damage has taken may have withdrawn any line before it.
             let Ok(entry) = entry else {
-                lines.clear();
+                (lines, is_damaged) = (Vec::new(), true);
                 continue;
             };
             for line in entry {
@@ -329,13 +329,17 @@ impl Pending {
                 }
             }
         }
-        let _costs_only_seals = store.close_holes(Kind::Seals.slot(doc.0));
         let seals = lines
             .iter()
             .filter_map(|it| line::read(it))
             .map(entering::after_its_text)
             .map(|seal| Own { lacks_context: true, ..Own::new(seal, now, now, true) });
-        Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() }
+        let mut pending = Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() };
+        if is_damaged {
+            // Only to close the hole would bring those lines back at the next start.
+            pending.save_all(store, doc);
+        }
+        pending
     }
 
     /// Writes what has changed.
@@ -500,4 +504,18 @@ fn within_reach(seal: &Seal) -> Vec<Run> {
 
 fn withdrawal(line: &str) -> String {
     format!("{WITHDRAWN}{:x}", crc32fast::hash(line.as_bytes()))
+}
+
+#[test]
+fn lines_that_damage_may_have_withdrawn_are_gone_for_the_next_start_too() {
+    use crate::store::{Harm, MemoryDisk, Region};
+    use rand::{SeedableRng, rngs::SmallRng};
+    let (disk, slot) = (MemoryDisk::new(), Kind::Seals.slot(0));
+    let mut store = Store::open(Box::new(disk.clone())).unwrap();
+    ["a seal", "its withdrawal"].iter().for_each(|line| store.push(slot, &vec![line]));
+    store.want_flush();
+    store.commit().unwrap();
+    assert!(disk.damage(Harm::FlipBit, Region::FlushedText(b"withdrawal"), &mut SmallRng::seed_from_u64(0)));
+    Pending::load(&mut store, DocId(0), Time::default());
+    assert_eq!(store.load_each::<Vec<String>>(slot).len(), 0);
 }

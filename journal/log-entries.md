@@ -18,11 +18,12 @@ so were two first entries, and so was a colleague's addition to a log made just 
 
 | `fuzz --logs` | Seeds that fail |
 |---|--:|
-| 1018d544's rules, with the keys placed as the page now does | not yet run |
+| 1018d544's rules, with the keys placed as the page now does | 17 of 40 |
 | With entries known to seals, and the rule for first texts | 8 of 200 |
 | And a title is no new heading | 17 of 700 |
 | And no gateway seals within an entry, two seals over the same characters are no twins, and an entry may be resumed | 4 of 700 |
 | And other entries may come above the first words of one | 1 of 400 |
+| And above a timed heading, on fresh seeds | [5 of 3,000](bugs/entries-can-still-conflict.md) |
 
 ## Options
 

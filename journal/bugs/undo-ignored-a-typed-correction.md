@@ -1,7 +1,7 @@
 # Undo made "45." of a colleague's "5.5"
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: an independent test of the page
 - Cases: a colleague corrects a number by typing alone
 - Test: `undo and redo put nothing beside %s`, `undo leaves a lengthened word alone, also one %s`, and in a browser `undo and redo leave a number alone that a colleague has made longer`
@@ -22,7 +22,8 @@ A step that cannot go without cutting a changed word leaves the rest of that run
 **Long words, and scripts without spaces.** These have no ends to compare. So each step also remembers the character on each side of it, and is left out if another letter has come to touch its own.
 A colleague who adds the very letter that already stood there is not noticed.
 
-**Under a mark.** A mark excuses a colleague's text only if it came after the user's edit, and one of its wordings has that text without the user's, or they are not known yet.
+**Under a mark.** A mark excuses a colleague's text only if it came after the user's edit, and none of its whole wordings has that text joined to the user's. So a later mark whose wordings all predate the lengthening still excuses it.
+To demand a wording with their text alone failed a browser test now and then, probably since a prompt author's wording comes after the mark.
 We first demanded that the mark cover no other words. But a true rival's mark takes in all that its author had just typed.
 Letters that come in one change with a line break pass for a logger's line.
 

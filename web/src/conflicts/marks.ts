@@ -56,7 +56,12 @@ export function showMarks(view: EditorView, replica: Replica, conflicts: Conflic
   const marks = conflicts.flatMap(({ after, text, sides }, index) => {
     const from = after === null ? 0 : replica.locate([parseSpan(after)])?.to;
     if (from === undefined || from > length) return [];
-    return { from, to: Math.min(from + text.length, length), number: index + 1, wordings: sides.map((it) => it.text) };
+    return {
+      from,
+      to: Math.min(from + text.length, length),
+      number: index + 1,
+      wordings: sides.filter((it) => !it.partial).map((it) => it.text),
+    };
   });
   if (JSON.stringify(marks) !== JSON.stringify(view.state.field(conflictMarks)))
     view.dispatch({ effects: setMarks.of(marks) });

@@ -103,9 +103,9 @@ export const gaps = StateField.define<Gap[]>({
     }),
 });
 
-/** Whether a conflict's `wordings` show `theirs` without the user's part of `both`. Until two are known, they may. */
+/** Whether `theirs` may have been typed unseen. It was not if one of a conflict's whole `wordings` has `both` it and the user's part. */
 function showsApart(wordings: string[], theirs: string, both: string): boolean {
-  return wordings.length < 2 || wordings.some((it) => it.includes(theirs) && (theirs === both || !it.includes(both)));
+  return theirs === both || !wordings.some((it) => it.includes(both));
 }
 
 const takesBack = StateEffect.define<symbol>();

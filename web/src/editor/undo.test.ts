@@ -91,6 +91,7 @@ test.each([
   ["a full stop behind my word", "me|3|6|bar,bo|6|6|.,undo", "45 psi."],
   ["digits that they have taken back", "me|0|2|55,bo|2|2|00,bo|2|4|,undo", "45 psi"],
   ["their rival number and its undo", "me|0|2|55,bo|2|2|60,conflict|0|4,settled,bo|2|4|45,undo", "45 psi"],
+  ["a rival whose wording has yet to come", "me|0|2|55,bo|2|2|60,conflict|0|4|55/5,bo|2|4|45,undo", "45 psi"],
   ["a line that is appended to a wiped text", "me|0|6|,bo|0|0|Calm\n,undo", "Calm\n45 psi"],
 ])("undo still works after %s", (_, steps, text) => {
   expect(after("45 psi", steps.split(","))).toBe(text);

@@ -34,12 +34,12 @@ A conflict would trouble the whole fleet at each such `sed`. Without that `grep`
 | A lone writer | No plain edit | Of those, not as saved | Reports | No plain edit before |
 |---|--:|--:|--:|--:|
 | Keeps the editor open | 0 | 0 | 0 | |
-| And a backup reads before one save in ten | 10 (0.8%) | 6 | 37 | |
-| And `grep` reads before each | 28 (2.3%) | 0 | 177 | |
-| Reopens the file each time | 28 (2.3%) | 0 | 177 | 2.3% |
-| And a colleague writes before 3 saves in 10 | 64 (5.3%) | 32 | 164 | 7.8% |
-| Reopens it, and `grep` reads before each save | 88 (7.3%) | 0 | 120 | |
-| Keeps it open, and reads cannot be seen | 96 (8.0%) | 53 | 128 | |
+| And a backup reads before one save in ten | 12 (1.0%) | 8 | 37 | |
+| And `grep` reads before each | 29 (2.4%) | 0 | 177 | |
+| Reopens the file each time | 29 (2.4%) | 0 | 177 | 2.3% |
+| And a colleague writes before 3 saves in 10 | 65 (5.4%) | 32 | 166 | 7.8% |
+| Reopens it, and `grep` reads before each save | 90 (7.5%) | 0 | 120 | |
+| Keeps it open, and reads cannot be seen | 97 (8.1%) | 53 | 128 | |
 
 What each step gained for the writer who reopens, in the 240 saves that `make test` draws, of which 12 may be conflicts. Those seeds are worse than most.
 

@@ -14,4 +14,4 @@
 | A file can be renamed over, where two cannot be swapped | On NFS and Windows that destroyed a save of that moment. | The old file steps aside, and the new one takes the name only if it is free. |
 | On Windows a save changes the size or the time of writing | A tool that keeps both was missed. | The time of change counts too. |
 
-NFS is tested by a probe that refuses the swap, and not on a real share.
+NFS is tested by a probe that refuses the swap, and not on a real share. The Windows code has run once, under Wine 8: an update, a rename, and a save that kept its size and time. Its access lists have not been tried.

@@ -28,5 +28,6 @@
 | A reworded last line passed for an appended one, and so for proof of its neighbour. Seed 8019195. | A line that may have been typed proves nothing of its neighbour. |
 | A save was cut short in a line whose start equalled a later line. Seed 785829589. | A file that is the start of its base, up to mid-line, is refused. |
 | A stale save filled an empty document whose file was gone, and brought its old lines back. Seed 920000568. | It is read against the versions that its path has had. |
+| A stale save had one of two equal lines, and was taken to have deleted the older. Seed 970000932. | It is judged as if it lacked the younger. |
 
 The random days no longer excuse a second writer.

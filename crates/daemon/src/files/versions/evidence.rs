@@ -17,6 +17,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// A line's correction is looked for this many lines above and below its place.
 const REACH: usize = 16;
+/// Equal lines so near to each other may be paired with the wrong one.
+const TWINS_REACH: usize = 3;
 /// Of a line such as "wind: 10 kn NW". A longer one is somebody's sentence.
 const MAX_WORDS_OF_A_VALUE: usize = 3;
 
@@ -183,7 +185,7 @@ impl Versions {
                     }
                     false => !text.is_blank() && near().any(|it| it.words.contains(text.words.trim())),
                 };
-                let by_loads = || {
+                let by_loads = |born: u32| {
                     let stands = saved.contains(&entry.hash) && corrected.contains(&line);
                     if stands || near().any(|it| goes_on_from(&text, it)) {
                         return Fate::Goes;
@@ -192,7 +194,7 @@ impl Versions {
                     self.fate_by_loads(
                         &arrivals,
                         Lacked {
-                            born: moved.get(&entry.hash).copied().unwrap_or(entry.born),
+                            born,
                             is_added,
                             is_reworded,
                             is_beside_an_entry: !typed.is_empty() && !loaded.pairs.is_empty(),
@@ -203,12 +205,13 @@ impl Versions {
                         },
                     )
                 };
+                let born = moved.get(&entry.hash).copied().unwrap_or(entry.born);
                 let is_sure = entry.born <= surely_had;
                 let was_saved = is_sure || Some(entry.born) < last_shared_delete;
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
-                    Source::Typed | Source::TypedFirst => by_loads(),
-                    Source::TypedOrAppended if is_sure && has_a_companion[line] || is_reworded => by_loads(),
+                    Source::Typed | Source::TypedFirst => by_loads(born),
+                    Source::TypedOrAppended if is_sure && has_a_companion[line] || is_reworded => by_loads(born),
                     Source::TypedOrAppended => Fate::Stays,
                     Source::Moved => {
                         plain(is_sure && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line))
@@ -218,6 +221,14 @@ impl Versions {
                     _ if is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)) => Fate::Goes,
                     _ => Fate::Stays,
                 };
+                // Of two equal lines, the one that the save lacks may be the younger, which its editor has never had.
+                let around = loaded.lines[line.saturating_sub(TWINS_REACH)..].iter().take(2 * TWINS_REACH + 1);
+                let twins = around.map(|&at| self.entries[at]).filter(|it| it.hash == entry.hash && it.is_typed());
+                if let Some(born) =
+                    twins.map(|it| it.born).max().filter(|&it| it > entry.born && all[line] == Fate::Goes)
+                {
+                    all[line] = by_loads(born);
+                }
             }
         }
         // A line is not gone if its twin is there, among the neighbours that the editor may never have had.

@@ -29,5 +29,6 @@
 | A save was cut short in a line whose start equalled a later line. Seed 785829589. | A file that is the start of its base, up to mid-line, is refused. |
 | A stale save filled an empty document whose file was gone, and brought its old lines back. Seed 920000568. | It is read against the versions that its path has had. |
 | A stale save had one of two equal lines, and was taken to have deleted the older. Seed 970000932. | It is judged as if it lacked the younger. |
+| Where files cannot be swapped, a save at the moment of an update went to a kept file, and was doubled by the next. Seed 980002331. | It is moved back. |
 
 The random days no longer excuse a second writer.

@@ -3,7 +3,7 @@
 //! Another program may write to a file just before it is taken from its place, or long after, through a handle or a hard
 //! link. Such a file is **kept** beside its place, with the base that it had, so that an import brings those bytes in.
 
-use super::{Bases, DRAFT, folder_of, key};
+use super::{Bases, DRAFT, VACATED, folder_of, key};
 use crate::files::base::{Base, digest};
 use crate::files::probe::{change, swap};
 use crate::files::saved::end_of_whole_lines;
@@ -53,7 +53,7 @@ impl Bases {
             if now.ok().as_deref() != seen {
                 return Ok(Replaced::No);
             }
-            let replaced = self.swap_in(file, is_unreadable)?;
+            let replaced = self.swap_in(file, seen, is_unreadable)?;
             Ok(if self.swap_a_save_back(file, seen, base)? { Replaced::No } else { replaced })
         };
         let replaced = replace();
@@ -161,7 +161,7 @@ impl Bases {
     }
 
     /// Afterwards the old file has the draft's name, if the file system can swap two files.
-    fn swap_in(&self, file: &Path, is_unreadable: bool) -> io::Result<Replaced> {
+    fn swap_in(&self, file: &Path, seen: Option<&[u8]>, is_unreadable: bool) -> io::Result<Replaced> {
         let (folder, draft, mut replaced) = (folder_of(file), draft_of(file), Replaced::Yes);
         let exists = self.root.symlink_metadata(file).is_ok();
         if exists && is_unreadable {
@@ -175,6 +175,14 @@ impl Bases {
             let hashes = self.dir.read(self.key(file, "exported"))?;
             let old = old.filter(|old| hashes.starts_with(&old.digest));
             let kept = exists.then(|| self.keep(file, file, old.as_ref())).transpose()?;
+            // As in `swap_a_save_back`.
+            if let Some(kept) = kept.as_ref().filter(|it| peek(&self.root, it).is_ok_and(|now| Some(&now[..]) != seen))
+                && rename_to_new(&self.root, kept, file).is_ok()
+            {
+                sync_folder(&self.root, &folder)?;
+                self.forget(&self.key(kept, ""))?;
+                return self.remove(&key(file, VACATED)).map(|()| Replaced::No);
+            }
             match change(|| rename_to_new(&self.root, &draft, file)) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => replaced = Replaced::No,
                 renamed => renamed?,
@@ -332,7 +340,7 @@ mod tests {
             bases.replace_file(file, None, &base("old")).unwrap();
             bases.prepare(file, seen, &base("new")).unwrap();
             if is_swapped {
-                bases.swap_in(file, false).unwrap();
+                bases.swap_in(file, seen, false).unwrap();
             }
             drop(bases);
             assert_eq!(root.read_to_string(file).unwrap(), text);
@@ -411,7 +419,7 @@ mod tests {
         assert!(root.read(file).unwrap() == b"old and mine" && !bases.was_exported(file, b"old and mine"));
 
         bases.prepare(file, seen, &base("new")).unwrap();
-        bases.swap_in(file, false).unwrap();
+        bases.swap_in(file, seen, false).unwrap();
         let kept = bases.settle(&key(file, "new")).unwrap().expect("it is gone");
         assert_eq!([file, &kept].map(|it| root.read_to_string(it).unwrap()), ["new", "old and mine"]);
     }

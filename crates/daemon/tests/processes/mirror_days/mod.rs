@@ -73,7 +73,7 @@ async fn days_that_once_went_wrong_go_well() {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(false).await, Ok(()), "seed {seed}:\n{}", day.story());
     }
-    for seed in [920000568, 920002901, 930001592, 940000738, 950000221, 950000837, 950001799, 970000932] {
+    for seed in [920000568, 920002901, 930001592, 940000738, 950000221, 950000837, 950001799, 970000932, 980002331] {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(true).await, Ok(()), "seed {seed}:\n{}", day.story());
     }

@@ -107,7 +107,10 @@ impl Blobs {
             // From the back, so that the slot shrinks as its extents are made.
             for number in (first + 1..after).rev() {
                 let last = bytes.split_off((number - first) as usize * LARGEST_EXTENT_BYTES);
-                bytes.shrink_to_fit();
+                // An allocator may copy to shrink, so doing it for each extent would be quadratic.
+                if bytes.len() < bytes.capacity() - bytes.capacity() / 16 {
+                    bytes.shrink_to_fit();
+                }
                 blobs.push((extent(key, number), Some(last.into())));
             }
             blobs.push((extent(key, first), Some(bytes.into())));

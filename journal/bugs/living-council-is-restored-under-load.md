@@ -11,7 +11,7 @@ All nine peers logged the new epoch within 35 ms, so nothing forked, and no edit
 Seed 3 of `make promises-short` broke the same check at d24509e6, and at 1018d544 in one run of four at a load of 100 to 280 on 32 cores. That run was traced, and both the check and the product were wrong.
 
 **The check.** Two operators had each asked to remove the other's side, at 25 s. Neither request was answered, and such an order outlasts its request. The check took the fleet to be at rest at 87 s.
-The orders were carried out at 100 s and at 138 s, probably so late because a new leader waits three times its lag before it changes the voters.
+The orders were carried out at 100 s and at 138 s, probably so late because [each new leader waited three times its lag](a-voters-removal-waited-for-old-lag.md).
 The second came within the check's last steps, and any new epoch there fails it. The fleet is now at rest only once [no order is undecided](../changed-checks/since-1018d544-rest-and-orders.md).
 
 **The product.** That second order removed the very peer that was to ask for the needless restoration. A removed peer can ask no voter, so its only sign of life is its own admission.

@@ -59,6 +59,8 @@ pub(super) struct Leader {
     /// The first entry of its term, and when the ledger had read that.
     first: Index,
     established: Option<Time>,
+    /// How long after that it first had an order that expels a voter.
+    order_took: Option<Duration>,
     /// Who led before, as far as this voter knows.
     predecessor: Option<PeerId>,
     undecided: Vec<(Index, Subject)>,
@@ -80,6 +82,7 @@ impl Leader {
             answers_at: turn.now,
             first: consensus.log().last().index,
             established: None,
+            order_took: None,
             predecessor,
             undecided: Vec::new(),
             batches: BTreeMap::new(),
@@ -254,7 +257,14 @@ impl Leader {
         overdue: &[PeerId],
     ) -> Option<(Vec<PeerId>, Evidence)> {
         let established = *self.established.get_or_insert(turn.now);
-        let is_settled = turn.is_due(established + turn.patience(SETTLE));
+        let is_voter = |peer| turn.ledger.voters().contains(&peer);
+        if self.batches.values().any(|(batch, _)| turn.ledger.expels(batch).any(is_voter)) {
+            self.order_took.get_or_insert(turn.now - established);
+        }
+        // Lag is remembered for hours, and each seat that changes hands brings a new leader. An order that has just come
+        // shows better how long its rivals may take.
+        let measured = self.order_took.map_or(Duration::MAX, |took| SETTLE + 3 * took + turn.detour());
+        let is_settled = turn.is_due(established + turn.patience(SETTLE).min(measured));
         let mut leaving = overdue.to_vec();
         for (batch, _) in self.batches.values() {
             let with_these = Vec::from_iter(leaving.iter().copied().chain(turn.ledger.expels(batch)));

@@ -169,13 +169,32 @@ fn an_added_folder_is_arriving_until_its_newest_documents_have_come() {
 fn slow_fleet() -> (Fleet, usize, [usize; 5]) {
     let (mut fleet, [hub, voters @ ..]) = Fleet::with_text([0, 1, 2, 3, 4, 5], "wind");
     fleet.seat(hub, &voters);
+    stall(&mut fleet);
+    (fleet, hub, voters)
+}
+
+fn stall(fleet: &mut Fleet) {
     for seconds in [40; 8].into_iter().chain([100; 2]) {
         fleet.peers().for_each(|peer| fleet.pause(peer));
         fleet.run_for(Duration::from_secs(seconds));
         fleet.peers().for_each(|peer| fleet.start(peer));
         fleet.run_for(Duration::from_secs(6));
     }
-    (fleet, hub, voters)
+}
+
+#[test]
+fn a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace() {
+    let (mut fleet, _) = Fleet::with_text([0, 0, 1, 2, 3, 4, 5, 5, 5], "wind");
+    fleet.settle();
+    stall(&mut fleet);
+    fleet.run_for(MINUTE);
+    fleet.order(2, Order::Remove(vec![0, 5, 6, 7, 8]));
+    fleet.order(7, Order::Remove(vec![1, 2, 3, 4]));
+    let began = fleet.elapsed();
+    assert!(fleet.run_until(|fleet| !fleet.has_pending_orders(2) && !fleet.has_pending_orders(7)));
+    let took = fleet.elapsed() - began;
+    println!("both were decided after {took:?}");
+    assert!(took < 15 * MINUTE, "{took:?}");
 }
 
 #[test]

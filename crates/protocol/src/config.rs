@@ -95,6 +95,10 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
+    /// Links restart their coders, so as to share one, if that saves coding a change so many times a second.
+    pub shared_codings: usize,
+    /// Unless it is new, a link carries so many changes between two such restarts, each of which costs it some 30 kB.
+    pub restart_changes: u64,
     /// With more gaps than this in what it holds, a subscription to a parent elsewhere leaves out the scraps between them.
     pub subscription_holes: usize,
     /// With more spans than this to claim, a return counts as large: see `recovery/large_returns.rs`.
@@ -161,6 +165,8 @@ impl Thresholds {
         resumable_after: Duration::from_secs(2),
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
+        shared_codings: 40_000,
+        restart_changes: 400_000,
         subscription_holes: 500,
         claim_spans: 200,
         group_streams: 256,
@@ -184,6 +190,8 @@ impl Thresholds {
         resumable_after: Duration::ZERO,
         batch_bytes: 60,
         low_priority_bytes: 1,
+        shared_codings: 40_000,
+        restart_changes: 30,
         subscription_holes: 1,
         claim_spans: 4,
         group_streams: 2,

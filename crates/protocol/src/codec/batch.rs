@@ -4,9 +4,10 @@
 //! any context would cost more time than the bytes it saves. Between sites, changes are `coded`.
 
 use super::bytes::{take_byte, take_number, take_slice, text_of};
-use super::coded::{CodingContext, Known, Reader, Writer};
+use super::coded::{CodingContext, Next, Reader, Sequence, Writer};
+use super::predictor::{Numbering, Prediction, Predictions, Predictor};
 use super::record::read_change_within;
-use super::{Allowance, Malformed, write_change};
+use super::{Allowance, Malformed, require, write_change};
 use crate::change::{Change, DocId};
 use driftline_text::coding::put_varint;
 
@@ -35,33 +36,63 @@ pub struct ChangeEncoder {
     is_empty: bool,
     /// What this batch's changes take in memory.
     unpacked_bytes: u64,
-    /// Each document's number on this link, from 1 in the order of first mention; 0 until then.
-    numbers: Vec<u32>,
-    mentioned: u32,
 }
 
 #[derive(Clone)]
 enum BatchWriter {
-    Plain(Vec<u8>),
-    Coded(Writer, Box<CodingContext>),
+    Plain(Vec<u8>, Numbering),
+    Coded(CodedWriter),
+}
+
+#[derive(Clone, Default)]
+struct CodedWriter {
+    writer: Writer,
+    predictor: Predictor,
+    sequence: Sequence,
+    /// How much of its reader's allowance this batch takes.
+    allowance: u64,
+    /// How many changes it has written, and how many it had at its last restart.
+    changes: u64,
+    restarted_at: u64,
+    /// The reader has yet to be told of that.
+    owes_restart: bool,
+}
+
+impl CodedWriter {
+    #[inline]
+    fn begin(&mut self, next: Next) {
+        if std::mem::take(&mut self.owes_restart) {
+            self.sequence.code(&mut self.writer, Next::Restart);
+        }
+        self.sequence.code(&mut self.writer, next);
+        self.changes += 1;
+    }
+
+    fn finish(&mut self) -> Vec<u8> {
+        self.sequence.code(&mut self.writer, Next::End);
+        let mut bytes = std::mem::take(&mut self.writer).finish();
+        let shortest = std::mem::take(&mut self.allowance).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
+        bytes.resize(bytes.len().max(shortest as usize), 0);
+        bytes
+    }
 }
 
 impl ChangeEncoder {
     /// The decoder learns the coding from the first batch.
     pub fn new(coding: Coding) -> ChangeEncoder {
         let form = match coding {
-            Coding::Plain => BatchWriter::Plain(Vec::new()),
-            Coding::Entropy => BatchWriter::Coded(Writer::default(), Box::default()),
+            Coding::Plain => BatchWriter::Plain(Vec::new(), Numbering::default()),
+            Coding::Entropy => BatchWriter::Coded(CodedWriter::default()),
         };
-        ChangeEncoder { form, has_begun: false, is_empty: true, unpacked_bytes: 0, numbers: Vec::new(), mentioned: 0 }
+        ChangeEncoder { form, has_begun: false, is_empty: true, unpacked_bytes: 0 }
     }
 
     /// Adds a change to the batch. The document's name is sent only at its first mention on this link.
     #[inline]
     pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
-        let doc = self.mention(doc);
         match &mut self.form {
-            BatchWriter::Plain(out) => {
+            BatchWriter::Plain(out, numbering) => {
+                let doc = numbering.mention(doc);
                 put_varint(out, doc.into());
                 if doc == 0 {
                     put_varint(out, name.len() as u64);
@@ -69,11 +100,9 @@ impl ChangeEncoder {
                 }
                 write_change(out, change);
             }
-            BatchWriter::Coded(writer, context) => {
-                if self.is_empty {
-                    context.allowance = Allowance::UNLIMITED;
-                }
-                context.code(writer, Some(Known { doc, name, change })).expect("our own changes are sound");
+            BatchWriter::Coded(coded) => {
+                coded.begin(Next::Change);
+                coded.allowance += coded.predictor.code(&mut coded.writer, doc, name, change);
             }
         }
         self.is_empty = false;
@@ -89,8 +118,8 @@ impl ChangeEncoder {
     pub fn len(&self) -> usize {
         match &self.form {
             _ if self.is_empty => 0,
-            BatchWriter::Plain(out) => out.len(),
-            BatchWriter::Coded(writer, _) => writer.size_bytes(),
+            BatchWriter::Plain(out, _) => out.len(),
+            BatchWriter::Coded(coded) => coded.writer.size_bytes(),
         }
     }
 
@@ -106,33 +135,72 @@ impl ChangeEncoder {
         }
         self.unpacked_bytes = 0;
         let (form, mut bytes) = match &mut self.form {
-            BatchWriter::Plain(out) => (PLAIN, std::mem::replace(out, Vec::with_capacity(out.len().min(8192)))),
-            BatchWriter::Coded(writer, context) => {
-                context.code(writer, None).expect("an end is always sound");
-                let mut bytes = std::mem::take(writer).finish();
-                let shortest = (u64::MAX - context.allowance.0).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
-                bytes.resize(bytes.len().max(shortest as usize), 0);
-                (CODED, bytes)
-            }
+            BatchWriter::Plain(out, _) => (PLAIN, std::mem::replace(out, Vec::with_capacity(out.len().min(8192)))),
+            BatchWriter::Coded(coded) => (CODED, coded.finish()),
         };
         if !std::mem::replace(&mut self.has_begun, true) {
             bytes.insert(0, form);
         }
         bytes
     }
+}
 
-    /// The document's number before this mention.
+/// Sharing the work with other links. Only those with [`Coding::Entropy`] can.
+impl ChangeEncoder {
+    /// Whether another encoder is in step with it.
+    pub fn is_shared(&self) -> bool {
+        self.coded().is_some_and(|coded| coded.predictor.is_shared())
+    }
+
+    /// Whether the two would predict the next change alike.
+    pub fn is_in_step_with(&self, other: &ChangeEncoder) -> bool {
+        self.coded().zip(other.coded()).is_some_and(|(ours, theirs)| ours.predictor.is_in_step_with(&theirs.predictor))
+    }
+
+    /// Whether a restart costs few bytes: it has learnt little yet, or has had the use of that for so many `changes`.
+    pub fn may_restart(&self, changes: u64) -> bool {
+        self.coded().is_some_and(|coded| coded.changes < changes / 10 || coded.changes - coded.restarted_at >= changes)
+    }
+
+    /// Brings them into step. Each forgets the names, words and habits that it has learnt.
+    pub fn restart_together(encoders: Vec<&mut ChangeEncoder>) {
+        let predictor = Predictor::for_sharing();
+        for coded in encoders.into_iter().map(ChangeEncoder::coded_mut) {
+            (coded.predictor, coded.restarted_at, coded.owes_restart) = (predictor.clone(), coded.changes, true);
+        }
+    }
+
+    /// For encoders that are in step. Each must then be given all the predictions, in order, before any other change.
+    pub fn predict_together<'a>(
+        mut encoders: Vec<&mut ChangeEncoder>,
+        changes: impl Iterator<Item = (DocId, &'a str, &'a Change)>,
+    ) -> Predictions {
+        assert!(encoders.windows(2).all(|pair| pair[0].is_in_step_with(pair[1])), "their readers expect the same");
+        // All let go of it first, so that it is copied only if some other encoder stays behind.
+        let mut predictor = Predictor::default();
+        encoders.iter_mut().for_each(|it| predictor = std::mem::take(&mut it.coded_mut().predictor));
+        let predictions = predictor.predict(changes);
+        encoders.into_iter().for_each(|it| it.coded_mut().predictor = predictor.clone());
+        predictions
+    }
+
+    /// Adds a change that has been predicted for it. The decoder drops one that `is_echo`.
     #[inline]
-    fn mention(&mut self, DocId(doc): DocId) -> u32 {
-        if doc as usize >= self.numbers.len() {
-            self.numbers.resize(doc as usize + 1, 0);
-        }
-        let number = self.numbers[doc as usize];
-        if number == 0 {
-            self.mentioned += 1;
-            self.numbers[doc as usize] = self.mentioned;
-        }
-        number
+    pub fn push_predicted(&mut self, prediction: Prediction, is_echo: bool) {
+        let coded = self.coded_mut();
+        coded.begin(if is_echo { Next::Echo } else { Next::Change });
+        coded.allowance += prediction.write(&mut coded.writer);
+        self.is_empty = false;
+        self.unpacked_bytes += prediction.unpacked_bytes();
+    }
+
+    fn coded(&self) -> Option<&CodedWriter> {
+        if let BatchWriter::Coded(coded) = &self.form { Some(coded) } else { None }
+    }
+
+    fn coded_mut(&mut self) -> &mut CodedWriter {
+        let BatchWriter::Coded(coded) = &mut self.form else { panic!("a plain link predicts nothing") };
+        coded
     }
 }
 
@@ -144,7 +212,7 @@ pub struct ChangeDecoder {
     has_begun: bool,
     has_failed: bool,
     /// Only if the link is coded.
-    context: Option<Box<CodingContext>>,
+    context: Option<Box<(Sequence, CodingContext)>>,
     docs: Vec<DocId>,
 }
 
@@ -195,15 +263,27 @@ impl ChangeDecoder {
         }
         // Both forms take the very same changes, so that whatever came by one link can go on by any other.
         let mut left = self.limit;
-        if let Some(context) = &mut self.context {
+        if let Some((sequence, context)) = self.context.as_deref_mut() {
             context.allowance = Allowance(left.0.min(ALLOWANCE + EXPANSION * bytes.len() as u64));
             let mut reader = Reader::new(bytes);
-            while let Some(coded) = context.code(&mut reader, None)? {
-                left.spend((self.weigh)(&coded.change), 1)?;
-                self.docs.extend(coded.name.map(|name| doc_of(&name)));
-                out.push((self.docs[coded.doc as usize - 1], coded.change));
+            loop {
+                match (sequence.last, sequence.code(&mut reader, Next::End)) {
+                    (_, Next::End) => return Ok(()),
+                    (last, Next::Restart) => {
+                        require(last != Next::Restart)?;
+                        context.restart();
+                        self.docs.clear();
+                    }
+                    (_, next) => {
+                        let coded = context.code(&mut reader, None)?;
+                        left.spend((self.weigh)(&coded.change), 1)?;
+                        self.docs.extend(coded.name.map(|name| doc_of(&name)));
+                        if next == Next::Change {
+                            out.push((self.docs[coded.doc as usize - 1], coded.change));
+                        }
+                    }
+                }
             }
-            return Ok(());
         }
         while !bytes.is_empty() {
             let mut number = take_number(&mut bytes)? as usize;

@@ -9,6 +9,7 @@ mod bytes;
 mod coded;
 mod journal;
 mod packing;
+mod predictor;
 mod ranges;
 mod record;
 mod version;
@@ -19,6 +20,7 @@ mod tests;
 pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
 pub use journal::{JournalReader, JournalWriter};
 pub use packing::{pack, unpack};
+pub use predictor::{Prediction, Predictions};
 pub use record::{EncodedChange, read_change, write_change};
 pub use version::{VersionDecoder, VersionEncoder, decode_version, encode_version};
 

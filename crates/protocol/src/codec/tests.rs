@@ -124,6 +124,43 @@ fn assert_sound(change: &Change) {
 }
 
 #[test]
+fn links_that_share_predictions_each_carry_just_their_own_changes() {
+    let (mut authors, mut shared) = (Authors::new(9, 20), 0);
+    let mut encoders = vec![ChangeEncoder::new(Entropy); 4];
+    let mut ends = vec![(ChangeDecoder::new(u64::MAX), Vec::new(), Vec::new()); 4];
+    for _ in 0..1500 {
+        let changes = Vec::from_iter((0..authors.rng.random_range(1..6)).map(|_| authors.change()));
+        let names = Vec::from_iter(changes.iter().map(|(doc, _)| format!("é{}", doc.0)));
+        let named = || changes.iter().zip(&names).map(|((doc, change), name)| (*doc, name.as_str(), change));
+        let rng = &mut authors.rng;
+        if rng.random_bool(0.05) {
+            ChangeEncoder::restart_together(encoders.iter_mut().filter(|_| rng.random_bool(0.8)).collect());
+        }
+        let first = &encoders[rng.random_range(0..4)];
+        let in_step = Vec::from_iter(encoders.iter().map(|it| it.is_in_step_with(first) && rng.random_bool(0.98)));
+        let group = encoders.iter_mut().zip(&in_step).filter_map(|(encoder, is_in)| is_in.then_some(encoder));
+        let predictions = ChangeEncoder::predict_together(group.collect(), named());
+        for ((encoder, (decoder, sent, read)), is_in_step) in encoders.iter_mut().zip(&mut ends).zip(in_step) {
+            for ((doc, name, change), prediction) in named().zip(predictions.iter()) {
+                let is_due = rng.random_bool(0.8);
+                sent.extend(is_due.then(|| (doc, change.clone())));
+                if is_in_step {
+                    encoder.push_predicted(prediction, !is_due);
+                    shared += 1;
+                } else if is_due {
+                    encoder.push(doc, name, change);
+                }
+                if rng.random_bool(0.2) {
+                    decoder.decode(&encoder.finish(), doc_of, read).unwrap();
+                    assert_eq!(std::mem::take(read), std::mem::take(sent));
+                }
+            }
+        }
+    }
+    assert!(shared > 4000, "{shared}");
+}
+
+#[test]
 fn records_are_read_and_skimmed_in_sequence() {
     let mut authors = Authors::new(1, 5);
     let changes: Vec<Change> = (0..20_000).map(|_| authors.change().1).collect();

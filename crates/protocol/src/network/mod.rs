@@ -603,3 +603,8 @@ pub(crate) fn count_signatures(network: &mut Network, measure: fn(&[u8]) -> usiz
 pub fn is_side_link(network: &Network, link: LinkId) -> bool {
     network.neighbours.links.get(link).is_some_and(|link| link.side.is_some())
 }
+
+/// Whether either end's site is metered.
+pub fn is_metered_link(network: &Network, link: LinkId) -> bool {
+    network.neighbours.links.get(link).is_some_and(|link| link.session.is_metered())
+}

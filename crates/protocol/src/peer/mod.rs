@@ -218,9 +218,7 @@ impl Peer {
         let events = self.env.effects.take_events();
         events.iter().for_each(|event| self.replica.seals.note(&self.replica.documents, self.env.now, event));
         let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
-        for link in self.links.iter_mut() {
-            events.iter().for_each(|event| link.pass_on(event, &mut cx));
-        }
+        self.links.pass_on(&events, &mut cx);
         self.env.effects.reuse(events);
     }
 

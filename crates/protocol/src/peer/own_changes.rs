@@ -61,7 +61,7 @@ impl OwnChanges {
             && let Some((_, event)) = self.waiting.pop_front()
         {
             let mut cx = LinkContext::new(replica.access(env), network);
-            links.iter_mut().for_each(|link| link.pass_on(&event, &mut cx));
+            links.pass_on(std::slice::from_ref(&event), &mut cx);
             if self.waiting.is_empty() {
                 self.waiting.shrink_to(USUAL_WAITING);
             }

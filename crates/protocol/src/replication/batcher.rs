@@ -12,11 +12,12 @@ use super::large_change::LargeChange;
 use super::low_priority::{LowPriorityQueue, Place};
 use super::message::{CheckpointRef, CodedCut, Message};
 use super::old_streams::Offers;
+use super::outgoing::Outgoing;
 use super::patience::{Patience, Price, Reader};
 use super::shared::SharedCheckpoints;
 use super::their_parts::TheirParts;
 use crate::change::{Change, DocId};
-use crate::codec::Coding;
+use crate::codec::{ChangeEncoder, Coding, Prediction};
 use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
 use crate::network::{Channel, LinkId, MAX_PACKET_BYTES, Network};
@@ -49,6 +50,9 @@ const LOW_PRIORITY_BYTES_PER_BYTE_SENT: usize = 3;
 const LOW_PRIORITY_CAPACITIES: usize = 10;
 /// A change that is this many times what may gather would hold up the other open documents for seconds.
 const HUGE_CHANGE_CAPACITIES: usize = 4;
+/// A link that shares its coder defers nothing until two fifths of a second have gathered, or so many full batches.
+const IN_STEP_BYTES_PER_KBIT: usize = 50;
+const IN_STEP_BATCHES: usize = 4;
 /// Whatever is short passes a transfer that has longer than this to go.
 const LONG_SECONDS: usize = 5;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
@@ -171,19 +175,19 @@ impl Batcher {
     }
 
     /// Adds it to the live batch. Its document must not be in transit.
-    pub fn push(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
+    pub fn push(&mut self, change: &Outgoing, prediction: Option<Prediction>, cx: &mut LinkContext) {
         if self.is_large(change) {
-            let mut large = self.begin_large(Channel::Live, doc, change.clone(), cx);
+            let mut large = self.begin_large(Channel::Live, change.doc, change.change.clone(), cx);
             while large.unsent_bytes() > 0 {
                 self.live.send(&large.next_piece(self.thresholds.piece_bytes), cx.network);
             }
             return;
         }
-        self.date(Channel::Live, doc, cx);
-        if self.batch_bytes() == 0 {
+        self.date(Channel::Live, change.doc, cx);
+        if self.live.is_empty() {
             self.batch_began = self.low_priority.end();
         }
-        self.live.push(doc, change, cx);
+        self.live.push(change, prediction, cx);
         self.held_until = Time::default();
         if self.is_thin() {
             self.live.cut_at(self.thresholds.piece_bytes);
@@ -191,8 +195,8 @@ impl Batcher {
     }
 
     /// Whether it goes by itself, in pieces.
-    pub fn is_large(&self, change: &Change) -> bool {
-        change.unpacked_bytes() > self.thresholds.limits.small_change_bytes
+    pub fn is_large(&self, change: &Outgoing) -> bool {
+        change.unpacked_bytes > self.thresholds.limits.small_change_bytes
     }
 
     fn begin_large(&mut self, channel: Channel, doc: DocId, change: Change, cx: &mut LinkContext) -> LargeChange {
@@ -241,18 +245,57 @@ impl Batcher {
         if self.is_thin() { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
     }
 
-    /// Adds a change that has just been made, or has just arrived, to the live batch.
-    pub fn push_news(&mut self, doc: DocId, change: &Change, reader: Reader, cx: &mut LinkContext) {
-        let price = match self.medium {
-            _ if cx.network.is_metered_leaf(self.link) => Price::Money,
+    /// What this link's bytes cost.
+    pub fn price(&self, network: &Network) -> Price {
+        match self.medium {
+            _ if network.is_metered_leaf(self.link) => Price::Money,
             Medium::Thin => Price::Room,
             Medium::Local | Medium::Fast => Price::Nothing,
-        };
+        }
+    }
+
+    /// Adds a change that has just been made, or has just arrived, to the live batch.
+    pub fn push_news(
+        &mut self,
+        change: &Outgoing,
+        prediction: Option<Prediction>,
+        (reader, price): (Reader, Price),
+        cx: &mut LinkContext,
+    ) {
         let until = self.patience.until(cx.now, reader, price);
-        let held_until = if self.batch_bytes() == 0 { until } else { self.held_until.min(until) };
-        self.push(doc, change, cx);
+        let held_until = if self.live.is_empty() { until } else { self.held_until.min(until) };
+        self.push(change, prediction, cx);
         self.held_until = held_until;
         self.is_hurried |= reader != Reader::Nobody;
+    }
+
+    /// Adds a change that the neighbour does not need, so as to stay [in step](super::fanout).
+    pub fn push_echo(&mut self, prediction: Prediction, cx: &mut LinkContext) {
+        if self.live.is_empty() {
+            (self.batch_began, self.held_until) = (self.low_priority.end(), Time::default());
+        }
+        self.live.push_echo(prediction, cx);
+    }
+
+    /// The live channel's.
+    pub fn encoder(&self) -> &ChangeEncoder {
+        &self.live.changes
+    }
+
+    pub fn encoder_mut(&mut self) -> &mut ChangeEncoder {
+        &mut self.live.changes
+    }
+
+    /// Whether so much more could go live, and not hold up what follows for long.
+    pub fn keeps_up_with(&self, bytes: usize, network: &Network) -> bool {
+        let in_time = network.share_kbit(self.link) as usize * IN_STEP_BYTES_PER_KBIT;
+        !self.has_any_in_transit() && self.batch_bytes() + bytes < in_time.min(IN_STEP_BATCHES * self.full_batch())
+    }
+
+    pub fn send_if_full(&mut self, now: Time, network: &mut Network) {
+        if self.batch_bytes() >= self.full_batch() && self.has_room(Channel::Live, network) {
+            self.send_batch(now, network);
+        }
     }
 
     pub fn batch_due(&self, now: Time, network: &Network) -> Time {
@@ -385,15 +428,15 @@ impl Batcher {
     }
 
     /// Whether the link is behind, or would be with this change, so that it should let the others pass.
-    pub fn is_deferring(&self, change: &Change) -> bool {
+    pub fn is_deferring(&self, change: &Outgoing) -> bool {
         let most_bytes = self.thresholds.low_priority_bytes * if self.is_thin() { 1 } else { FAST_LINK_BATCHES };
         self.is_large(change) || self.batch_bytes() >= most_bytes || self.has_any_in_transit()
     }
 
     /// Whether it must let others pass even if someone is waiting for it.
-    pub fn is_huge(&self, change: &Change, network: &Network) -> bool {
+    pub fn is_huge(&self, change: &Outgoing, network: &Network) -> bool {
         self.is_large(change)
-            && change.unpacked_bytes() > (HUGE_CHANGE_CAPACITIES * self.capacity(network)) as u64
+            && change.unpacked_bytes > (HUGE_CHANGE_CAPACITIES * self.capacity(network)) as u64
             && self.low_channel() == Channel::Bulk
     }
 
@@ -439,11 +482,12 @@ impl Batcher {
             if self.low_priority.taken() > self.batch_began {
                 self.live.flush(cx.network);
             }
-            if self.is_large(&change) {
+            let outgoing = Outgoing::new(doc, &change);
+            if self.is_large(&outgoing) {
                 self.large = Some(self.begin_large(Channel::Bulk, doc, change, cx));
             } else {
                 self.date(Channel::Bulk, doc, cx);
-                self.writer(Channel::Bulk, cx.network).push(doc, &change, cx);
+                self.writer(Channel::Bulk, cx.network).push(&outgoing, None, cx);
             }
         }
         if let Some(mut large) = self.large.take() {
@@ -510,7 +554,7 @@ impl Batcher {
             while self.batch_bytes() < self.thresholds.piece_bytes
                 && let Some((doc, change)) = self.low_priority.take()
             {
-                self.push(doc, &change, cx);
+                self.push(&Outgoing::new(doc, &change), None, cx);
             }
             self.low_priority.note_live();
             self.send_batch(cx.now, cx.network);

@@ -8,9 +8,10 @@ use super::context::LinkContext;
 use super::dates::{DateReader, DateWriter};
 use super::message::{CHANGES, Message};
 use super::old_streams::Offers;
+use super::outgoing::Outgoing;
 use super::stubs::{StubWriter, StubsAhead};
-use crate::change::{Change, DocId};
-use crate::codec::{ChangeDecoder, ChangeEncoder, Coding, VersionDecoder, VersionEncoder};
+use crate::change::DocId;
+use crate::codec::{ChangeDecoder, ChangeEncoder, Coding, Prediction, VersionDecoder, VersionEncoder};
 use crate::network::{Channel, LinkId, Network};
 use crate::store;
 use crate::time::Time;
@@ -23,7 +24,7 @@ use std::time::Duration;
 pub struct ChannelWriter {
     link: LinkId,
     channel: Channel,
-    changes: ChangeEncoder,
+    pub changes: ChangeEncoder,
     /// The messages that the batch has been cut into so far.
     pieces: Vec<Vec<u8>>,
     stubs: StubWriter,
@@ -74,13 +75,26 @@ impl ChannelWriter {
         self.dates.note(doc, &cx.docs, tolerance);
     }
 
+    /// It codes the change itself, unless that has been predicted for it.
+    pub fn push(&mut self, change: &Outgoing, prediction: Option<Prediction>, cx: &mut LinkContext) {
+        self.make_room(change.unpacked_bytes, cx);
+        self.stubs.push(change.stub(&mut cx.docs));
+        match prediction {
+            Some(prediction) => self.changes.push_predicted(prediction, false),
+            None => self.changes.push(change.doc, cx.docs.identity(change.doc), change.change),
+        }
+    }
+
+    pub fn push_echo(&mut self, prediction: Prediction, cx: &mut LinkContext) {
+        self.make_room(prediction.unpacked_bytes(), cx);
+        self.changes.push_predicted(prediction, true);
+    }
+
     /// If the batch would unpack to more than the neighbour takes, what it has so far leaves first.
-    pub fn push(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
-        if self.changes.unpacked_bytes() + change.unpacked_bytes() > cx.docs.thresholds().limits.unpacked_batch_bytes {
+    fn make_room(&mut self, unpacked_bytes: u64, cx: &mut LinkContext) {
+        if self.changes.unpacked_bytes() + unpacked_bytes > cx.docs.thresholds().limits.unpacked_batch_bytes {
             self.flush(cx.network);
         }
-        self.stubs.push(cx.docs.stub_of(doc, change));
-        self.changes.push(doc, cx.docs.identity(doc), change);
     }
 
     /// A message is read only when all of it has come, so a long batch would wait for its own end at every relay.
@@ -93,6 +107,10 @@ impl ChannelWriter {
 
     fn finish(&mut self) -> Vec<u8> {
         [&[CHANGES][..], &self.changes.finish()].concat()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty() && self.pieces.is_empty()
     }
 
     pub fn batch_bytes(&self) -> usize {

@@ -186,9 +186,9 @@ impl Feed {
     }
 
     /// Whether the neighbour is yet to get this change, of a document that is live.
-    pub fn is_due(&self, doc: DocId, span: Span) -> bool {
+    pub fn lacks(&self, doc: DocId, span: Span) -> bool {
         let ahead = || self.theirs.ahead.get(&doc).is_some_and(|at| at.cut.covers(span));
-        !self.owed.contains_key(&doc) && !self.has(span) && !ahead()
+        !self.has(span) && !ahead()
     }
 
     pub fn has(&self, ids: Span) -> bool {
@@ -198,6 +198,15 @@ impl Feed {
     /// The neighbour has this change, or is about to be sent it.
     pub fn note_change(&mut self, span: Span) {
         self.theirs.have.insert(span);
+    }
+
+    /// The same for the ids of many changes to live documents, if the neighbour has none of them.
+    pub fn note_if_all_new(&mut self, ids: Span) -> bool {
+        let is_all_new = self.theirs.ahead.is_empty() && !self.theirs.have.touches(ids);
+        if is_all_new {
+            self.note_change(ids);
+        }
+        is_all_new
     }
 
     /// The neighbour has this base, or has been sent it.

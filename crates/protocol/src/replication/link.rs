@@ -7,6 +7,7 @@ use super::batcher::{Batcher, Medium};
 use super::channel::ChannelReader;
 use super::context::LinkContext;
 use super::custody::Custody;
+use super::echo_debt::EchoDebt;
 use super::feed::Feed;
 use super::freshness::Freshness;
 use super::held_back::HeldBack;
@@ -25,6 +26,7 @@ use crate::ledger::{Bookmark, TableCoder};
 use crate::network::{Channel, LinkId, Network, is_side_link};
 use crate::time::Time;
 use crate::wait::Cause;
+use driftline_rules::Rule;
 use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -74,6 +76,7 @@ pub struct Link {
     pub(super) has_retracted: bool,
 
     pub(super) batcher: Batcher,
+    pub(super) echo_debt: EchoDebt,
     pub(super) long: LongMessages,
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
@@ -127,6 +130,7 @@ impl Link {
             untold_wishes: BTreeSet::new(),
             has_retracted: false,
             batcher: Batcher::new(cx.now, id, medium, *cx.docs.thresholds()),
+            echo_debt: EchoDebt::default(),
             long: LongMessages::open(id, key, cx),
             feed: None,
             intake: Intake::new(medium == Medium::Local),
@@ -163,6 +167,17 @@ impl Link {
     /// before the roster last changed does not say that it has given up on that.
     pub(super) fn awaits_admission(&self) -> bool {
         self.trust == Trust::Returning && self.feed.as_ref().is_none_or(|feed| feed.read < self.roster_index)
+    }
+
+    /// `ledger-first`: each end has read as far as the other before a change is sent.
+    pub(super) fn may_feed(&self, cx: &LinkContext) -> bool {
+        let read = cx.docs.progress.read();
+        let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
+        (level || !Rule::LedgerFirst.holds()) && self.is_heard(cx.network)
+    }
+
+    pub(super) fn is_heard(&self, network: &Network) -> bool {
+        self.trust.passes_documents() && !self.awaits_admission() && network.is_alive(self.id())
     }
 
     /// Whether both feeds run, and neither has anything to send that it can.

@@ -32,9 +32,9 @@ pub struct StubWriter {
 
 impl StubWriter {
     /// For each change.
-    pub fn push(&mut self, stub: Option<Stub>) {
+    pub fn push(&mut self, stub: Option<RequestHash>) {
         match stub {
-            Some(stub) => self.ahead.0.push_back((std::mem::take(&mut self.skipped), stub.request)),
+            Some(request) => self.ahead.0.push_back((std::mem::take(&mut self.skipped), request)),
             None => self.skipped += 1,
         }
     }

@@ -176,9 +176,10 @@ impl fmt::Display for Tally {
 }
 
 /// Bases get segments at their first marker, after a few, or never. Then they grow into large snapshots instead.
-/// In half the seeds, a few changes make a journal long.
+/// In half the seeds, a few changes make a journal long. In half, any two children that keep up share a coder.
 fn tiny_thresholds(seed: u64) -> Thresholds {
     let segment_markers = [0, 10, u64::MAX][(seed % 3) as usize];
     let long_journal_bytes = [100, Thresholds::TINY.long_journal_bytes][(seed / 3 % 2) as usize];
-    Thresholds { segment_markers, long_journal_bytes, ..Thresholds::TINY }
+    let shared_codings = [1, Thresholds::TINY.shared_codings][(seed / 6 % 2) as usize];
+    Thresholds { segment_markers, long_journal_bytes, shared_codings, ..Thresholds::TINY }
 }

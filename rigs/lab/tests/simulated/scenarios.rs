@@ -47,6 +47,24 @@ fn a_sound_link_with_brief_contacts_is_not_dropped_as_garbage() {
 }
 
 #[test]
+fn a_relay_codes_most_changes_once_and_a_child_that_drops_out_catches_up() {
+    let scenario = r#"
+        duration = "20s"
+        events = [{ at = "12s", do = "outage", who = ["town.3"], for = "5s" }]
+        sites = [
+            { name = "hub", peers = 1, up_kbit = 400000, down_kbit = 400000, rtt = "40ms" },
+            { name = "town", count = 10, peers = 1, up_kbit = 20000, down_kbit = 20000, rtt = "40ms" },
+        ]
+        documents = { count = 60, median = 1000 }
+        load = { rate = 400 }
+    "#;
+    let report = run(scenario, 1);
+    assert!(report.passed, "{report}");
+    // Of some 8,000 changes, which ten children would each have had coded for them.
+    assert!(report.notes["counts"]["coding shared"].as_u64() > Some(40_000), "{}", report.notes["counts"]);
+}
+
+#[test]
 fn a_busy_vessel_returns_with_few_claims() {
     let report = run(include_str!("../../../../scenarios/vessel-returns.toml"), 1);
     assert!(report.passed, "{report}");

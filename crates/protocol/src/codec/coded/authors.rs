@@ -45,7 +45,7 @@ pub struct Authors {
     order: Vec<u16>,
     depth: usize,
     last_how: usize,
-    how: [Table<4>; 5],
+    how: [Table<3>; 4],
     elsewhere: [Offsets; 2],
 }
 
@@ -53,21 +53,18 @@ const IN_TURN: usize = 0;
 const AGAIN: usize = 1;
 const ELSEWHERE: usize = 2;
 const NEWCOMER: usize = 3;
-const END: usize = 4;
 
 pub enum NextAuthor {
     Known { depth: usize, author: Author },
     Newcomer,
-    EndOfBatch,
 }
 
 impl Authors {
-    /// `known` is a stream and a document, or else the end of the batch.
+    /// `known` is a stream and a document.
     #[inline]
     pub fn next(&mut self, coder: &mut impl Coder, known: Option<(StreamId, u32)>) -> Result<NextAuthor, Malformed> {
         let depth = known.and_then(|key| self.depth_of(key));
         let how = match depth {
-            None if known.is_none() => END,
             None => NEWCOMER,
             Some(0) => AGAIN,
             Some(depth) if depth == self.depth => IN_TURN,
@@ -79,8 +76,7 @@ impl Authors {
             IN_TURN => self.depth,
             AGAIN => 0,
             ELSEWHERE => odds.offset(coder, self.depth as u64, depth.unwrap_or(0) as u64) as usize,
-            NEWCOMER => return Ok(NextAuthor::Newcomer),
-            _ => return Ok(NextAuthor::EndOfBatch),
+            _ => return Ok(NextAuthor::Newcomer),
         };
         Ok(NextAuthor::Known { depth, author: *self.at(depth).ok_or(Malformed)? })
     }

@@ -27,6 +27,13 @@ pub struct CodingContext {
     pub(super) scratch: Vec<u8>,
 }
 
+impl CodingContext {
+    /// Forgets everything but its allowance.
+    pub fn restart(&mut self) {
+        *self = CodingContext { allowance: self.allowance, ..CodingContext::default() };
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Doc {
     /// The clock after its latest insert.

@@ -3,8 +3,9 @@
 //! A table remembers which byte last followed each run of five, and of three. Only when both guesses are wrong is the
 //! byte spelt out. Nothing is built in, so any language or script is learnt alike.
 
-use super::odds::{Odds, symbol};
+use super::odds::{Odds, Table};
 use super::sparse::Sparse;
+use super::streams::push_sparingly;
 use crate::codec::{Malformed, require};
 use driftline_text::coding::Coder;
 
@@ -12,6 +13,7 @@ use driftline_text::coding::Coder;
 pub const LONG_TEXT_BYTES: usize = 32 << 10;
 
 const GUESS_BITS: u32 = 15;
+const CLASSES: usize = 32;
 const DEEPEST: usize = 5;
 const SURE: u16 = 3;
 
@@ -35,7 +37,28 @@ pub struct Letters {
     /// By how sure each guess is, whether the two agree, and how far into a word it is.
     long_is_right: [[[[Odds; DEEPEST + 1]; 2]; 5]; 5],
     short_is_right: [[[Odds; DEEPEST + 1]; 2]; 5],
-    spelt: Sparse<Odds, { 32 << u8::BITS }>,
+    spelling: Spelling,
+}
+
+/// The odds for spelling a byte out, by its [`class`]. Each half of the byte takes one line of the cache.
+#[derive(Clone, Default)]
+struct Spelling {
+    high: [Table<16>; CLASSES],
+    /// By the high half: a place in `low`, from 1. A script uses few of them, and the others are 0.
+    places: [[u16; 16]; CLASSES],
+    low: Vec<Table<16>>,
+}
+
+impl Spelling {
+    fn byte(&mut self, coder: &mut impl Coder, class: usize, known: u8) -> u8 {
+        let high = self.high[class].symbol(coder, usize::from(known >> 4));
+        let place = &mut self.places[class][high];
+        if *place == 0 {
+            push_sparingly(&mut self.low, Table::default());
+            *place = self.low.len() as u16;
+        }
+        (high << 4 | self.low[usize::from(*place) - 1].symbol(coder, usize::from(known & 15))) as u8
+    }
 }
 
 /// One context's entry in the table.
@@ -71,8 +94,7 @@ impl Letters {
         } else if short.trust > 0 && !agree && coder.flag(short_odds, known == short.byte) {
             short.byte
         } else {
-            let first = class(typed.0) << u8::BITS;
-            symbol(u8::BITS, known.into(), |node, bit| coder.flag(self.spelt.get_mut(first + node), bit)) as u8
+            self.spelling.byte(coder, class(typed.0), known)
         };
         self.learn(long, byte);
         self.learn(short, byte);

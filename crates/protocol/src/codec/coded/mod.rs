@@ -13,11 +13,15 @@ mod odds;
 mod places;
 mod seal_lines;
 mod seals;
+mod sequence;
 mod sparse;
 mod streams;
+mod tape;
 
 pub use context::CodingContext;
 pub use driftline_text::coding::{Coder, Reader, Writer};
+pub use sequence::{Next, Sequence};
+pub use tape::Tape;
 
 use super::{Malformed, require};
 use crate::change::{Change, EDIT_BYTES, Index};
@@ -49,14 +53,13 @@ pub struct Coded {
 }
 
 impl CodingContext {
-    /// One change, or `None` for the end of the batch.
-    pub fn code(&mut self, coder: &mut impl Coder, known: Option<Known>) -> Result<Option<Coded>, Malformed> {
+    /// One change.
+    pub fn code(&mut self, coder: &mut impl Coder, known: Option<Known>) -> Result<Coded, Malformed> {
         let (first, change) = (known.map(|known| known.change.edits[0].id()), known.map(|known| known.change));
         let (depth, (mut author, name)) =
             match self.authors.next(coder, first.zip(known).map(|(id, known)| (id.stream, known.doc)))? {
                 NextAuthor::Known { depth, author } => (Some(depth), (author, None)),
                 NextAuthor::Newcomer => (None, self.newcomer(coder, known)?),
-                NextAuthor::EndOfBatch => return Ok(None),
             };
         let count = self.heading(coder, &mut author, change);
         self.allowance.spend(count, EDIT_BYTES)?;
@@ -75,7 +78,7 @@ impl CodingContext {
             None if known.is_some() => self.authors.add_and_index(author),
             None => self.authors.add(author),
         }
-        Ok(Some(Coded { doc: author.doc, name, change: Change { basis: Index(author.basis), edits } }))
+        Ok(Coded { doc: author.doc, name, change: Change { basis: Index(author.basis), edits } })
     }
 
     /// An author who is new in this document, and its document's name if that is new too.

@@ -41,12 +41,6 @@ impl FlagModel for Odds {
     }
 }
 
-/// A value of so many `bits`, the highest first. `flag` codes each, and is told which node of a binary tree it is at.
-#[inline(always)]
-pub fn symbol(bits: u32, known: usize, mut flag: impl FnMut(usize, bool) -> bool) -> usize {
-    (0..bits).rev().fold(1, |node, at| node * 2 + usize::from(flag(node, known >> at & 1 == 1))) - (1 << bits)
-}
-
 #[derive(Clone, Copy)]
 pub struct Table<const N: usize>([Odds; N]);
 
@@ -60,7 +54,9 @@ impl<const N: usize> Table<N> {
     /// A value below `N`, a power of two, with odds learnt for each.
     #[inline]
     pub fn symbol(&mut self, coder: &mut impl Coder, known: usize) -> usize {
-        symbol(N.ilog2(), known, |node, bit| coder.flag(&mut self.0[node % N], bit))
+        let descend =
+            |node: usize, at: u32| node * 2 + usize::from(coder.flag(&mut self.0[node % N], known >> at & 1 == 1));
+        (0..N.ilog2()).rev().fold(1, descend) - N
     }
 
     /// A value up to `N`, in one decision for each smaller one: put the commonest first.

@@ -1,0 +1,121 @@
+//! What a link does with a new change: it goes live, or is deferred. One that the link has no room for is not queued. Its
+//! document becomes owed instead.
+
+use super::context::LinkContext;
+use super::feed::Feed;
+use super::link::Link;
+use super::outgoing::Outgoing;
+use super::patience::{Price, Reader};
+use crate::codec::Predictions;
+use crate::network::{Channel, Network, is_metered_link};
+use driftline_text::Span;
+
+/// Unpacked, with room for a few sentences. Towards the root, nobody says what is open, and such a change is taken to be
+/// typing that someone is waiting for.
+const TYPED_BYTES: u64 = 1024;
+
+/// The link codes these by itself.
+pub fn offer_all(link: &mut Link, changes: &[Outgoing], cx: &mut LinkContext) {
+    let mut terms = None;
+    for change in changes {
+        let Some(feed) = &mut link.feed else { return };
+        if !feed.overlap.serves(change.doc, &cx.docs) || feed.owed.contains_key(&change.doc) {
+            continue;
+        }
+        let (is_due, is_announced) = (feed.lacks(change.doc, change.span), feed.announced);
+        link.echo_debt.note(change, !is_due, &link.batcher);
+        if is_due {
+            let terms =
+                *terms.get_or_insert_with(|| (is_announced && link.may_feed(cx), link.batcher.price(cx.network)));
+            offer(link, change, terms, cx);
+        }
+    }
+}
+
+fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), cx: &mut LinkContext) {
+    let (doc, is_wanted) = (change.doc, link.wanted.contains(&change.wanted_as(&cx.docs)));
+    let is_in_transit = link.batcher.low_priority.is_in_transit(doc);
+    let defers = link.batcher.is_huge(change, cx.network)
+        || (!is_wanted && (is_in_transit || may_defer(link, change, cx.network)));
+    let has_room = if defers {
+        link.batcher.has_room_in_low_priority(cx.network)
+    } else if is_in_transit {
+        // Were it to follow its document's bulk, so would the next, for as long as anyone types.
+        false
+    } else if link.batcher.is_large(change) {
+        !cx.network.is_congested(link.id())
+    } else {
+        let (batched, full) = (link.batcher.batch_bytes(), link.batcher.full_batch());
+        batched < full || batched < link.batcher.live_capacity(cx.network) + if is_wanted { full } else { 0 }
+    };
+    let Some(feed) = &mut link.feed else { return };
+    if !has_room || !may_feed {
+        return feed.owe(doc, cx.docs.shown(doc), &link.wanted);
+    }
+    feed.note_change(change.span);
+    if defers {
+        cx.docs.counts().bump("change deferred");
+        return link.batcher.low_priority.push(doc, change.change);
+    }
+    link.batcher.push_news(change, None, (reader(link.upward, is_wanted), price), cx);
+    link.batcher.send_if_full(cx.now, cx.network);
+}
+
+/// Whether a change that is not wanted should let others pass.
+fn may_defer(link: &Link, change: &Outgoing, network: &Network) -> bool {
+    let may_wait = !link.local && (!link.upward || change.unpacked_bytes > TYPED_BYTES);
+    // All that follows a deferred paste is deferred too, which would take every link out of step at once.
+    let keeps_step = || {
+        link.batcher.is_large(change)
+            && link.batcher.encoder().is_shared()
+            && link.batcher.keeps_up_with(change.coded_bytes(), network)
+            && link.batcher.has_room(Channel::Live, network)
+    };
+    may_wait
+        && (link.batcher.is_deferring(change) && !keeps_step() || link.feed.as_ref().is_some_and(Feed::has_backlog))
+}
+
+/// Whether the link could take so many `bytes` of changes [in step](super::fanout) with other links, whatever they are.
+pub fn can_keep_step(link: &Link, bytes: usize, cx: &LinkContext) -> bool {
+    let is_all_live =
+        |feed: &Feed| feed.announced && feed.overlap.served.is_all() && feed.owed.is_empty() && !feed.has_backlog();
+    !link.local
+        && !link.upward
+        && link.feed.as_ref().is_some_and(is_all_live)
+        && link.echo_debt.is_under(cx.docs.thresholds().batch_bytes, &link.batcher)
+        && link.may_feed(cx)
+        && link.batcher.keeps_up_with(bytes, cx.network)
+        && !is_metered_link(cx.network, link.id())
+}
+
+/// Sends changes that have been predicted for this link.
+pub fn keep_step(link: &mut Link, changes: &[Outgoing], predictions: &Predictions, cx: &mut LinkContext) {
+    let (feed, price) = (link.feed.as_mut().expect("it can keep step"), link.batcher.price(cx.network));
+    let mut predictions = predictions.iter();
+    for stretch in changes.chunk_by(|one, next| one.span.end() == next.span.start) {
+        let len = stretch.iter().map(|change| change.span.len).sum();
+        let is_all_new = feed.note_if_all_new(Span { len, ..stretch[0].span });
+        for (change, prediction) in stretch.iter().zip(&mut predictions) {
+            let is_due = is_all_new || feed.lacks(change.doc, change.span);
+            link.echo_debt.note(change, !is_due, &link.batcher);
+            if !is_due {
+                link.batcher.push_echo(prediction, cx);
+                continue;
+            }
+            if !is_all_new {
+                feed.note_change(change.span);
+            }
+            let reader = reader(link.upward, link.wanted.contains(&change.wanted_as(&cx.docs)));
+            link.batcher.push_news(change, Some(prediction), (reader, price), cx);
+        }
+    }
+    link.batcher.send_if_full(cx.now, cx.network);
+}
+
+fn reader(upward: bool, is_wanted: bool) -> Reader {
+    match (upward, is_wanted) {
+        (true, _) => Reader::Above,
+        (false, true) => Reader::Below,
+        (false, false) => Reader::Nobody,
+    }
+}

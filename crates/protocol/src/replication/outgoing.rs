@@ -1,0 +1,40 @@
+//! A change on its way to the neighbours, with what every link asks about it. A hub works that out once for all of them.
+
+use super::access::DocAccess;
+use crate::change::{Change, DocId, EDIT_BYTES, MAX_NAME_BYTES};
+use crate::naming::sealed_by;
+use crate::stub::RequestHash;
+use driftline_text::Span;
+use std::cell::OnceCell;
+
+pub struct Outgoing<'a> {
+    pub doc: DocId,
+    pub change: &'a Change,
+    pub span: Span,
+    pub unpacked_bytes: u64,
+    stub: OnceCell<Option<RequestHash>>,
+    wanted_as: OnceCell<DocId>,
+}
+
+impl<'a> Outgoing<'a> {
+    pub fn new(doc: DocId, change: &'a Change) -> Outgoing<'a> {
+        let (span, unpacked_bytes) = (change.span(), change.unpacked_bytes());
+        Outgoing { doc, change, span, unpacked_bytes, stub: OnceCell::new(), wanted_as: OnceCell::new() }
+    }
+
+    /// The hash for its stub, if it has one.
+    pub fn stub(&self, docs: &mut DocAccess) -> Option<RequestHash> {
+        *self.stub.get_or_init(|| docs.stub_of(self.doc, self.change).map(|stub| stub.request))
+    }
+
+    /// Whoever wants this document wants the change. Seals count as the document that they seal.
+    pub fn wanted_as(&self, docs: &DocAccess) -> DocId {
+        let sealed = || sealed_by(docs.identity(self.doc)).and_then(|identity| docs.catalog.find(identity));
+        *self.wanted_as.get_or_init(|| sealed().unwrap_or(self.doc))
+    }
+
+    /// Roughly what it takes between sites.
+    pub fn coded_bytes(&self) -> usize {
+        2 + (self.unpacked_bytes - MAX_NAME_BYTES as u64 - EDIT_BYTES) as usize / 3
+    }
+}

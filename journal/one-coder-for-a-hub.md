@@ -1,8 +1,6 @@
 # One coder for a hub's children
 
-**This was [taken out again](what-was-taken-out.md).**
-
-The [second design](#the-second-design) is in the product. The first was built, and showed no gain on real peers.
+The [second design](#the-second-design) is in the product. It was [taken out](what-was-taken-out.md) for a while, and [brought back](#brought-back). The first was built, and showed no gain on real peers.
 
 ## The problem
 
@@ -103,8 +101,33 @@ Simulated `peak-short` with one peer a site, one run each, when links shared fro
 So sharing cost 1.7% of the bytes, where a hub needs only a sixteenth of a core. Thin links now share from 40,000, which that scenario reaches only in its surge. That was not run again.
 The last column was not kept: it saved 6% of the packets, but its changes took 2% more.
 
+## Brought back
+
+[At the peak](the-peak-and-the-disk.md), the hubs were the only peers over 100 MiB, and half of their time went on coding. We took the second design from cfa235d0, without that commit's remembered carets, pasted runs and tips.
+
+`one-hub.toml` on **real** peers for 30 s, one run each, with three times as many runnable threads as cores. Neither was given time to settle.
+
+| | A coder each | Shared |
+|---|--:|--:|
+| `delay_p99` | 3.5 s | 1.7 s |
+| The busiest peer's processor | 0.18 cores | 0.13 |
+| Largest peer | 67 MiB | 51 MiB |
+| Bytes an edit | 3.61 | 3.67 |
+
+**In real `peak-short` it then did next to nothing**: 177,000 codings were shared, where each hub deferred 3 million changes. When the surge comes, a link has carried 150,000 changes. That was too many to count as new, and too few for another restart. The short forms all surge in their first seconds.
+
+So we simulated the first 185 s of `peak-short`, with one peer a site and smaller documents. One run each:
+
+| Links share from, codings a second | And restart after, changes | Codings shared | Largest heap, MiB | Bytes an edit | `delay_p99`, s |
+|--:|--:|--:|--:|--:|--:|
+| 40,000 | 400,000 | 4.6 million | 47.9 | 4.82 | 2.00 |
+| 20,000 | 400,000 | 24.0 million | 31.2 | 4.90 | 2.04 |
+| **40,000** | **100,000** | 14.8 million | 31.3 | 4.97 | 1.95 |
+
+The last costs 1.4% more bytes than the second. We chose it because real links fall out of step more often than simulated ones, and under the second, one that had done so before the surge would stay out. It has not been run on 600 real peers.
+
 ## What is left
 
-- A deferred change is still encoded into each link's queue, decoded, and coded by that link's own picture. One paste that takes over 0.4 s takes every thin link out of step, for up to 400,000 changes.
+- A deferred change is still encoded into each link's queue, decoded, and coded by that link's own picture. One paste that takes over 0.4 s takes every thin link out of step, for up to 100,000 changes.
 - Children with chosen folders, as in `target`, share nothing. Nor do metered ones.
 - Each link still keeps its own set of the ids that its neighbour has.

@@ -11,7 +11,7 @@ Those add about 100 s of processor and a few MiB. Each run had another host, so 
 
 Small fleets had shown nothing, so we instrumented the large one. Each peer logged its heap, markers, checkpoints and lag every five seconds, dumped a sampled heap profile at each new peak, and in the last run logged a backtrace for each disk call that took over 300 ms.
 
-- **The processors were not the limit.** In the surge 5 to 9 cores were idle, and during most of the cleanup 10 to 24.
+- **The processors together were not the limit.** In the surge 5 to 9 cores were idle, and during most of the cleanup 10 to 24. A hub's one thread may be: half of its time went on coding for its children.
 - **The disk was full all along**: 25,000 writes a second before the surge, and 340 MB/s in it.
 - **Cleanup wrote 95 MB on each peer**, for 40 MB of documents, and needed 110 s. It had 85. History writes a document's whole text with its first chapter, which cfa235d0 did not.
 - **Every base was then read again in vain**, 1,627 on each peer. A compaction dated the base by the newest checkpoint, which in a quiet fleet never becomes stable, so it never counted as clean. A later stable checkpoint had it written twice.
@@ -33,9 +33,12 @@ Small fleets had shown nothing, so we instrumented the large one. Each peer logg
 | Processor, with the lab's, s | 5,530 | 5,680 | 6,200 |
 | Waited for the host, s | 48 | 181 | 58 |
 
+A fourth run had the seals' later work, and [a shared coder that hardly came into use](one-coder-for-a-hub.md#brought-back). It passed with 3.5 s, 115 MiB, 19 rejected and 5,820 s of processor, and waited 26 s for the host. Its cleanup took 50 s.
+We cannot say how much of that gain is the host's.
+
 ## The changes
 
-Three runs cannot time ten changes apart. Where a figure is one change's own, it is a count or a share of the profile.
+So few runs cannot time ten changes apart. Where a figure is one change's own, it is a count or a share of the profile.
 
 | Change | By itself |
 |---|---|

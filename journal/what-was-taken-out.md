@@ -9,6 +9,8 @@ We now only mend bugs, and each mechanism that stays is one more to audit.
 | Keep it all | Keeps a way to lose 15 commits unreported, and about 1,500 lines that nobody independent has tried. |
 | **Commit it whole, and then take the rest out** | Chosen. cfa235d0 has the code of all that is listed here, for when speed is our aim again. |
 
+Packets that pass a typist's sync, usage written in place and the hub's coder have since [come back](the-peak-and-the-disk.md).
+
 ## Taken out
 
 | What | What it had gained |

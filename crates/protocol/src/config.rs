@@ -166,7 +166,7 @@ impl Thresholds {
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
         shared_codings: 40_000,
-        restart_changes: 400_000,
+        restart_changes: 100_000,
         subscription_holes: 500,
         claim_spans: 200,
         group_streams: 256,

@@ -30,3 +30,5 @@ The newer build had the seals of 82022313, and so not the last two cuts of their
 | One wait for a save, `run` and seals | 4.4, 5.0, 4.7 | 501, 476, 567 | 4.57, 4.63, 4.68 | 106, 110, 112 | 5.5, 5.4, 5.3 | 4,887, 4,958, 4,980 | **0 of 3** |
 
 **One cause since cfa235d0.** [History shelved every document's text during the cleanup](../history-during-cleanup.md), on the same disk. It now waits. The small form never ended with markers, so it cannot show that this is enough.
+
+**It was not enough.** [Cleanup wrote 95 MB on each peer](../the-peak-and-the-disk.md), and read every base again. With both mended, three real runs of three passed, each of another build. A slower disk would still miss the bound.

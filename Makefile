@@ -179,6 +179,7 @@ kept-folders: programs chromium
 	@rigs/install-if-missing strace strace -V
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep.py $$(git rev-parse --short=8 HEAD)
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_conflicts.py $$(git rev-parse --short=8 HEAD)
+	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_stolen.py $$(git rev-parse --short=8 HEAD)
 
 # One harm at a time to a ship with 5,000 unsent keystrokes: see docs/promises.md.
 damage: toolchain

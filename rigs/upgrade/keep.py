@@ -266,7 +266,12 @@ def meet(laptops: list[Laptop]) -> dict[str, str]:
     return texts(laptops[0])
 
 
-def keep(story: Callable[[Fleet], None], commit: str, look: Callable[[Laptop], Any] = look_alone) -> None:
+def keep(
+    story: Callable[[Fleet], None],
+    commit: str,
+    look: Callable[[Laptop], Any] = look_alone,
+    meet: Callable[[list[Laptop]], dict[str, str]] = meet,
+) -> None:
     with tempfile.TemporaryDirectory() as root:
         it = Fleet(Path(root))
         try:

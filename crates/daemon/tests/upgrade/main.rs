@@ -11,4 +11,5 @@ mod retries;
 #[allow(dead_code, reason = "the other process tests use the rest")]
 #[path = "../processes/station.rs"]
 mod station;
+mod stolen;
 mod versions;

@@ -11,3 +11,6 @@
 **Cause.** By reading, a change waited only for the ids that it named, so one laptop's later delete could overtake another's insert beside it. And an insert between two of the thief's characters had no neighbour here.
 
 **Fix.** A change waits for all that its author had seen of the document, and an insert is recorded with sixteen runs on each side. [The design.](../replaying-saved-changes.md)
+
+**Later.** In seed 55310131 of `each_word_comes_home_once_though_the_crew_was_often_apart`, "w6" and "w10" came home as "w w106". An insert that the thief had deleted went after what preceded its left neighbour aboard,
+and not after that neighbour. That showed only where two inserts that were typed apart had changed sides.

@@ -302,12 +302,15 @@ impl<'a, 'b> Replay<'a, 'b> {
         // What stands between was typed meanwhile, or deleted before. The last text aboard says which of it comes first.
         let rest = Span::new(first.stream, first.counter..insert.span().end().counter);
         let shown = |ids: Span| self.shown_there.intersection(&Version::from_iter([ids]));
-        let pivot = shown(rest).spans().next().map(|it| it.start);
-        let pivot = pivot.or_else(|| left.iter().find_map(|&ids| shown(ids).spans().last().map(last_of)));
-        let Some(pivot) = pivot else { return Ok((start.unwrap_or(end), is_moved)) };
+        // A character that is shown there, and the counter at which the text before the insert ends in its run.
+        let pivot = shown(rest).spans().next().map(|it| (it.start, it.start.counter));
+        let neighbour = || left.iter().find_map(|&ids| shown(ids).spans().last());
+        let Some((pivot, until)) = pivot.or_else(|| neighbour().map(|it| (last_of(it), it.end().counter))) else {
+            return Ok((start.unwrap_or(end), is_moved));
+        };
         let runs = &self.copy.runs;
         let at = runs.iter().position(|run| (run.start..run.end()).contains(&pivot)).expect("it is shown there");
-        let front = Some(Span::new(pivot.stream, runs[at].start.counter..pivot.counter)).filter(|it| it.len > 0);
+        let front = Some(Span::new(pivot.stream, runs[at].start.counter..until)).filter(|it| it.len > 0);
         for ids in front.into_iter().chain(runs[..at].iter().rev().copied()) {
             if let Some(found) = self.find(ids)?.last() {
                 return Ok((found.end.clamp(least, end), is_moved));

@@ -151,7 +151,7 @@ fn the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done() {
 /// Words that were typed apart may stand in either order.
 #[test]
 fn each_word_comes_home_once_though_the_crew_was_often_apart() {
-    for seed in seeds() {
+    for seed in seeds().chain([55310131]) {
         let (mut fleet, words, texts) = voyage(seed, &[SHIP, MATE, THIEF, BASE], true);
         let home = come_back(&mut fleet, [&[MATE, SHIP], &[SHIP, MATE]][seed as usize % 2]);
         let mut sorted = Vec::from_iter(home.split_whitespace());

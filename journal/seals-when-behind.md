@@ -46,3 +46,28 @@ The first column's gain is all the clock's, and the last one's all the budget's.
 - **The objections were about sentences.** Three in four were marks: one key in a long conflict gave each of up to 24 strange words a seal of its own, and the next key did so again for the words of those. Neighbouring words now share one, and a dispute needs none.
 - **Ending doubt sooner would halve the seals.** It took off a tenth. Most were of edits that had left long before their hub failed.
 - **A budget may always put a review off.** Answers then trickled on for two minutes after the last key. It now holds only while people are editing.
+
+## Later steps
+
+| Change | Gain |
+|---|---|
+| Removing a seal finds its line by its id, and the parsed seals follow the companion's changes by position | An edit under a published seal no longer reads every line twice. It still moves one range and compares one sketch for each seal. Not timed. |
+| Bringing a wording up to date builds no sets of ids | `no-checkpoints-quick` went from 8.6 million allocations to 6.1, with the fewer marks above. Without seals it has 0.6. |
+
+**Two replacements in one word** are now a conflict however close in time. The first rule took any stretch without white space for a word, and any two rivals for the one who deleted and the one who typed. `small-and-busy` has no white space, and its link filled until edits stopped arriving. The word must now have an end on both sides and 24 characters at most.
+
+**Left.** In the two small scenarios nearly all work is an author's, and making a key's seal takes several times what the key does. No part of that is over a sixth. Only sealing a burst once, and not each key, would bring it near a quarter.
+A return still carries the seals that were removed again: 631 of 921 in `no-checkpoints-quick`, where seals add 7% to the bytes.
+
+## Real merges
+
+`rigs/merges.py` on 157 files of this project's merge commits, one run each on a busy machine. The second build had the first rule for two replacements, and other work on conflicts.
+
+| | e0289637 | With these changes |
+|---|--:|--:|
+| Garbled and found, of 121, with everyone back | 121 | 121 |
+| Good and flagged, of 312 | 11 | 10 |
+| Garbled and found while the shore's author is away | 115 | 113 |
+| Conflicts with both wordings then | 322 of 360 | 202 of 349 |
+
+The last two rows were not traced. On the rig's fast clock the old rule may have made the shore's edits late, and so published their seals.

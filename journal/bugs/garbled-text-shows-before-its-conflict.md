@@ -10,6 +10,10 @@
 
 **Cause.** In 973756939, a laptop stops a few seconds into an outage. Its seal is still pending, since the edit may yet prove prompt, and a shipmate delivers the edit. The conflict shows when the laptop is back.
 
-In 973756937, a removed ship comes home, and all six of its corrections show unmarked at first. That is not traced. The document may be issued again before its companion.
+In 973756937, a removed ship comes home, and all six of its corrections show unmarked at first. That is not traced. The simulator does not show it: `a_return_shows_no_garbled_word_before_its_mark` looks at every peer at every moment of a return, with and without a removal.
 
-**Why it is open.** No fix has been tried. A peer that is stopped in good order could publish its pending seals first. After a kill, only a seal that travels with every edit would do.
+An edit that waits at its gateway behind a thin link [now stays pending too](../seals-when-behind.md), where it was sealed after two minutes.
+
+**Why it is open.** A gateway that seals for any silent shipmate as soon as it is cut off was built, and passed an outage of a minute. It was dropped: a laptop that merely loses its own network cannot tell that case apart, and would seal words that its shipmates are still typing.
+Publishing the seal of every replacement at once was only argued. A second key takes that seal over, and a script that updates a value would pay for one each time.
+After a kill, only a seal that travels with every edit would do.

@@ -12,7 +12,11 @@ The seed fails for a wait of ten minutes, and then says that no member has two s
 
 **Cause of the wait.** The root shares its 2 kbit/s among three children, and that link is full: about 21 KB in 80 s, with bytes queued for each. Each child that catches up then publishes its seals, which the others must fetch. The storm had 247 edits and 142 changes to their seals, and 106 more of those followed it. These figures are from shortly after 291f1f70.
 
-With the limit lifted, the seed's later storms make 2,877 changes to seals for 85 edits. The seals pass 120 KB, and after hours of full contact three peers are still fetching. Why there are so many is not traced. Nor is one report that the checker rejects in that run at 10387992, where the fleet had not come to rest either.
+With the limit lifted, the seed's later storms make 2,877 changes to seals for 85 edits. The seals pass 120 KB, and after hours of full contact three peers are still fetching. The checker rejects one report in that run at 10387992, which is not traced.
+
+**There is no loop.** With the fuzzer's tiny limits one change can delete 58 characters, so a seal is removed in as many changes as it has such parts (`hidden::remove_in_parts`). In the history that the seed had at 34501fc0, those were 479 of 631 changes to seals, for 247 edits. A real peer removes 11 million characters at once. The run at 10387992 was not counted again.
+
+What fills the link is long lines. Disputes, which carry every side's wording, were a fifth of the lines that peers tried to write, and 72% of their characters.
 
 **Two more seeds**, at 1018d544, fail for a wait of ten minutes on links of 2 kbit/s. In both, what `status` said was true, and the work was advancing. The fuzzer takes any such wait for false once it has lasted that long.
 

@@ -11,6 +11,8 @@ use crate::env::Env;
 use crate::naming::is_hidden;
 use crate::recovery::Recovery;
 use driftline_text::{Document, Id, Span, Splice};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// One member of the set. Damage or a faulty member can leave any text, so skip a line that does not parse.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,21 +44,50 @@ pub fn rewrite(
     recovery.issue(env, documents, doc, splices.into(), None).map(|(_, ids)| Some(ids))
 }
 
-/// A [`rewrite`] that removes nothing, and so need not read the lines that are there.
-pub fn append(
+/// A [`rewrite`] that removes the lines with these ids, and so need not read the others.
+pub fn replace(
     env: &mut Env,
     documents: &mut Documents,
     recovery: &mut Recovery,
     doc: DocId,
+    remove: &BTreeSet<Id>,
     add: &[String],
 ) -> Result<Option<Span>, Rejection> {
     let document = &documents.view(env, doc)?.document;
-    let position = document.len();
-    if add.is_empty() || document.slice(position.saturating_sub(1)..position).unwrap_or_default() != "\n" {
-        return rewrite(env, documents, recovery, doc, |_| false, add);
+    if !is_line_start(document, document.len()) {
+        return rewrite(env, documents, recovery, doc, |line| remove.contains(&line.id), add);
     }
-    let splice = Splice { position, deleted: 0, inserted: with_line_ends(add).collect() };
-    recovery.issue(env, documents, doc, vec![splice].into(), None).map(|(_, ids)| Some(ids))
+    let mut lines = Vec::from_iter(remove.iter().filter_map(|&id| line_of(document, id)));
+    lines.sort_unstable_by_key(|line| line.start);
+    lines.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+    let (mut splices, mut gone) = (Vec::new(), 0);
+    for line in lines {
+        splices.push(Splice { position: line.start - gone, deleted: line.len(), inserted: "".into() });
+        gone += line.len();
+    }
+    if !add.is_empty() {
+        splices.push(Splice { position: document.len() - gone, deleted: 0, inserted: with_line_ends(add).collect() });
+    }
+    if splices.is_empty() {
+        return Ok(None);
+    }
+    recovery.issue(env, documents, doc, splices.into(), None).map(|(_, ids)| Some(ids))
+}
+
+/// Whether no line has characters on both sides of `position`.
+pub fn is_line_start(document: &Document, position: usize) -> bool {
+    position == 0 || document.slice(position - 1..position).is_ok_and(|it| it == "\n")
+}
+
+/// Where the line that begins with `id` stands, with its line end.
+fn line_of(document: &Document, id: Id) -> Option<Range<usize>> {
+    const STEP: usize = 256;
+    let start =
+        document.stretches_of(id.into()).first().map(|it| it.start).filter(|&it| is_line_start(document, it))?;
+    (start..document.len()).step_by(STEP).find_map(|at| {
+        let part = document.slice(at..document.len().min(at + STEP)).ok()?;
+        Some(start..at + part.chars().position(|c| c == '\n')? + 1)
+    })
 }
 
 fn with_line_ends(lines: &[String]) -> impl Iterator<Item = &str> {
@@ -122,12 +153,11 @@ fn lines_of(document: &Document) -> Vec<Line> {
 
 /// Each with the number of its characters, its line end included.
 pub fn for_each_line(document: &Document, visit: impl FnMut(&Line, usize)) {
-    for_each_line_from(document, 0, visit);
+    for_each_line_in(document, 0..document.len(), visit);
 }
 
-/// The same, from the line that begins at position `start`.
-pub fn for_each_line_from(document: &Document, start: usize, mut visit: impl FnMut(&Line, usize)) {
-    let rest = start..document.len();
+/// The same, of a stretch that begins where a line does.
+pub fn for_each_line_in(document: &Document, rest: Range<usize>, mut visit: impl FnMut(&Line, usize)) {
     let (all, runs) = (document.slice(rest.clone()).unwrap_or_default(), document.runs(rest.clone()));
     let (mut run, mut offset, mut text) = (0, 0, String::new());
     for next in all.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')) {

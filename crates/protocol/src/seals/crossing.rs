@@ -4,7 +4,8 @@
 
 use super::sketch::Sketch;
 use crate::change::Change;
-use driftline_text::{Edit, Span, Version};
+use driftline_text::{Edit, Span, StreamId, Version};
+use smallvec::SmallVec;
 
 /// In characters.
 pub const A_WORD: u64 = 10;
@@ -29,6 +30,7 @@ pub struct Arrival<'a> {
     pub change: &'a Change,
     /// Of the characters that it names.
     pub sketch: Sketch,
+    names: SmallVec<[Span; 2]>,
     /// The lowest of its inserts that do not type on from its author's own. Those pass every clock that their author has seen.
     clock: Option<u64>,
 }
@@ -39,18 +41,31 @@ impl Arrival<'_> {
             Edit::Insert { id, anchor, clock, .. } if anchor.is_none_or(|it| it.stream != id.stream) => Some(*clock),
             _ => None,
         };
-        let sketch = Sketch::of(change.edits.iter().flat_map(Edit::names));
-        Arrival { change, sketch, clock: change.edits.iter().filter_map(clock).min() }
+        let names = SmallVec::from_iter(change.edits.iter().flat_map(Edit::names));
+        Arrival {
+            change,
+            sketch: Sketch::of(names.iter().copied()),
+            names,
+            clock: change.edits.iter().filter_map(clock).min(),
+        }
     }
 
     pub fn names_any(&self, mut ids: impl Iterator<Item = Span>) -> bool {
-        let names = || self.change.edits.iter().flat_map(Edit::names);
-        ids.any(|ours| names().any(|it| it.start < ours.end() && ours.start < it.end()))
+        ids.any(|ours| self.names.iter().any(|&it| overlap(it, ours)))
+    }
+
+    pub fn deletes_any(&self, mut ids: impl Iterator<Item = Span>) -> bool {
+        ids.any(|ours| self.change.targets().any(|it| overlap(it, ours)))
     }
 
     pub fn begins_the_text(&self) -> bool {
         self.change.edits.iter().any(|it| matches!(it, Edit::Insert { anchor: None, .. }))
     }
+}
+
+#[inline]
+pub fn overlap(a: Span, b: Span) -> bool {
+    a.start.stream == b.start.stream && a.start.counter < b.end().counter && b.start.counter < a.end().counter
 }
 
 /// What the edits of one pending seal have done, of which nobody who had seen them could be unaware.
@@ -60,6 +75,8 @@ pub struct Trace {
     /// The highest of their inserts.
     clock: Option<u64>,
     most_at_once: u64,
+    /// The last of the others who have deleted from its words since.
+    pub other_deleter: Option<StreamId>,
 }
 
 impl Trace {
@@ -73,6 +90,11 @@ impl Trace {
         self.deleted.merge(&other.deleted);
         self.clock = self.clock.max(other.clock);
         self.most_at_once = self.most_at_once.max(other.most_at_once);
+        self.other_deleter = self.other_deleter.or(other.other_deleter);
+    }
+
+    pub fn has_replaced(&self) -> bool {
+        self.clock.is_some() && !self.deleted.is_empty()
     }
 
     /// Whether one of them has deleted more than a word, as no typing does.

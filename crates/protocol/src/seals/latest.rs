@@ -3,6 +3,7 @@
 //! Each wording is a true stretch of its author's text at one time. Where two overlap the later holds, and beyond that the earlier
 //! still does, since any edit there would have a wording too.
 
+use super::crossing::overlap;
 use super::passage::{Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal};
 use driftline_text::{Id, Version};
@@ -10,9 +11,9 @@ use std::ops::Range;
 
 /// `ours` as it would be had it been made after the edit of `later`. None if that makes no difference that can be told.
 pub fn after(ours: &Seal, later: &Seal) -> Option<Seal> {
-    let shared = ids_of(ours.all_runs()).intersection(&ids_of(later.all_runs()));
+    let is_shared = |it: &Run| later.all_runs().any(|run| overlap(run.ids, it.ids));
     let (had, has) = (ours.has_text_ends(), later.has_text_ends());
-    if shared.is_empty() {
+    if !ours.all_runs().any(is_shared) {
         return (had[0] && has[0] || had[1] && has[1])
             .then(|| Seal { seen: later.seen.min(ours.seen), ..later.clone() });
     }

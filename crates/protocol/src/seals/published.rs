@@ -6,15 +6,15 @@ use super::sketch::Sketch;
 use super::text::Text;
 use crate::api::{Rejection, Revision};
 use crate::change::DocId;
-use crate::documents::{self, Documents, shows};
+use crate::documents::{self, Documents, Shift, shows};
 use crate::env::Env;
 use crate::first::First;
 use crate::hidden;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
 use driftline_text::{Document, Id};
-use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 const REST_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
@@ -34,10 +34,9 @@ pub struct Published {
     pub seals: Vec<(Id, Seal)>,
     /// One for each of those.
     sketches: Vec<Sketch>,
-    /// Of the companion, when it was read.
+    /// Where each one's line stood in the companion, at `revision`.
+    places: Vec<Range<usize>>,
     revision: Option<Revision>,
-    /// How many characters its whole lines had then.
-    len: usize,
 }
 
 impl Published {
@@ -58,52 +57,66 @@ impl Published {
         if !documents.catalog[companion].journal.is_empty() {
             let _damaged = documents.view(env, companion);
         }
-        let exists = documents.catalog[companion].exists();
-        let follow = if self.has_only_grown(documents, companion) { Published::read_on } else { Published::follow };
-        if exists && documents::look_at(env, documents, companion, |lines| follow(self, lines)).is_ok() {
-            self.revision = Some(documents.catalog[companion].revision);
+        let (meta, view) = (&documents.catalog[companion], documents.views.get(companion));
+        let (revision, exists) = (meta.revision, meta.exists());
+        let shifts = self.revision.zip(view).and_then(|(since, view)| view.history.shifts_since(since, revision));
+        if exists && documents::look_at(env, documents, companion, |lines| self.update(lines, shifts)).is_ok() {
+            self.revision = Some(revision);
         } else {
             *self = Published::default();
         }
     }
 
-    /// Whether the view's history proves that no change since the last reading has touched the lines that were read.
-    fn has_only_grown(&self, documents: &Documents, companion: DocId) -> bool {
-        let (since, now) = (self.revision.zip(documents.views.get(companion)), documents.catalog[companion].revision);
-        let shifts = since.and_then(|(since, view)| view.history.shifts_since(since, now));
-        shifts.is_some_and(|shifts| shifts.iter().all(|it| !it.displaces && it.position as usize >= self.len))
+    /// Reads only the lines that the `shifts` since the last reading have added, if those are known.
+    fn update(&mut self, companion: &Document, shifts: Option<Vec<Shift>>) {
+        let is_whole = |it: &Range<usize>| [it.start, it.end].iter().all(|&at| hidden::is_line_start(companion, at));
+        match shifts.and_then(|shifts| self.follow(&shifts)).filter(|new| new.iter().all(is_whole)) {
+            Some(new) => new.into_iter().for_each(|stretch| self.read_lines(companion, stretch)),
+            None => {
+                *self = Published::default();
+                self.read_lines(companion, 0..companion.len());
+            }
+        }
     }
 
-    fn read_on(&mut self, companion: &Document) {
-        hidden::for_each_line_from(companion, self.len, |it, len| {
-            self.len += len;
-            self.push(it);
-        });
+    /// Drops the seals that these `shifts` have deleted, and returns where text was added. None if one has changed part of a seal.
+    fn follow(&mut self, shifts: &[Shift]) -> Option<Vec<Range<usize>>> {
+        let mut new = Vec::<Range<usize>>::new();
+        for shift in shifts {
+            let (start, inserted) = (shift.position as usize, shift.inserted as usize);
+            let end = start + shift.deleted as usize;
+            let gone =
+                self.places.partition_point(|it| it.end <= start)..self.places.partition_point(|it| it.start < end);
+            if shift.displaces || self.places[gone.clone()].iter().any(|it| it.start < start || end < it.end) {
+                return None;
+            }
+            let moved = |at: usize| if at <= start { at } else { at.max(end) - end + start + inserted };
+            self.seals.drain(gone.clone());
+            self.sketches.drain(gone.clone());
+            self.places.drain(gone.clone());
+            self.places[gone.start..].iter_mut().for_each(|it| *it = moved(it.end) - it.len()..moved(it.end));
+            new.iter_mut().for_each(|it| *it = moved(it.start)..moved(it.end));
+            new.push(start..start + inserted);
+            new.sort_by_key(|it| it.start);
+            new.dedup_by(|next, last| (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some());
+        }
+        Some(new)
     }
 
-    /// False if the line is no seal.
-    fn push(&mut self, line: &hidden::Line) -> bool {
-        let Some(seal) = line::read(&line.text) else { return false };
-        self.sketches.push(Sketch::of_seal(&seal));
-        self.seals.push((line.id, seal));
-        true
-    }
-
-    /// The lines that stay nearly always keep their order, and the new ones come after them. Then no seal is moved twice.
-    fn follow(&mut self, companion: &Document) {
-        let known = FxHashMap::<_, usize>::from_iter(self.seals.iter().zip(0..).map(|((line, _), at)| (*line, at)));
-        let (mut places, mut count) = (vec![None; self.seals.len()], 0..);
-        self.len = 0;
-        hidden::for_each_line(companion, |it, len| {
-            self.len += len;
-            if let Some(&at) = known.get(&it.id) {
-                places[at] = count.next();
-            } else if self.push(it) {
-                places.push(count.next());
+    /// None of the lines in this `stretch` is known yet.
+    fn read_lines(&mut self, companion: &Document, stretch: Range<usize>) {
+        let (mut seals, mut places, mut end) = (Vec::new(), Vec::new(), stretch.start);
+        hidden::for_each_line_in(companion, stretch.clone(), |line, len| {
+            end += len;
+            if let Some(seal) = line::read(&line.text) {
+                seals.push((line.id, seal));
+                places.push(end - len..end);
             }
         });
-        rearrange(&mut self.seals, &places);
-        rearrange(&mut self.sketches, &places);
+        let at = self.places.partition_point(|it| it.start < stretch.start);
+        self.sketches.splice(at..at, seals.iter().map(|(_, seal)| Sketch::of_seal(seal)));
+        self.seals.splice(at..at, seals);
+        self.places.splice(at..at, places);
     }
 
     /// The lines and seals whose edits the document shows.
@@ -120,20 +133,6 @@ impl Published {
     }
 }
 
-/// Puts each item in its place, and drops those that have none.
-fn rearrange<T>(items: &mut Vec<T>, places: &[Option<usize>]) {
-    let mut stays = places.iter().map(Option::is_some);
-    items.retain(|_| stays.next() == Some(true));
-    let mut places = Vec::from_iter(places.iter().flatten().copied());
-    for at in 0..places.len() {
-        while places[at] != at {
-            let place = places[at];
-            items.swap(at, place);
-            places.swap(at, place);
-        }
-    }
-}
-
 /// The hidden document that has the seals of this one.
 pub fn companion(documents: &Documents, doc: DocId) -> Option<DocId> {
     documents.catalog.find(&seals_of(documents.identity(doc)))
@@ -147,11 +146,7 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
     let Editor { env, documents, recovery } = editor;
     let companion = documents.intern(env, &documents.identity(doc).of_seals());
     let lines = Vec::from_iter(add.iter().map(line::write));
-    let written = match remove.is_empty() {
-        true => hidden::append(env, documents, recovery, companion, &lines),
-        false => hidden::rewrite(env, documents, recovery, companion, |line| remove.contains(&line.id), &lines),
-    };
-    match written {
+    match hidden::replace(env, documents, recovery, companion, &remove, &lines) {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
             let (first, second) = add.split_at(add.len().div_ceil(2));
             let (some, rest) = (remove.iter().take(remove.len() / 2), remove.iter().skip(remove.len() / 2));
@@ -185,4 +180,52 @@ pub fn look_at<T>(
 ) -> Result<T, Rejection> {
     let look = |documents: &Documents, document: &Document| look(Text::new(document, &documents.renumberings));
     documents::with_visible(env, documents, doc, look).ok_or(Rejection::Damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::change::Index;
+    use crate::documents::Renumberings;
+    use crate::seals::passage::Origins;
+    use crate::seals::seal::Demand;
+    use driftline_text::StreamId;
+    use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+    #[test]
+    fn following_a_companion_gives_the_seals_that_reading_it_anew_does() {
+        let (mut rng, mut next) = (SmallRng::seed_from_u64(1), Id { stream: StreamId(1), counter: 0 });
+        let (mut words, renumberings) = (Document::new(), Renumberings::default());
+        words.insert(next, 0, "Set it to 45 psi.").unwrap();
+        let text = Text::new(&words, &renumberings);
+        let (mut companion, mut followed, mut kept) = (Document::new(), Published::default(), 0);
+        for _ in 0..2000 {
+            let mut shifts = Vec::new();
+            for _ in 0..rng.random_range(1..4) {
+                // Only damage changes part of a line.
+                let is_damage = rng.random_bool(0.02);
+                let edges = (0..=companion.len()).filter(|&at| is_damage || hidden::is_line_start(&companion, at));
+                let edges = Vec::from_iter(edges);
+                let ends = &edges[rng.random_range(0..edges.len())..];
+                let (start, end) = (ends[0], *ends[..ends.len().min(4)].choose(&mut rng).unwrap());
+                let seal = Seal::new(text, 4..6, &Origins::default(), Demand::Words, next, Index(0));
+                let lines = (line::write(&seal) + "\n").repeat(rng.random_range(0..3));
+                companion.delete(next, start, end - start).unwrap();
+                if !lines.is_empty() {
+                    companion.insert(next.plus(1), start, &lines).unwrap();
+                }
+                next = next.plus(1 + lines.len() as u64);
+                let [position, deleted, inserted] = [start, end - start, lines.len()].map(|it| it as u32);
+                shifts.push(Shift { position, deleted, inserted, displaces: false, is_named: false });
+            }
+            let mut anew = Published::default();
+            anew.update(&companion, None);
+            // A reading from the start forgets this.
+            followed.revision = Some(Revision(1));
+            followed.update(&companion, Some(shifts));
+            kept += usize::from(followed.revision.is_some() && !followed.seals.is_empty());
+            assert_eq!((&followed.seals, &followed.places), (&anew.seals, &anew.places));
+        }
+        assert!(kept > 1000, "{kept}");
+    }
 }

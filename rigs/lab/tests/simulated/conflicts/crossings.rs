@@ -3,6 +3,7 @@
 use super::*;
 use driftline_lab::fleet::Plan;
 use driftline_text::Splice;
+use std::collections::BTreeSet;
 
 const MANUAL: &str = "Pump\n1. Set 45 psi.\n2. Open the bypass.\n3. Press start.\n";
 
@@ -539,4 +540,48 @@ fn known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_sho
     fleet.heal();
     assert!(fleet.run_until(|fleet| fleet.text(READER) == "Set 58 psi.\n"));
     assert_eq!(shown(&mut fleet, READER).len(), 1, "it is unmarked");
+}
+
+#[test]
+fn two_replacements_in_one_word_are_a_conflict_however_close_in_time() {
+    for [one, other] in [[SHORE, SHIP], [SHIP, SHORE], [SHIP, MATE]] {
+        for by_keys in [false, true] {
+            let mut fleet = fleet("Set 145 psi.\n");
+            fleet.run_for(HOUR);
+            fleet.isolate(&[one]);
+            for (peer, at, digit) in [(one, 4, "2"), (other, 6, "8")] {
+                if by_keys {
+                    fleet.splice(peer, at..at + 1, "");
+                }
+                fleet.splice(peer, at..at + usize::from(!by_keys), digit);
+            }
+            meet(&mut fleet);
+            assert_eq!(shown(&mut fleet, READER), [["248", "148", "245"]], "{one}, {other}, {by_keys}");
+        }
+    }
+}
+
+#[test]
+fn a_return_shows_no_garbled_word_before_its_mark() {
+    for is_removed in [false, true] {
+        let mut fleet = fleet("Set 45 psi.\n");
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.splice(MATE, 4..5, "5");
+        fleet.splice(SHORE, 5..6, "8");
+        if is_removed {
+            fleet.agree(SHORE, Order::Remove(vec![SHIP, MATE]));
+        }
+        fleet.run_for(HOUR);
+        fleet.heal();
+        let mut garbled = BTreeSet::new();
+        fleet.run_to_the_moment(|fleet| {
+            for peer in fleet.peers().filter(|&peer| !garbled.contains(&peer)).collect::<Vec<_>>() {
+                if fleet.text(peer) == "Set 58 psi.\n" {
+                    assert_eq!(shown(fleet, peer).len(), 1, "{peer}, {is_removed}");
+                    garbled.insert(peer);
+                }
+            }
+            garbled.len() == fleet.peers().len()
+        });
+    }
 }

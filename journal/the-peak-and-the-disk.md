@@ -72,6 +72,14 @@ Two things differ from cfa235d0's way of letting packets pass. If anything sprea
 - A hub that has lost power shows others' edits 6 s after its start. That is an eighth of the slowest hundredth.
 - History writes 40 bytes for each edit as it comes, which by arithmetic is over a quarter of the surge's bytes. Many stamps could share one packed frame.
 
+## Two other scenarios
+
+**`hub-of-93`**, one real run at e29bc120 with three times as many runnable threads as cores: no edit rejected, `delay_p99` 5.2 s, 156 MiB. **It still fails.** It has 30 s to settle, which is one interval between checkpoints, and ends with markers.
+Peers also lack spans of 266 and 283 ids that no client saved. The checker says that of any id which one peer holds at the end and another does not. Their size is a seal's line, so we take them for seals on their way. We did not confirm that by a longer run.
+
+**The test of a link too thin for the load passes by chance.** It allows 30 in `stability_bytes_per_s`. Its own seed gave 29.4 at e29bc120, and 33.1 and 43.8 on two nearby builds. Other seeds gave 26.7 to 33.5 at e0289637, 25.7 to 34.6 with the changes above, and 43.5 at e29bc120.
+The figure rises with the number of checkpoints. Most of the routed bytes are messages of 600 to 1,900 bytes that go out five times, which we take for entries whose evidence has gaps.
+
 ## Wrong guesses
 
 - **That the run was bound by processor.** It used 5,300 s of the 11,500 that it had.

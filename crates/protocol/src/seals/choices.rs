@@ -104,7 +104,7 @@ struct Merged<'a> {
     ids: Vec<Id>,
     /// The id that follows that of the character before the passage.
     first_due: Option<Id>,
-    /// The first letter and the last, if a side added it in one piece with the word beyond. No choice may tear that apart.
+    /// The first letter and the last, if it was written in one piece with the word beyond. No choice may tear that apart.
     cut_at: Vec<usize>,
     /// By any seal's author.
     added: Version,
@@ -164,11 +164,10 @@ impl<'a> Merged<'a> {
         let is_one_piece = |at: Range<usize>| {
             at.end <= text.len() && text.ids(at.clone()).len() == 1 && !text.slice(at).contains('\n')
         };
-        let is_added = |at: &usize| added.contains(ids[*at]) && !letters[*at].c.is_whitespace();
         let cuts = [(0, extent.start.checked_sub(2)), (ids.len().saturating_sub(1), extent.end.checked_sub(1))];
         let cuts =
             cuts.into_iter().filter(|(_, from)| !ids.is_empty() && from.is_some_and(|it| is_one_piece(it..it + 3)));
-        let cut_at = cuts.map(|(at, _)| at).filter(is_added).collect();
+        let cut_at = cuts.map(|(at, _)| at).filter(|&at| !letters[at].c.is_whitespace()).collect();
         let edges = [extent.start, extent.end];
         let is_open = edges.map(|at| {
             let before = text.slice(at.saturating_sub(MARGIN)..at);

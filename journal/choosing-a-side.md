@@ -25,9 +25,12 @@ The API's `text` became the result, so a program that passes it to `settle` is m
 | If no sentence has two versions, the rival's odd one is its wording | A line that the rival added where it had also deleted: seeds 193, 459 and 311002899 | Only in an old line, in mid-sentence, or with a word in common. Otherwise withheld. |
 | A deleted letter of the side comes back unless every side had it | A later delete, where the rival's wording was "…": 6 of 400 seeds | Only where a rival's wording is known. |
 | Any correction by hand withholds every choice | Nothing, but "58" made "52" could no longer be made "48" | A correction of a disputed word is one more rival. |
+| All that a dispute covers may go | Added lines that a partial side left out: seed 901001415 | Withheld. |
+| Two sentences that go on beyond the passage are rivals | The first word of an added line: seed 880300260 | Withheld if that tears one insertion. |
+| Every side is a rival of every other | A later edit whose author had published a side: seed 5361 | A sentence that has all of a side's additions is later, and stays. |
 | A sentence that the side left alone, and that is gone, is dropped | Both copies, if the rival had typed it anew: seeds 325 and 489 | The rival's copy stays. |
 
-The price is fewer buttons. In the first 400 seeds of `--crossings`, 200 of 415 conflicts had two whole sides before, and about 175 have two choices.
+The price is fewer buttons. In the first 400 seeds of `--crossings`, 200 of 415 conflicts had two whole sides before, and 167 have two choices.
 Most of those lost are a delete against lines that the rival typed anew: no published seal tells those from lines that it added.
 
 ## Undo

@@ -281,6 +281,9 @@ fn the_side_of_a_rival_who_only_added_shows_without_an_answer() {
     shore.types(6, "0");
     let mut reader = ship.meet(&shore, false);
     assert_eq!(reader.conflicts(), [["1450", "145", "450"]]);
+    // Only its answer tells its own words from later ones, which a choice must keep.
+    assert!(reader.review(&mut shore.kept()));
+    assert_eq!(reader.conflicts(), [["1450", "145", "450"]]);
     assert!(!reader.review(&mut shore.kept()) && !reader.review(&mut ship.kept()));
 }
 

@@ -58,6 +58,13 @@ impl Choices {
         Choices { results: (0..sides.len()).map(|side| merged.choose(side)).collect(), sides, later: later.collect() }
     }
 
+    /// The sides as they are quoted, for a new dispute. One counts as partial unless to choose it gives just that.
+    pub fn quoted(self) -> Vec<Side> {
+        let quote =
+            |(side, result): (Side, Option<String>)| Side { is_partial: result.as_ref() != Some(&side.text), ..side };
+        self.sides.into_iter().zip(self.results).map(quote).collect()
+    }
+
     /// The sides for a dispute that takes this conflict's place. That has no ids by which to tell later text, so each side has
     /// such text in it, or else counts as partial.
     pub fn carried(self) -> Vec<Side> {
@@ -239,7 +246,7 @@ impl<'a> Merged<'a> {
         let unknown = Vec::from_iter(self.rivals(side).map(|it| letters::gaps(&self.sides[it], is_unknown)));
         let gone = letters::gaps(own, |it| matches!(it.place, Place::Deleted(Some(_))) && !it.c.is_whitespace());
         let is_known = |gap: &Range<usize>| unknown.iter().any(|all| !all.iter().any(|it| touch(it, gap)));
-        unknown.is_empty() || gone.iter().all(is_known)
+        gone.iter().all(is_known)
     }
 
     /// A deleted character that every side had was deleted by none of them.

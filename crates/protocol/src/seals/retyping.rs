@@ -133,6 +133,6 @@ pub fn dispute_over_the_end(text: Text, mut both: [&Seal; 2], is_one_broken: boo
         return None;
     }
     let extent = text.without_half_words(hull(places)?);
-    let sides = Clash { extent: extent.clone(), seals: vec![0, 1] }.choices(text, &both).carried();
+    let sides = Clash { extent: extent.clone(), seals: vec![0, 1] }.choices(text, &both).quoted();
     Some(dispute(text, extent, sides, both[0].edit, UNCUT).brief())
 }

@@ -120,7 +120,7 @@ impl Sitting<'_> {
             5 if !word.is_empty() => (word.clone(), String::new()),
             _ => (word.clone(), new),
         };
-        let is_a_rival = is_disputed && !old.is_empty();
+        let is_a_rival = is_disputed && !word.is_empty() && !new.contains(char::is_whitespace);
         if !is_a_rival && old.len() >= SHORTEST_TRACED {
             self.deleted.push(text[old.clone()].into());
         }

@@ -37,8 +37,11 @@ async function with58Psi() {
   return fleet;
 }
 
-const change = async (peer: Peer, old: string, text: string) =>
-  peer.edit(DOC, [(await peer.text(DOC)).indexOf(old), old.length, text]);
+/** In two patches, so that all of `old` is typed anew. */
+async function change(peer: Peer, old: string, text: string) {
+  const at = (await peer.text(DOC)).indexOf(old);
+  await peer.edit(DOC, [at, old.length, ""], [at, 0, text]);
+}
 
 async function withHoursAndSeconds(more = "") {
   const fleet = await sharing("Run it for ten minutes.");

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-687 mended, 49 partly mended, 39 open, and 12 that no program can mend.
+706 mended, 41 partly mended, 38 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,12 +9,10 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | open | `known_issue_a_line_that_is_added_within_a_conflict_and_corrected_by_another_is_in_no_side` |
-| [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | open | see its file |
+| [After damage, a report called a delete exact, and the checker disagreed](a-damage-report-called-a-delete-exact.md) | wrong | open | see its file |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
-| [An edit that a write-off has kept is `absent` while its document is a preview](kept-edit-is-absent-in-a-preview.md) | wrong | open | see its file |
-| [A garbled number that is put back has lost its conflict](put-back-unmarks-a-garbled-number.md) | wrong | open | `known_issue_a_garbled_number_that_is_put_back_has_lost_its_conflict` |
-| [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | open | `known_issue_a_thiefs_delete_in_a_ships_new_text_comes_home` |
+| [Two replacements in one word, within seconds, go unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | open | `known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict` |
+| [Undo takes a word out of a colleague's sentence, if their paste kept it](undo-takes-a-word-that-a-paste-kept.md) | wrong | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
@@ -22,13 +20,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | promise | open | see its file |
+| [A retired peer doubts its disk after a crash](a-retired-peer-doubts-its-disk-after-a-crash.md) | promise | open | see its file |
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | promise | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | promise | open | see its file |
-| [A returning laptop's edits in a folder that it has dropped do not come home by themselves](edits-in-a-dropped-folder-stay-aboard.md) | promise | open | see its file |
+| [Rarely, entries of a log are still marked as a conflict](entries-can-still-conflict.md) | promise | open | see its file |
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
@@ -48,18 +47,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
-| [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
-| [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | partly mended | `a_side_has_what_its_author_went_on_to_do_beside_the_passage` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
-| [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
-| [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | partly mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
-| [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | partly mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
-| [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | partly mended | `lines_that_come_again_from_a_backup_of_the_folder_are_a_conflict` |
-| [A ship that came back by itself doubled what it had restored or put back](returning-ship-doubled-restored-text.md) | wrong | partly mended | `a_wipe_that_was_undone_at_sea_doubles_nothing_and_loses_nothing` |
+| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | partly mended | `undo and redo put nothing beside %s` |
-| [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
@@ -83,7 +75,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
-| [`bring-home --no-deletes` said nothing of text that a thief had wiped](no-deletes-left-wiped-text-unmentioned.md) | promise | partly mended | `without_deletes_it_says_where_text_is_that_a_thief_has_wiped` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [Past its highest rate, a fleet's backlog and memory had no bound](nothing-slowed-authors-down.md) | promise | partly mended | `make real-overload` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | promise | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
@@ -102,13 +93,15 @@ Tests that are expected to fail have "known issue" in their names.
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
-| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | cannot be mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | cannot be mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | cannot be mended | see its file |
 | [An unused ticket from sea can be refused, or give no reading](tickets-from-sea-can-be-refused.md) | promise | cannot be mended | `known_issue_a_ticket_from_sea_ends_if_its_inviter_is_retired_first` |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
+| [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
+| [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
+| [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
@@ -208,6 +201,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A second editor, or a file that was begun anew, deleted lines that it never had](second-editor-deleted-the-firsts-lines.md) | lost | mended | `the_same_saves_are_plain_edits_of_one_editor_and_a_conflict_of_two` |
 | [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
+| [Settling deleted text that nobody had deleted](settling-deletes-shared-text.md) | lost | mended | `a_choice_keeps_what_its_author_went_on_to_do_beside_the_passage` |
 | [Sound segments were deleted because their list was damaged](sound-segments-went-with-a-damaged-list.md) | lost | mended | `the_text_of_segments_whose_list_is_lost_is_handed_back` |
 | [The text of sound segments went with a damaged root or segment](sound-segments-went-with-a-damaged-one.md) | lost | mended | `a_give_up_hands_back_the_text_of_the_segments_that_follow_the_damage` |
 | [A new file took a stale base, and replaced another document](stale-base-led-a-new-file-into-an-old-document.md) | lost | mended | `a_new_file_never_goes_into_the_document_of_an_old_one` |
@@ -254,6 +248,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
 | [After `bring-home`, a carrier or an older folder brought deleted or doubled text](bring-home-let-old-text-come-back.md) | wrong | mended | `a_carrier_brings_back_nothing_old_though_the_bringer_is_gone` |
 | [After a write-off, `bring-home` brought back what people had deleted since](bring-home-undid-deletes-after-a-write-off.md) | wrong | mended | `text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home` |
+| [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | mended | `a_correction_waits_for_the_shipmates_text_however_long` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
 | [After a change of folders, status speaks of a new name, site or address](change-of-folders-is-called-a-new-name.md) | wrong | mended | see its file |
 | [A click could settle another conflict](click-settled-another-conflict.md) | wrong | mended | `a link opens the conflict that it stands over, which is shown in its line` |
@@ -305,6 +300,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A bit in `usage.json` silences the whole site](flipped-bit-uses-up-the-budget.md) | wrong | mended | `a_count_that_the_disk_has_changed_is_not_believed` |
 | [An edit that went along with a moved anchor was called `exact`](follower-called-exact.md) | wrong | mended | `an_edit_that_goes_along_with_a_moved_anchor_has_moved` |
 | [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | mended | `an_edit_that_follows_an_unclaimed_move_is_moved` |
+| [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
 | [On a full disk, a read showed another's delete, which a power cut then took back](full-disk-shows-what-a-power-cut-takes.md) | wrong | mended | `what_a_full_disk_shows_outlasts_a_power_cut` |
 | [What changed while a folder was dropped is dated before the drop](gap-in-a-history-is-dated-too-early.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
@@ -349,6 +345,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An import, or an edit on a metered link, garbled a word with no conflict](imports-and-metered-edits-passed-for-live-typing.md) | wrong | mended | `an_import_is_never_live_typing` |
 | [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
 | [Keep was overruled in silence, and a kept conflict came back](keeping-a-passage-left-no-record.md) | wrong | mended | `a_conflict_that_is_kept_does_not_come_back` |
+| [An edit that a write-off has kept is `absent` while its document is a preview](kept-edit-is-absent-in-a-preview.md) | wrong | mended | `only_the_markers_say_whether_a_write_off_has_taken_an_edit_that_a_preview_lacks` |
 | [An edit that a write-off had kept became `absent` once its text was deleted](kept-edit-turned-absent.md) | wrong | mended | `an_edit_that_a_write_off_has_kept_is_neither_absent_nor_in_doubt_once_its_text_is_deleted` |
 | [A killed import's request arrived after the next import, and doubled its lines](killed-imports-request-arrived-late.md) | wrong | mended | `a_killed_imports_request_that_arrives_after_the_next_import_doubles_nothing` |
 | [`lacks` left out a run of which the peer had only a part](lacks-part-of-a-run.md) | wrong | mended | `a_run_is_lacking_until_all_of_it_has_come` |
@@ -378,6 +375,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | mended | `a draft whose next id a write-off may have taken is listed, and not saved under a later one` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
+| [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
 | [With the parity lost, an old page of the table was believed, and a voter's records went back unseen](old-page-is-believed.md) | wrong | mended | `without_parity_no_old_page_or_sector_is_believed` |
 | [A member is told of a refusal that it met before it joined](old-refusal-haunts-a-member.md) | wrong | mended | `a_removed_peer_is_not_told_of_a_refusal_from_before_it_joined` |
 | [A peer that had lost its ledger fetched a given-up text again, and kept it for good](old-text-is-fetched-after-a-give-up.md) | wrong | mended | `old_text_that_a_peer_fetches_after_losing_its_ledger_is_given_up_again` |
@@ -398,6 +396,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A line that was put back was run into a later one](put-back-ran-into-a-later-line.md) | wrong | mended | `a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it` |
 | [A correction in text that was put back has a false conflict](put-back-text-has-a-false-conflict.md) | wrong | mended | `a_correction_in_text_that_was_put_back_is_no_conflict` |
 | [Putting written-off text back undid a saved delete](put-back-undoes-a-delete.md) | wrong | mended | `one_holders_corrections_stand_whichever_puts_the_text_back` |
+| [A garbled number that is put back has lost its conflict](put-back-unmarks-a-garbled-number.md) | wrong | mended | `a_garbled_number_that_is_put_back_keeps_its_conflict` |
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
@@ -412,6 +411,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With the other site removed, the only copy gave no warning](removed-site-counted-as-no-loss-of-a-copy.md) | wrong | mended | `a_site_knows_that_its_edits_have_no_other_copy_while_the_other_site_is_removed` |
 | [After damage, an `unchecked` report went back to `exact` with no look](reopened-case-revived-an-exact.md) | wrong | mended | `a_provisional_exact_is_taken_back_as_soon_as_damage_takes_its_case` |
 | [A word that an input method had only opened again was left beside its result](reopened-word-left-beside-its-result.md) | wrong | mended | `so is one that ends at once, even a word that was only opened again: %j, %j` |
+| [A replay of saved changes put words in another order than they had aboard](replay-can-reorder-words.md) | wrong | mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [A report had an imported phrase backwards](report-had-an-imported-phrase-backwards.md) | wrong | mended | `report_of_an_import_has_its_words_backwards` |
 | [A report of text that is not in the document pointed at a place that had moved on](report-kept-a-stale-position.md) | wrong | mended | `a_report_points_at_its_place_for_as_long_as_any_id_holds_that` |
 | [The page guessed why an edit had a report, and could be wrong](report-named-a-false-cause.md) | wrong | mended | `a_report_names_its_true_cause` |
@@ -419,6 +419,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`policy` said that the council might still agree to what it had never asked for](request-that-was-never-made-called-pending.md) | wrong | mended | `a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending` |
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
 | [On a peer with some folders, a restore of all documents does not say that it leaves the rest](restore-all-does-not-name-its-folders.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
+| [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | mended | `lines_that_come_again_from_a_backup_of_the_folder_stand_once_or_are_a_conflict` |
 | [The council was restored beside four living voters](restored-beside-slow-voters.md) | wrong | mended | `slow_voters_that_wait_for_a_paused_leader_are_not_given_up` |
 | [Two restores at once doubled texts, and a large one stopped half-way](restores-at-once-doubled-texts.md) | wrong | mended | `two_runs_at_once_leave_one_copy` |
 | [A resumed base could come without its stubs, and a retry then took effect twice](resumed-base-lacked-its-stubs.md) | wrong | mended | `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` |
@@ -428,6 +429,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A retry took effect twice after its receipt was lost or damaged](retry-doubled-after-a-lost-disk.md) | wrong | mended | `a_retry_takes_effect_once_after_an_old_or_empty_disk` |
 | [A retry was saved a second time after damage had taken its document's name](retry-doubled-after-a-lost-name.md) | wrong | mended | `a_retry_is_known_after_damage_has_taken_its_documents_name` |
 | [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place` |
+| [A ship that came back by itself doubled what it had restored or put back](returning-ship-doubled-restored-text.md) | wrong | mended | `a_restored_passage_stands_once_however_much_of_it_has_changed_since` |
 | [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
 | [The rows of a rotated log came back into the new file](rotated-log-came-back.md) | wrong | mended | `a_rotated_log_begins_anew` |
@@ -456,6 +458,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
+| [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
 | ["55 psi" and "45 bar" gave "55 bar", unmarked](two-changes-to-one-sentence-merged-unmarked.md) | wrong | mended | `changes_within_one_sentence_are_a_conflict_after_a_short_outage_too` |
@@ -463,6 +466,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |
 | [Two restores of a long text stood twice](two-long-restores-stood-twice.md) | wrong | mended | `the_second_copy_of_a_long_settlement_goes` |
+| [Text that two members brought home at once stood twice, with no conflict](two-members-both-brought-text-home.md) | wrong | mended | `text_that_two_members_bring_home_at_once_is_a_conflict_whose_empty_side_leaves_one_copy` |
 | [A correction was undone when two removed ships returned to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | mended | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | mended | `give_up` |
 | [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
@@ -482,7 +486,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [`voters` named another laptop when the operator's roster was old](voters-by-an-old-roster.md) | wrong | mended | `an_operator_with_an_old_roster_names_the_present_bearer_as_a_voter` |
 | [A document that was watched but not open was called fresh while a paste was on its way](watched-but-not-open-called-fresh.md) | wrong | mended | `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` |
 | [The last columns of a wide table were not on the paper](wide-table-cut-off-on-paper.md) | wrong | mended | `a table of a month's days fits on paper` |
+| [After damage and two starts, a withdrawn seal was published](withdrawn-seal-came-back-after-damage.md) | wrong | mended | `lines_that_damage_may_have_withdrawn_are_gone_for_the_next_start_too` |
 | [Text vanished, and deleted text came back, while another's edit was withdrawn](withdrawn-text-vanishes.md) | wrong | mended | `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` |
+| [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | mended | `a woken tab types behind its own words, though another tab's edit of them is on its way` |
 | [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
 | [After a write-off, a peer that had dropped the folder kept its `exact`](write-off-in-a-dropped-folder.md) | wrong | mended | `a_retired_camp_takes_back_its_exact_after_a_write_off_in_a_dropped_folder` |
 | [After a lost disk, a write-off gave a report too little text, or a loss that was none](write-off-misreported-after-a-lost-disk.md) | wrong | mended | `rigs/lab/histories/old-disk-passes-a-write-off.txt` |
@@ -496,6 +502,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
+| [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
 | [A camp that restored the council forked from another camp in reach](camp-forked-from-a-running-camp.md) | hang | mended | `camps_with_unlike_folders_and_checkpoints_exchange_each_folder_over_few_links` |
 | [Camps stayed for good beneath a hub that had been revoked](camps-stay-with-a-revoked-hub.md) | hang | mended | `camps_leave_a_hub_that_was_revoked_while_they_were_the_majority_with_it` |
 | [`chmod -R` and a later power cut made a sound disk a copy](chmod-and-a-power-cut-made-a-copy.md) | hang | mended | `a_chmod_beside_an_idle_peer_and_then_a_power_cut_make_no_copy` |
@@ -633,6 +640,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A folder that is dropped as it arrives is fetched in full](dropped-folder-is-fetched-in-full.md) | promise | mended | `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` |
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
 | [Settings that were edited while the peer ran had no spare](edited-settings-had-no-spare.md) | promise | mended | `settings_that_were_edited_while_the_peer_ran_come_back_from_their_spare` |
+| [A returning laptop's edits in a folder that it has dropped do not come home by themselves](edits-in-a-dropped-folder-stay-aboard.md) | promise | mended | `edits_come_back_from_a_dropped_folder_and_without_the_thiefs_deletes_in_them` |
 | [An emptied `data` that was a link was never filled again](emptied-data-behind-a-link.md) | promise | mended | `an_emptied_data_folder_behind_a_link_is_filled_again` |
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
 | [A document that two operators emptied was kept for ever, out of sight](emptied-twice-was-kept-for-ever.md) | promise | mended | `a_document_that_two_operators_empty_apart_loses_its_text_whoever_had_more_of_it` |
@@ -702,6 +710,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A newcomer whose ticket named only retired laptops was told to check its link](newcomer-waited-for-a-retired-host.md) | promise | mended | `a_newcomer_whose_ticket_names_only_a_retired_laptop_is_told_to_get_another` |
 | [A newcomer to an old fleet waited minutes for its past, even beside a shipmate](newcomer-waits-for-the-past.md) | promise | mended | `a_newcomer_fetches_the_past_from_its_shipmate_if_that_runs` |
 | [Two waits of a newcomer had no true reason](newcomer-waits-with-no-true-reason.md) | promise | mended | `a_host_names_the_inviter_that_has_left_with_its_guests_ticket` |
+| [`bring-home --no-deletes` said nothing of text that a thief had wiped](no-deletes-left-wiped-text-unmentioned.md) | promise | mended | `without_deletes_a_line_that_the_thief_wiped_comes_home_and_one_that_a_shipmate_deleted_does_not` |
 | [After most disks go back, nobody is confirmed above two partial peers](nobody-is-confirmed-above-two-partial-peers.md) | promise | mended | `every_kept_history_passes` |
 | [On a small phone, a notice and a conflict left no line of the text](notices-left-a-phone-no-text.md) | promise | mended | `on a small phone, a notice and a conflict leave room for the text` |
 | [Two peers in contact showed the same stranded text in different places](old-copies-keep-two-orders.md) | promise | mended | `an_old_copy_that_is_behind_takes_its_parents_order` |

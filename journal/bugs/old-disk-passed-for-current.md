@@ -1,7 +1,7 @@
 # An old disk was confirmed by a peer just as stale, and answered before it had caught up
 
 - Class: wrong
-- State: cannot be mended
+- State: partly mended
 - Found by: the check from outside
 - Cases: none
 - Test: `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`, `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
@@ -39,3 +39,5 @@ the half minute was added, and left no record to trace. 16 of the 37 had a confi
 Take two histories. In both, a laptop is put back from one backup, on a ship whose link stays down. In the first nobody has typed since the backup, and in the second the shore has.
 Every disk, packet and clock aboard is the same, so any program gives the same answers in both. If it ever lets the crew read in the first, as S6 demands, it gives old text in the second.
 Its only choices are how long to wait, and what to claim. It claims neither `confirmed` nor `fresh`, so the answer is as true as that of any ship out of contact. The first test above runs both histories. The proof is model-labelled.
+
+The proof does not cover confirmed texts that lack text which was shown, or sockets that get old text at once: [a second reading](../changed-checks/since-1018d544-second-reading.md).

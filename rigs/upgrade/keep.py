@@ -237,7 +237,8 @@ def lone(it: Fleet) -> None:
     query = urllib.parse.urlencode({**solo.call("/v1/sign-in-codes", method="POST"), "to": f"/doc?name={LOG}"})
     link, typed = f"http://{solo.http}/#{query}", "Typed while the peer was down."
     stored = subprocess.check_output(["node", str(HERE / "draft.mjs"), link, str(solo.pid), typed])
-    it.facts["draft"] = {"doc": LOG, "typed": typed, "storage": json.loads(stored)}
+    # The page ends the last line as it is begun.
+    it.facts["draft"] = {"doc": LOG, "typed": typed + "\n", "storage": json.loads(stored)}
     stop(solo)
 
 

@@ -59,3 +59,7 @@ What each step gained for the writer who reopens, in the 240 saves that `make te
 - That the mirror's own walk is free. Reading 3,000 folders filled inotify's queue at every look, so the walk now empties it as it goes. At rest that folder takes 33% of a core, where 1018d544 took 26%, in one run each on a busy machine.
 - That a line which comes back in another place is pasted, and not stale. After a rotation no line has a place.
 - That the first attempt's 18 doubled lines were the mirror's. Six like them, on other seeds, were archives that rightly copied a log with a marked double.
+
+`few_saves_of_a_careful_person_make_a_conflict` once counted one conflict for a lone open editor, where it allows none. That run shared one process with 48 other tests, which `make test` does not do. It is not traced.
+
+The table of the price was measured before [an added line was made to stay](bugs/a-reload-let-a-second-editor-take-a-line.md). In the 240 saves of `make test`, a writer who reopens the file now has 8 of 12 conflicts not as saved.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-706 mended, 41 partly mended, 38 open, and 11 that no program can mend.
+707 mended, 41 partly mended, 39 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -11,6 +11,7 @@ Tests that are expected to fail have "known issue" in their names.
 |---|---|---|---|
 | [After damage, a report called a delete exact, and the checker disagreed](a-damage-report-called-a-delete-exact.md) | wrong | open | see its file |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
+| [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | open | `its story holds through typing, Restore, double clicks and reloads` |
 | [Two replacements in one word, within seconds, go unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | open | `known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict` |
 | [Undo takes a word out of a colleague's sentence, if their paste kept it](undo-takes-a-word-that-a-paste-kept.md) | wrong | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
@@ -104,6 +105,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
+| [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |

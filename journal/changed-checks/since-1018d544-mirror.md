@@ -11,3 +11,7 @@
 | `known_issue_an_entry_from_two_copies_of_one_file_stands_once` | Removed. | It asked the merge to drop an equal entry, which `an_entry_that_both_added_stands_twice` forbids. The row above tests the bug. |
 | `an_entry_that_another_laptop_or_a_copy_of_the_file_has_too_stands_twice` | The copy is written again before its import, and the test's name says so. | With its own time kept, it is one save, and to double it was the bug. |
 | The judge, after a rename | A common line such as `---` that was typed and not yet imported may come to two documents. | Other lines had that excuse already: the editor saves under the old name too. |
+
+| Check | Later change | Why |
+|---|---|---|
+| `a_stray_read_between_two_editors_saves_hides_no_conflict` | Demands that "Leak" stays in the text, as well as the conflict | It demanded that the line go, which [lost lines](../bugs/a-reload-let-a-second-editor-take-a-line.md). |

@@ -275,9 +275,8 @@ impl Versions {
             Kind::Spent if was_read => !line.is_reworded && !line.is_likely_had && rival(1) > Some(Kind::Absent),
             Kind::Spent | Kind::Read => true,
         };
-        // Both are a conflict. The text shows the likelier side.
-        let is_likely_unseen =
-            !was_read && line.is_added && !line.is_reworded && (kind != Kind::Unseen || line.is_beside_an_entry);
+        // Both are a conflict. An added line stays in the text, since a later save can end the side that quotes it.
+        let is_likely_unseen = line.is_added && !line.is_reworded && (kind != Kind::Unseen || line.is_beside_an_entry);
         match is_a_conflict && !line.is_a_gauge {
             false => Fate::Reported,
             true if is_likely_unseen => Fate::Stays,

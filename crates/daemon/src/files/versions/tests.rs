@@ -224,12 +224,12 @@ fn a_list_whose_lines_come_and_go_reads_as_it_was_saved() {
 
 #[test]
 fn a_stray_read_between_two_editors_saves_hides_no_conflict() {
-    for [first, second] in [
-        ["Log\nWind 10 kn\n", "Log\nWind 12 kn\n"],
-        ["Log\nLeak\nAll well\n", "Log\nAll well\n"],
-        ["Log\nLeak\n", "Log\n"],
+    for [first, second, merged] in [
+        ["Log\nWind 10 kn\n", "Log\nWind 12 kn\n", "Log\nWind 12 kn\n"],
+        ["Log\nLeak\nAll well\n", "Log\nAll well\n", "Log\nLeak\nAll well\n"],
+        ["Log\nLeak\n", "Log\n", "Log\nLeak\n"],
     ] {
-        Mirrored::of("Log\n").load().plain_save(first).load().save(second, second, true);
+        Mirrored::of("Log\n").load().plain_save(first).load().save(second, merged, true);
     }
 }
 

@@ -33,6 +33,17 @@ The API's `text` became the result, so a program that passes it to `settle` is m
 The price is fewer buttons. In the first 400 seeds of `--crossings`, 200 of 415 conflicts had two whole sides before, and 167 have two choices.
 Most of those lost are a delete against lines that the rival typed anew: no published seal tells those from lines that it added.
 
+## The oracle
+
+`fuzz/settlements.rs` edits in and beside conflicts after the meeting, and then judges every choice, a settlement and its undo.
+
+| Seeds that fail | 1018d544, of the first 100 | Now, of 3,000 fresh ones |
+|---|--:|--:|
+| `--crossings` | 21 | 2 |
+| `--corrections` | 17 | 0 |
+
+So the aim of none is [missed](bugs/a-rare-choice-takes-more-than-a-rival.md). `latest.rs` also stays: an author still publishes its latest wording. To take it out was not tried.
+
 ## Undo
 
 The editor cannot take a settlement back as an edit, since the mark must return with the text. So the peer remembers its last 100 settlements, and `reopen` makes both in one commit.

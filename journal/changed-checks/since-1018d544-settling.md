@@ -13,4 +13,5 @@ A side used to be both a quotation and the text that a choice applies. [Those ar
 | `undo after settling with the wording of %s adds no digit to it` | Replaced by `undo takes back a settlement…` | It demanded that undo do nothing. The new one still demands that the step before adds no digit. |
 | `mirror_days/judge.rs` and `mirror_loads.rs` | Read a side's `had` | That is now the quotation. |
 | `the_side_of_a_rival_who_only_added_shows_without_an_answer` | Demands exactly one answer, where it demanded none | The side still shows first. But a side that readers work out has later text in it too, so no choice may delete it. |
+| `fuzz/settlements.rs`, which is new | A letter that is typed into a disputed word is a rival wording, as one that replaces a letter is | Seed 1583474305. Backspace and a digit make one correction, and the panel's tests demand a choice after it. |
 | Browser tests that click Use this | Also click Apply | The page asks. |

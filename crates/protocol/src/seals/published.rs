@@ -1,5 +1,6 @@
 //! The seals that every peer has: one line each, in the document's hidden companion.
 
+use super::dormant::Note;
 use super::line;
 use super::seal::Seal;
 use super::sketch::Sketch;
@@ -34,6 +35,8 @@ pub struct Published {
     pub seals: Vec<(Id, Seal)>,
     /// One for each of those.
     sketches: Vec<Sketch>,
+    /// The conflicts that have gone, oldest first.
+    pub notes: Vec<(Id, Note)>,
     /// Of the companion, when it was read.
     revision: Option<Revision>,
     /// How many characters its whole lines had then.
@@ -83,7 +86,10 @@ impl Published {
 
     /// False if the line is no seal.
     fn push(&mut self, line: &hidden::Line) -> bool {
-        let Some(seal) = line::read(&line.text) else { return false };
+        let Some(seal) = line::read(&line.text) else {
+            self.notes.extend(Note::read(&line.text).map(|note| (line.id, note)));
+            return false;
+        };
         self.sketches.push(Sketch::of_seal(&seal));
         self.seals.push((line.id, seal));
         true
@@ -93,11 +99,14 @@ impl Published {
     fn follow(&mut self, companion: &Document) {
         let known = FxHashMap::<_, usize>::from_iter(self.seals.iter().zip(0..).map(|((line, _), at)| (*line, at)));
         let (mut places, mut count) = (vec![None; self.seals.len()], 0..);
+        let mut notes = FxHashMap::from_iter(self.notes.drain(..));
         self.len = 0;
         hidden::for_each_line(companion, |it, len| {
             self.len += len;
             if let Some(&at) = known.get(&it.id) {
                 places[at] = count.next();
+            } else if let Some(note) = notes.remove_entry(&it.id) {
+                self.notes.push(note);
             } else if self.push(it) {
                 places.push(count.next());
             }

@@ -12,7 +12,10 @@ const KEY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
     Keys,
+    /// All of the old text is deleted and all of the new typed, in one edit.
     Paste,
+    /// The same as one patch, which leaves the words that both have.
+    PasteOver,
     Import,
     /// The old text is deleted, and a restore brings it back.
     WipeAndRestore,
@@ -93,6 +96,16 @@ impl Deed {
         deeds
     }
 
+    /// What it changes in `text`, without the words that a paste leaves.
+    pub fn in_effect(&self, text: &str) -> Deed {
+        let (mut old, mut new) = (self.old.clone(), self.new.as_str());
+        if self.way == Way::PasteOver && old.len() > 5 && old.len() == new.len() {
+            let at = (0..new.len()).step_by(6).find(|&at| new[at..at + 5] != text[old.start + at..][..5]);
+            (old, new) = at.map(|at| (old.start + at..old.start + at + 5, &new[at..at + 5])).expect("a word is new");
+        }
+        Deed { old, new: new.into(), way: self.way }
+    }
+
     pub fn done_to(&self, text: &str) -> String {
         [&text[..self.old.start], &self.new, &text[self.old.end..]].concat()
     }
@@ -101,6 +114,7 @@ impl Deed {
         let Deed { old, new, way } = self;
         match way {
             Way::Paste => fleet.splice(peer, old.clone(), new),
+            Way::PasteOver => fleet.paste(peer, old.clone(), new),
             Way::Import => fleet.import_lines(peer, old.clone(), new),
             Way::WipeAndRestore => {
                 fleet.splice(peer, old.clone(), "");

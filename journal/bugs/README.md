@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-707 mended, 41 partly mended, 41 open, and 11 that no program can mend.
+706 mended, 42 partly mended, 41 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -50,6 +50,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
+| [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | partly mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
@@ -107,7 +108,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
-| [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |

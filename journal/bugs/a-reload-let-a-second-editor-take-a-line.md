@@ -1,7 +1,7 @@
 # After one editor had reloaded, the other's stale save took its line
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Found by: an independent test on real peers, before any release had it
 - Test: `a_stray_read_between_two_editors_saves_hides_no_conflict`
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-706 mended, 42 partly mended, 41 open, and 11 that no program can mend.
+705 mended, 43 partly mended, 42 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -13,6 +13,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After damage, a report called a delete exact, and the checker disagreed](a-damage-report-called-a-delete-exact.md) | wrong | open | see its file |
 | [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | open | see its file |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
+| [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | open | see its file |
 | [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | open | `its story holds through typing, Restore, double clicks and reloads` |
 | [Two replacements in one word, within seconds, go unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | open | `known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict` |
 | [Undo takes a word out of a colleague's sentence, if their paste kept it](undo-takes-a-word-that-a-paste-kept.md) | wrong | open | see its file |
@@ -50,6 +51,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
+| [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | partly mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
@@ -104,7 +106,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An unused ticket from sea can be refused, or give no reading](tickets-from-sea-can-be-refused.md) | promise | cannot be mended | `known_issue_a_ticket_from_sea_ends_if_its_inviter_is_retired_first` |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
-| [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |

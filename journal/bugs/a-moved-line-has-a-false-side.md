@@ -1,7 +1,7 @@
 # A moved line has a false side that deletes it
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Found by: an independent test of the fixes
 - Cases: none
 - Test: `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it`
@@ -18,3 +18,5 @@ It came with [the marking of moved lines](a-moved-line-undid-a-delete.md).
 **A second fix.** The corrected line had a conflict too, in which one side undid the correction and the other doubled the moved line. [A choice now leaves the sentences that its author did not change](../choosing-a-side.md), so both leave the text as it is.
 
 The needless conflict still shows. It loses nothing, and **Keep** ends it.
+
+An independent test at e29bc120 still got two conflicts under `mirror`, when one moved "Fill to 80 litres." and another corrected the line above. One choice would double the line, and another would delete it. Each shows that first.

@@ -79,6 +79,16 @@ pub enum LiveRequest {
     },
 }
 
+impl LiveRequest {
+    /// The client's id, if this makes an edit.
+    pub fn edit_id(&self) -> Option<&str> {
+        match self {
+            LiveRequest::Edit { id, .. } | LiveRequest::Append { id, .. } => Some(id),
+            _ => None,
+        }
+    }
+}
+
 /// Any message of a client's. To read one as a tagged enum, serde would first buffer it, at up to sixty times its size.
 #[derive(Deserialize)]
 struct Fields {

@@ -1,6 +1,7 @@
 //! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
 
 use super::proof::{CHALLENGE, Ends, PROOF, proof};
+use super::roles::{Caller, Role};
 use super::server::Permit;
 use super::sign_in::{Codes, RUN, Run};
 use axum::extract::{Request, State};
@@ -91,7 +92,7 @@ impl Guard {
         }
     }
 
-    fn check_token(&self, path: &str, headers: &HeaderMap) -> Result<(), Problem> {
+    fn identify(&self, path: &str, headers: &HeaderMap) -> Result<Caller, Problem> {
         let stop_token = self.folder.as_ref().filter(|_| path == "/v1/stop").and_then(Folder::stop_token);
         // A code buys the lasting token, so one that ends with the run must not buy a code.
         let good = [
@@ -106,7 +107,7 @@ impl Guard {
         let mut offered = bearer.into_iter().chain(protocols.filter_map(|name| name.trim().strip_prefix("bearer.")));
         if offered.any(|token| good.iter().flatten().any(|good| token.trim().as_bytes().ct_eq(good.as_bytes()).into()))
         {
-            return Ok(());
+            return Ok(Caller { role: Role::Operate });
         }
         Err(Code::Unauthorized
             .because("send `Authorization: Bearer TOKEN`, with the token from the peer's api-token file"))
@@ -123,7 +124,8 @@ impl Guard {
             request =
                 request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));
         } else if path.starts_with("/v1") || path == "/metrics" {
-            self.check_token(path, request.headers())?;
+            let caller = self.identify(path, request.headers())?;
+            request.extensions_mut().insert(caller);
             request.extensions().get::<Permit>().inspect(|permit| permit.vouch());
         }
         Ok(next.run(request).await)

@@ -24,6 +24,7 @@ pub mod reorderings;
 pub mod reports;
 pub mod restore;
 pub mod revoked;
+pub mod roles;
 pub mod search;
 mod server;
 pub mod sign_in;
@@ -42,18 +43,19 @@ pub use server::{Limits, serve};
 use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router, middleware, routing::get};
+use axum::{Json, Router, middleware};
 use driftline_node::Folder;
 use driftline_node::engine::Handle;
 use driftline_node::live::FromPeer;
 use driftline_node::problem::{Code, Problem};
 use futures_util::TryStreamExt;
+use roles::Routes;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::routes;
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 
@@ -91,97 +93,108 @@ pub(crate) fn router(engine: Handle, folder: Folder, guard: Guard, adjustable_cl
     }
     let mut api = api();
     if adjustable_clock {
-        api = api.routes(routes!(status::set_clock));
+        api = api.operate(routes!(status::set_clock));
     }
-    api.split_for_parts()
+    api.finish()
         .0
-        .route("/v1/openapi.json", get(async || Json(describe())))
         .fallback(page::serve)
         .layer(middleware::map_response(as_problem))
         .layer(middleware::from_fn_with_state(app.guard.clone(), guard::admit))
         .with_state(app)
 }
 
-fn api() -> OpenApiRouter<App> {
-    OpenApiRouter::with_openapi(Description::openapi())
-        .routes(routes!(documents::list))
-        .routes(routes!(documents::read, documents::create, names::discard))
-        .routes(routes!(documents::compare))
-        .routes(routes!(documents::edit, documents::recall))
-        .routes(routes!(documents::append))
-        .routes(routes!(documents::authors))
-        .routes(routes!(documents::reach))
-        .routes(routes!(reports::reports))
-        .routes(routes!(reorderings::reorderings))
-        .routes(routes!(history::versions, history::erase))
-        .routes(routes!(history::version))
-        .routes(routes!(history::changes))
-        .routes(routes!(history::look))
-        .routes(routes!(restore::restore_one))
-        .routes(routes!(restore::restore_all))
-        .routes(routes!(names::rename))
-        .routes(routes!(folders::folders, folders::choose))
-        .routes(routes!(names::rename_folder))
-        .routes(routes!(names::discard_folder))
-        .routes(routes!(names::trash, names::empty))
-        .routes(routes!(names::empty_one))
-        .routes(routes!(names::take_back))
-        .routes(routes!(names::collisions))
-        .routes(routes!(conflicts::conflicts))
-        .routes(routes!(conflicts::preview))
-        .routes(routes!(conflicts::settle))
-        .routes(routes!(conflicts::reopen))
-        .routes(routes!(losses::losses))
-        .routes(routes!(losses::dismiss))
-        .routes(routes!(give_up::give_up))
-        .routes(routes!(forks::bring_home))
-        .routes(routes!(revoked::revoked, revoked::decide_revoked))
-        .routes(routes!(search::search))
-        .routes(routes!(socket::follow_one))
-        .routes(routes!(socket::follow_any))
-        .routes(routes!(status::status))
-        .routes(routes!(status::memory))
-        .routes(routes!(holdings::holdings))
-        .routes(routes!(status::history))
-        .routes(routes!(usage::usage))
-        .routes(routes!(usage::set_budget))
-        .routes(routes!(usage::set_schedule))
-        .routes(routes!(usage::pause))
-        .routes(routes!(usage::resume))
-        .routes(routes!(metrics::metrics))
-        .routes(routes!(fleet::fleet))
-        .routes(routes!(operate::invite))
-        .routes(routes!(operate::remove))
-        .routes(routes!(operate::retire))
-        .routes(routes!(operate::revoke))
-        .routes(routes!(operate::set_voters))
-        .routes(routes!(operate::policy, operate::set_policy))
-        .routes(routes!(operate::restore))
-        .routes(routes!(sign_in::issue_code))
-        .routes(routes!(sign_in::sign_in))
-        .routes(routes!(stop::stop))
+fn api() -> Routes {
+    Routes::new(Description::openapi())
+        .read(routes!(openapi))
+        .read(routes!(documents::list))
+        .read(routes!(documents::read))
+        .write(routes!(documents::create))
+        .write(routes!(names::discard))
+        .read(routes!(documents::compare))
+        .write(routes!(documents::edit))
+        .read(routes!(documents::recall))
+        .write(routes!(documents::append))
+        .read(routes!(documents::authors))
+        .read(routes!(documents::reach))
+        .read(routes!(reports::reports))
+        .read(routes!(reorderings::reorderings))
+        .read(routes!(history::versions))
+        .operate(routes!(history::erase))
+        .read(routes!(history::version))
+        .read(routes!(history::changes))
+        .read(routes!(history::look))
+        .write(routes!(restore::restore_one))
+        .operate(routes!(restore::restore_all))
+        .write(routes!(names::rename))
+        .read(routes!(folders::folders))
+        .operate(routes!(folders::choose))
+        .write(routes!(names::rename_folder))
+        .write(routes!(names::discard_folder))
+        .read(routes!(names::trash))
+        .operate(routes!(names::empty))
+        .operate(routes!(names::empty_one))
+        .write(routes!(names::take_back))
+        .read(routes!(names::collisions))
+        .read(routes!(conflicts::conflicts))
+        .read(routes!(conflicts::preview))
+        .write(routes!(conflicts::settle))
+        .write(routes!(conflicts::reopen))
+        .read(routes!(losses::losses))
+        .operate(routes!(losses::dismiss))
+        .operate(routes!(give_up::give_up))
+        .operate(routes!(forks::bring_home))
+        .read(routes!(revoked::revoked))
+        .operate(routes!(revoked::decide_revoked))
+        .read(routes!(search::search))
+        .read(routes!(socket::follow_one))
+        .read(routes!(socket::follow_any))
+        .read(routes!(status::status))
+        .read(routes!(status::memory))
+        .read(routes!(holdings::holdings))
+        .read(routes!(status::history))
+        .read(routes!(usage::usage))
+        .operate(routes!(usage::set_budget))
+        .operate(routes!(usage::set_schedule))
+        .operate(routes!(usage::pause))
+        .operate(routes!(usage::resume))
+        .read(routes!(metrics::metrics))
+        .read(routes!(fleet::fleet))
+        .operate(routes!(operate::invite))
+        .operate(routes!(operate::remove))
+        .operate(routes!(operate::retire))
+        .operate(routes!(operate::revoke))
+        .operate(routes!(operate::set_voters))
+        .read(routes!(operate::policy))
+        .operate(routes!(operate::set_policy))
+        .operate(routes!(operate::restore))
+        .operate(routes!(sign_in::issue_code))
+        .operate(routes!(stop::stop))
+}
+
+/// This description
+#[utoipa::path(get, path = "/v1/openapi.json", responses((status = OK, body = Object)))]
+async fn openapi() -> Json<utoipa::openapi::OpenApi> {
+    Json(describe())
 }
 
 /// Adds what is true of every request.
 fn describe() -> utoipa::openapi::OpenApi {
-    let mut description = api().into_openapi();
+    let (_, mut description) = api().finish();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", token);
     let problem = ResponseBuilder::new()
         .description("Why the request changed nothing")
         .content("application/problem+json", Content::new(Some(Ref::from_schema_name("Problem"))))
         .build();
-    for path in description.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten() {
-            for (status, response) in &mut operation.responses.responses {
-                if let RefOr::T(response) = response {
-                    // OpenAPI 3.1 demands a description, and the operation's summary has said the rest.
-                    let status = status.parse::<StatusCode>().ok().and_then(|status| status.canonical_reason());
-                    response.description = status.unwrap_or_default().into();
-                }
+    for operation in roles::operations(&mut description.paths) {
+        for (status, response) in &mut operation.responses.responses {
+            if let RefOr::T(response) = response {
+                // OpenAPI 3.1 demands a description, and the operation's summary has said the rest.
+                let status = status.parse::<StatusCode>().ok().and_then(|status| status.canonical_reason());
+                response.description = status.unwrap_or_default().into();
             }
-            operation.responses.responses.insert("default".into(), problem.clone().into());
         }
+        operation.responses.responses.insert("default".into(), problem.clone().into());
     }
     description
 }

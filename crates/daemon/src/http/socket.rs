@@ -2,12 +2,13 @@
 
 use super::App;
 use super::documents::Named;
+use super::roles::{Caller, Role};
 use super::server::Permit;
 use super::websocket::{Receiver, Upgrade};
 use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
 use driftline_node::engine::{Handle, Inbox, Messages, Outbox, SubscriberId};
-use driftline_node::live::{FromClient, LiveRequest};
+use driftline_node::live::{FromClient, FromPeer, LiveRequest};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Request;
 use futures_util::{AsyncRead, AsyncWrite, FutureExt};
@@ -37,6 +38,7 @@ pub(super) async fn follow_one(
     Path(Named { name }): Path<Named>,
     Query(WatchOptions { open, runs }): Query<WatchOptions>,
     Extension(permit): Extension<Permit>,
+    Extension(caller): Extension<Caller>,
     upgrade: Upgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
@@ -44,7 +46,7 @@ pub(super) async fn follow_one(
         Err(problem) if problem.code != Code::Joining || !is_here(&app.engine, &name).await => return Err(problem),
         _ => {}
     }
-    Ok(accept(upgrade, permit, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
+    Ok(accept(upgrade, permit, caller, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
 }
 
 /// A read also waits while an old disk catches up. A recall, like a socket, needs only some copy of the document.
@@ -58,12 +60,19 @@ async fn is_here(engine: &Handle, doc: &Arc<str>) -> bool {
 pub(super) async fn follow_any(
     State(app): State<App>,
     Extension(permit): Extension<Permit>,
+    Extension(caller): Extension<Caller>,
     upgrade: Upgrade,
 ) -> Response {
-    accept(upgrade, permit, app.engine, None)
+    accept(upgrade, permit, caller, app.engine, None)
 }
 
-fn accept(upgrade: Upgrade, permit: Permit, engine: Handle, first: Option<(Arc<str>, LiveRequest)>) -> Response {
+fn accept(
+    upgrade: Upgrade,
+    permit: Permit,
+    caller: Caller,
+    engine: Handle,
+    first: Option<(Arc<str>, LiveRequest)>,
+) -> Response {
     upgrade.accept(async move |mut sender, receiver| {
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
         let Ok(subscriber) = engine.subscribe(outbox).await else { return };
@@ -71,7 +80,7 @@ fn accept(upgrade: Upgrade, permit: Permit, engine: Handle, first: Option<(Arc<s
             // Only here is it certain that no message is half written.
             _ = write(&mut messages, &mut sender) => drop(timeout(TIME_TO_LEAVE, sender.close()).await),
             () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}
-            () = read(receiver, &engine, subscriber, first) => {}
+            () = read(receiver, &caller, &engine, subscriber, first) => {}
         }
         drop(permit);
     })
@@ -95,7 +104,13 @@ async fn write<S: AsyncRead + AsyncWrite + Unpin>(
     .await
 }
 
-async fn read(mut receiver: Receiver, engine: &Handle, id: SubscriberId, first: Option<(Arc<str>, LiveRequest)>) {
+async fn read(
+    mut receiver: Receiver,
+    caller: &Caller,
+    engine: &Handle,
+    id: SubscriberId,
+    first: Option<(Arc<str>, LiveRequest)>,
+) {
     let own = first.as_ref().map(|(doc, _)| doc.clone());
     if let Some((doc, request)) = first {
         engine.live_request(id, doc, request).await;
@@ -103,13 +118,21 @@ async fn read(mut receiver: Receiver, engine: &Handle, id: SubscriberId, first: 
     loop {
         let mut message = Vec::new();
         let Ok(_) = receiver.receive_data(&mut message).await else { return };
-        match serde_json::from_slice(&message) {
-            Ok(FromClient { doc, request }) => match doc.or_else(|| own.clone()) {
-                Some(doc) => engine.live_request(id, doc, request).await,
-                None => engine.refuse(id, Code::Malformed.because("the message names no `doc`")).await,
-            },
-            Err(error) => engine.refuse(id, Code::Malformed.because(format!("the message is wrong: {error}"))).await,
-        }
+        let malformed = |why: String| FromPeer::error(None, None, Code::Malformed.because(why));
+        let refusal = match serde_json::from_slice(&message) {
+            Ok(FromClient { doc, request }) => {
+                match (doc.or_else(|| own.clone()), caller.may(Role::for_live(&request))) {
+                    (Some(doc), Ok(())) => {
+                        engine.live_request(id, doc, request).await;
+                        continue;
+                    }
+                    (Some(doc), Err(why)) => FromPeer::error(Some(doc), request.edit_id().map(Into::into), why),
+                    (None, _) => malformed("the message names no `doc`".into()),
+                }
+            }
+            Err(error) => malformed(format!("the message is wrong: {error}")),
+        };
+        engine.refuse(id, refusal).await;
     }
 }
 

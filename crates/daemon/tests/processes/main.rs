@@ -36,6 +36,7 @@ mod privacy;
 mod readers;
 mod restores;
 mod retries;
+mod roles;
 mod saved_files;
 mod search;
 mod service;

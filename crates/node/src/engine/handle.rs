@@ -4,7 +4,7 @@ use super::NodeView;
 use super::subscribers::{Outbox, SubscriberId};
 use crate::bill::Order;
 use crate::ids::{Ids, RevisionTag};
-use crate::live::LiveRequest;
+use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request};
 use driftline_protocol::ledger::Motion;
@@ -32,7 +32,7 @@ pub enum Command {
     Subscribe(Outbox, Answer<SubscriberId>),
     /// The subscriber's next request is to wait until the last field is dropped.
     Live(SubscriberId, Arc<str>, LiveRequest, Option<oneshot::Sender<()>>),
-    Refuse(SubscriberId, Problem),
+    Refuse(SubscriberId, FromPeer),
     RuleTheLink(Order, Answer<()>),
     SetWallOffset(i64, Answer<()>),
 }
@@ -107,9 +107,9 @@ impl Handle {
         }
     }
 
-    /// Tells a subscriber that its message made no sense.
-    pub async fn refuse(&self, subscriber: SubscriberId, problem: Problem) {
-        let _ = self.0.send(Command::Refuse(subscriber, problem)).await;
+    /// Tells a subscriber why its message was not passed on.
+    pub async fn refuse(&self, subscriber: SubscriberId, error: FromPeer) {
+        let _ = self.0.send(Command::Refuse(subscriber, error)).await;
     }
 
     /// Changes the budget, the schedule or the pause of this peer's whole site.

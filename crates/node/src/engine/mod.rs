@@ -495,9 +495,7 @@ impl Engine {
             Command::Live(subscriber, doc, request, done) => {
                 self.clients.live_request(supervisor, now, subscriber, (doc, request), done)
             }
-            Command::Refuse(subscriber, why) => {
-                self.clients.subscribers.tell(subscriber, &FromPeer::error(None, None, why))
-            }
+            Command::Refuse(subscriber, error) => self.clients.subscribers.tell(subscriber, &error),
             Command::RuleTheLink(order, answer) => {
                 self.billing.obey(order, &self.clock);
                 let _ = answer.send(Ok(()));

@@ -1,7 +1,7 @@
 # Undo made "45." of a colleague's "5.5"
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent test of the page
 - Cases: a colleague corrects a number by typing alone
 - Test: `undo and redo put nothing beside %s`, `undo leaves a lengthened word alone, also one %s`, and in a browser `undo and redo leave a number alone that a colleague has made longer`
@@ -22,8 +22,9 @@ A step that cannot go without cutting a changed word leaves the rest of that run
 **Long words, and scripts without spaces.** These have no ends to compare. So each step also remembers the character on each side of it, and is left out if another letter has come to touch its own.
 A colleague who adds the very letter that already stood there is not noticed.
 
-**Under a mark.** A mark excuses a colleague's text only if it came after the user's edit, and none of its whole wordings has that text joined to the user's. So a later mark whose wordings all predate the lengthening still excuses it.
-To demand a wording with their text alone failed a browser test now and then, probably since a prompt author's wording comes after the mark.
+**Under a mark.** A mark excuses a colleague's text only if it came after the user's edit, one of its wordings has that text alone between the same neighbours, and none has it joined to the user's.
+At first only the last was demanded, since a prompt author's wording comes after the mark. Then an older conflict that came to mark the word excused a lengthening. Now an undo before that wording is left out, and says so.
+The rival's own undo takes their wording out before it puts the old text back. If the mark went in between, the editor forgot the rival, and left "140120". That failed a browser test once. `undo gets past a rival's undo, whenever the mark goes meanwhile` has every order.
 We first demanded that the mark cover no other words. But a true rival's mark takes in all that its author had just typed.
 Letters that come in one change with a line break pass for a logger's line.
 

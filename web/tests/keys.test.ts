@@ -68,7 +68,12 @@ async function bothTypeOver(keys: string[]) {
   await Promise.all([station.comesToShow(DOC, "135 Nm"), ship.comesToShow(DOC, "140 Nm")]);
   link.isCut = false;
   await expect.poll(() => station.text(DOC)).toHaveLength(9);
-  for (const page of pages) await page.locator(".cm-content [data-conflict]").first().waitFor();
+  for (const page of pages) {
+    await page.locator(".cm-content [data-conflict]").first().waitFor();
+    const wordings = async () =>
+      (await page.locator(".conflict .wording").allTextContents()).map((it) => it.split(" ")[0]);
+    await expect.poll(wordings).toEqual(expect.arrayContaining(["135", "140"]));
+  }
   return { station, ship, link, pages };
 }
 

@@ -59,7 +59,7 @@ test("its story holds through typing, Restore, double clicks and reloads", async
   await takeStep(page, "Restore the link");
   await takeStep(page, "Start again");
 
-  await ship.getByText("day-2.md").waitFor();
+  for (const laptop of [station, ship]) await laptop.getByRole("textbox", { name: "plans/day-2.md" }).waitFor();
   await station.getByText("Launch the glider").click();
   await page.keyboard.type(" Or later.");
   await page.getByRole("button", { name: "Cut the ship’s link" }).click();

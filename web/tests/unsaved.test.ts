@@ -69,7 +69,7 @@ test("undo after a catch-up leaves alone a sentence that shares letters with the
   link.isCut = true;
   await station.command("remove", "bo");
   await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
-  await station.edit(DOC, [8, 13, ""], [8, 0, "Soft snow, do not land."]);
+  await station.edit(DOC, [8, 13, "Soft snow, do not land."]);
   await station.edit(DOC, [0, 0, "x".repeat(100_000)]);
   await station.edit(DOC, [0, 100_000, ""]);
   // Once cleanup has passed the ship by, it can catch up only by taking a whole copy.

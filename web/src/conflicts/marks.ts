@@ -60,7 +60,7 @@ export function showMarks(view: EditorView, replica: Replica, conflicts: Conflic
       from,
       to: Math.min(from + text.length, length),
       number: index + 1,
-      wordings: sides.filter((it) => !it.partial).map((it) => it.text),
+      wordings: sides.map((it) => it.had),
     };
   });
   if (JSON.stringify(marks) !== JSON.stringify(view.state.field(conflictMarks)))

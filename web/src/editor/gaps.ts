@@ -2,7 +2,7 @@
 // can see what others have done there since.
 
 import { invertedEffects } from "@codemirror/commands";
-import { type ChangeSet, StateEffect, StateField, type Text, Transaction } from "@codemirror/state";
+import { type ChangeDesc, StateEffect, StateField, type Text, Transaction } from "@codemirror/state";
 import { conflictMarks } from "../conflicts/marks";
 import type { Range } from "../sync/runs";
 
@@ -21,6 +21,8 @@ export interface Gap extends Range {
   isRewritten: boolean;
   /** The user's last change to it was an undo. */
   isUndone: boolean;
+  /** It was made by an undo or a redo that has not done all that the history says. */
+  isPartlyKept: boolean;
   /** What `byOthers` last read under a conflict's mark: their own replacement of the same text, made unseen. */
   rival?: string;
   /** The user made it under a mark, which is therefore about something else. */
@@ -31,7 +33,7 @@ export interface Part extends Range {
   after: Range;
 }
 
-export function partsOf(changes: ChangeSet): Part[] {
+export function partsOf(changes: ChangeDesc): Part[] {
   const parts: Part[] = [];
   changes.iterChangedRanges((from, to, start, end) => parts.push({ from, to, after: { from: start, to: end } }));
   return parts;
@@ -78,8 +80,7 @@ export const gaps = StateField.define<Gap[]>({
       const mark = gap.wasMarked ? undefined : marks.find((mark) => touch(mark, { from, to }));
       const theirs = mark && textsOf(byOthers, newDoc).join("");
       const isDisputed =
-        mark &&
-        (gap.rival !== undefined || (theirs && showsApart(mark.wordings, theirs, newDoc.sliceString(from, to))));
+        mark && (gap.rival !== undefined || (theirs && showsApart(mark.wordings, theirs, { from, to }, newDoc)));
       return {
         from,
         to,
@@ -89,7 +90,9 @@ export const gaps = StateField.define<Gap[]>({
         byOthers: byOthers.slice(-Math.max(WORD_LENGTH, gap.deleted.length)),
         edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
         isUndone: isOwn && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
-        rival: isDisputed ? theirs : gap.rival,
+        // Their undo takes their wording out before it puts the old text back, and the mark may go in between.
+        rival: (isDisputed && theirs) || gap.rival,
+        isPartlyKept: gap.isPartlyKept || (!isOwn && !isRemote && parts.some((part) => touch(part, gap))),
         isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
         isRewritten:
           gap.isRewritten || isCancelled || (!!isRemote && parts.some((part) => rewrites(part, gap, transaction))),
@@ -103,9 +106,15 @@ export const gaps = StateField.define<Gap[]>({
     }),
 });
 
-/** Whether `theirs` may have been typed unseen. It was not if one of a conflict's whole `wordings` has `both` it and the user's part. */
-function showsApart(wordings: string[], theirs: string, both: string): boolean {
-  return theirs === both || !wordings.some((it) => it.includes(both));
+/** Whether `theirs` was typed unseen: one of a conflict's `wordings` has it alone in the `gap`, and none beside the user's part. */
+function showsApart(wordings: string[], theirs: string, { from, to }: Range, doc: Text): boolean {
+  const both = doc.sliceString(from, to);
+  const spaced = (text: string) => ` ${text} `.replace(/\s+/g, " ");
+  const [before, after] = [doc.sliceString(Math.max(0, from - 1), from) || " ", doc.sliceString(to, to + 1) || " "];
+  const alone = (before + theirs + after).replace(/\s+/g, " ");
+  return (
+    theirs === both || (wordings.some((it) => spaced(it).includes(alone)) && !wordings.some((it) => it.includes(both)))
+  );
 }
 
 const takesBack = StateEffect.define<symbol>();
@@ -163,6 +172,7 @@ function withDeleted(old: Gap[], parts: Part[], transaction: Transaction): Gap[]
       isFilled: false,
       isRewritten: false,
       isUndone: false,
+      isPartlyKept: false,
       wasMarked:
         !isFromHistory(transaction) && transaction.startState.field(conflictMarks).some((it) => touch(it, part)),
     });

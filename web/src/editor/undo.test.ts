@@ -71,8 +71,8 @@ test.each([
   ["their negation of my word", "me|6|6| can,bo|10|10|'t,undo", "45 psi can't"],
   ["digits behind what I undid", "me|0|2|55,undo,bo|2|2|00,redo", "4500 psi"],
   ["their number where I undid mine", "me|3|6|,me|3|3|55,undo,bo|3|3|60,redo", "45 60"],
-  ["digits after a settlement", "me|0|2|55,bo|2|2|60,conflict|0|4,bo|2|4|,settled,bo|2|2|00,undo", "5500 psi"],
-  ["a rival that is marked late", "me|0|1|,me|0|1|,me|0|0|55,bo|2|2|60,undo,conflict|0|4,undo,undo", "5560 psi"],
+  ["digits after a settlement", "me|0|2|55,bo|2|2|60,conflict|0|4|55/60,bo|2|4|,settled,bo|2|2|00,undo", "5500 psi"],
+  ["a rival that is marked late", "me|0|1|,me|0|1|,me|0|0|55,bo|2|2|60,undo,conflict|0|4|55/60,undo,undo", "5560 psi"],
   ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
   ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
 ])("undo and redo put nothing beside %s", (_, steps, text) => {
@@ -90,8 +90,8 @@ test.each([
   ["words that they type behind mine", "me|3|6|bar,bo|6|6| ,bo|7|7|n,bo|8|8|o,undo", "45 psi no"],
   ["a full stop behind my word", "me|3|6|bar,bo|6|6|.,undo", "45 psi."],
   ["digits that they have taken back", "me|0|2|55,bo|2|2|00,bo|2|4|,undo", "45 psi"],
-  ["their rival number and its undo", "me|0|2|55,bo|2|2|60,conflict|0|4,settled,bo|2|4|45,undo", "45 psi"],
-  ["a rival whose wording has yet to come", "me|0|2|55,bo|2|2|60,conflict|0|4|55/5,bo|2|4|45,undo", "45 psi"],
+  ["their rival number and its undo", "me|0|2|55,bo|2|2|60,conflict|0|4|55/60,settled,bo|2|4|45,undo", "45 psi"],
+  ["a rival whose wording comes late", "me|0|2|55,bo|2|2|60,conflict|0|4|55,conflict|0|4|55/60,undo", "4560 psi"],
   ["a line that is appended to a wiped text", "me|0|6|,bo|0|0|Calm\n,undo", "Calm\n45 psi"],
 ])("undo still works after %s", (_, steps, text) => {
   expect(after("45 psi", steps.split(","))).toBe(text);
@@ -161,6 +161,9 @@ test.each([
   ["under the mark of another conflict", "45 psi", "conflict|0|6,me|0|2|55,bo|2|2|00", "5500 psi"],
   ["under an earlier mark of its own", "45 psi", "conflict|0|2,me|0|2|55,bo|2|2|00", "5500 psi"],
   ["that a wider mark has come over", "45 psi", "me|0|2|55,bo|2|2|00,conflict|0|8|5500 psi/45 bar", "5500 psi"],
+  ["that an older conflict comes to mark", "45 psi", "me|0|2|55,bo|2|2|00,conflict|0|8|55 psi/45 bar", "5500 psi"],
+  ["whose new end is in a wording by chance", "45 psi", "me|0|2|55,bo|2|2|00,conflict|0|8|55 psi/100 psi", "5500 psi"],
+  ["whose mark lacks a wording so far", "45 psi", "me|0|2|55,bo|2|2|00,conflict|0|8|55 psi", "5500 psi"],
   ["of letters under a mark", "45 psi", "conflict|0|6,me|3|6|bar,bo|6|6|rel", "45 barrel"],
   ["of over 40 characters", `a${LONG}`, "me|51|51|b,key|52|52|c,bo|53|53|d", `a${LONG}bcd`],
   ["that they have made that long", "45 psi", `me|3|6|bar,bo|6|6|${"l".repeat(50)}`, `45 bar${"l".repeat(50)}`],
@@ -179,4 +182,34 @@ test.each([
   ["one that they began before mine", "", "me|0|0|Plane at noon,bo|0|0|In the water", "In the water"],
 ])("undo still works after %s", (_, doc, steps, text) => {
   expect(after(doc, `${steps},undo`.split(","))).toBe(text);
+});
+
+test("undo gets past a rival's undo, whenever the mark goes meanwhile", () => {
+  const theirs = ["bo|3|4|", "bo|2|3|", "bo|2|2|5", "bo|2|2|4"];
+  for (let goes = 0; goes <= theirs.length; goes++) {
+    const steps = ["me|0|2|55", "bo|2|2|60", "conflict|0|4|55/60", ...theirs.toSpliced(goes, 0, "settled"), "undo"];
+    expect(after("45 psi", steps), `${steps}`).toBe("45 psi");
+  }
+});
+
+test.each([
+  ["its end", "me|0|0|Clear to land.,bo|0|8|Soft; do not", "Soft; do not land."],
+  ["its start", "me|0|0|Do land here.,bo|3|13|not.", "Do not."],
+  ["a word that was a step of its own", "me|0|0|Clear to,me|8|8| land.,bo|0|8|Do not,undo", "Do not land."],
+  ["both its ends", "me|0|0|Take the red sled.,bo|9|12|blue", "Take the blue sled."],
+  ["that one alone", "me|0|0|Fog. Clear to land. Out.\nEnd,bo|5|13|Do not", "Do not land. "],
+  ["two, but not the line between", "me|0|0|A b\nC d\nE f,bo|10|11|g,bo|0|1|H", "H b\nE g"],
+])("of a sentence that a colleague has reworded, undo leaves %s", (_, list, text) => {
+  const steps = list.split(",");
+  const before = after(
+    "",
+    steps.filter((it) => it !== "undo"),
+  );
+  expect(after("", [...steps, "undo"])).toBe(text);
+  expect(after("", [...steps, "undo", "redo", "redo"])).toBe(before);
+  expect(after("", [...steps, "undo", "redo", "undo"])).toBe(text);
+});
+
+test("a redo does not double the line break that its undo has left", () => {
+  expect(after("", ["me|0|0|Fog\n", "bo|0|0|Ice. ", "undo", "redo"])).toBe("Ice. Fog\n");
 });

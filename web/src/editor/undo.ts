@@ -3,7 +3,8 @@
 //
 // Deleted text must not come back beside what has replaced it, or "45" and a colleague's "60" would read "4560". And text
 // that two people deleted is in both their histories, and must come back only once. `gaps` has what is needed for both.
-// Nor may a step type or delete part of a word that a colleague has changed since, which `words` tells.
+// Nor may a step type or delete part of a word that a colleague has changed since, which `words` tells, or the rest
+// of a sentence that they have `reworded`.
 
 import { history } from "@codemirror/commands";
 import {
@@ -19,9 +20,10 @@ import { conflictMarks } from "../conflicts/marks";
 import type { Range } from "../sync/runs";
 import { DEPTH, type Gap, gaps, gapsOf, isFromHistory, partsOf, textsOf, touch } from "./gaps";
 import { splitsLineEnd } from "./line-ends";
+import { typing, typingMended, unshared } from "./reworded";
 import { changedWords, endsAnothersLine, joinsTwoSentences, newSeams, wordsAlteredBy, wordsLeft } from "./words";
 
-export const ownHistory = [history({ minDepth: DEPTH }), conflictMarks, gaps, wordsLeft];
+export const ownHistory = [history({ minDepth: DEPTH }), conflictMarks, gaps, wordsLeft, typing];
 
 /** The user's last edit was an undo or a redo that has left some text as a colleague had made it. */
 export const isUndoOvertaken = signal(false);
@@ -62,22 +64,32 @@ export function correctionOf(step: Transaction): Correction | undefined {
     const garbles = [...words, ...newSeams(step, place)].some(
       (word) => !here.some((gap) => hasRival(gap) || endsInLine(gap, word)),
     );
+    const taken = insert ? part : unshared(step, part);
     const isOvertaken =
       garbles ||
+      (!insert && taken.from === taken.to) ||
       here.some((gap) => gap.isRewritten || hasGainedDigits(gap, startState.doc)) ||
       (!!filled && !isFollowed);
-    return { ...part, insert, here, ownPlace, isOvertaken };
+    return { ...part, insert, here, ownPlace, isOvertaken, taken };
   });
   // Moved text that cannot go back must stay where it is.
   const strandsText = parts.some(({ isOvertaken, from, to }) => isOvertaken && from === to);
   const [made, mending]: ChangeSpec[][] = [[], []];
-  for (const { from, to, after, insert, here, ownPlace, isOvertaken } of parts) {
+  for (const { from, to, after, insert, here, ownPlace, isOvertaken, taken } of parts) {
+    const left = from === to ? endsLeftOf(insert, step, from) : undefined;
     const isBack = (gap: Gap) => gap.deleted.includes(insert) && isPutBack(gap);
     if (isOvertaken || (strandsText && !insert)) {
       mending.push({ ...after, insert: startState.doc.slice(from, to) });
     } else if (insert && here.some(isBack)) {
       made.push({ from, to });
       mending.push(after);
+    } else if (left) {
+      made.push(left.middle);
+      mending.push({ from: step.changes.mapPos(left.from, 1), to: step.changes.mapPos(left.to, -1) });
+    } else if (taken.to - taken.from < to - from) {
+      const { doc } = startState;
+      made.push(taken);
+      mending.push({ ...after, insert: doc.slice(from, taken.from).append(doc.slice(taken.to, to)) });
     } else if (ownPlace !== undefined) {
       made.push({ from: ownPlace, insert }, { from, to });
       mending.push({ from: step.changes.mapPos(ownPlace), insert }, after);
@@ -88,11 +100,25 @@ export function correctionOf(step: Transaction): Correction | undefined {
     } else made.push({ from, to, insert });
   }
   if (mending.length === 0) return undefined;
+  const changes = startState.changes(made);
+  const [effects, annotations] = [typingMended(step, changes), Transaction.addToHistory.of(false)];
   return {
-    mending: state.update({ changes: mending, annotations: Transaction.addToHistory.of(false), filter: false }),
-    changes: startState.changes(made),
-    isOvertaken: parts.some(({ isOvertaken }) => isOvertaken),
+    mending: state.update({ changes: mending, effects, annotations, filter: false }),
+    changes,
+    isOvertaken: parts.some(({ isOvertaken, taken, from, to }) => isOvertaken || taken.to - taken.from < to - from),
   };
+}
+
+/** If the step that this one takes back has left the ends of `insert` standing `at` this place: where, and how to fill in the rest. */
+function endsLeftOf(insert: string, step: Transaction, at: number): (Range & { middle: ChangeSpec }) | undefined {
+  const gap = gapsOf(step).find((it) => it.deleted === insert && [it.from, it.to].includes(at));
+  if (!gap?.isPartlyKept || gap.from === gap.to || gap.byOthers.length > 0) return undefined;
+  const ends = step.startState.sliceDoc(gap.from, gap.to);
+  let head = 0;
+  while (head < ends.length && ends[head] === insert[head]) head++;
+  if (ends.length >= insert.length || !insert.endsWith(ends.slice(head))) return undefined;
+  const middle = { from: gap.from + head, insert: insert.slice(head, insert.length - (ends.length - head)) };
+  return { from: gap.from, to: gap.to, middle };
 }
 
 /**

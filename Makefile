@@ -138,7 +138,7 @@ test-others: programs
 	$(YIELDING) cargo test --workspace --locked --no-fail-fast $(addprefix --test ,$(filter-out simulated processes,$(TEST_PROGRAMS)))
 	$(YIELDING) cargo test --workspace --locked --doc
 
-# The check from outside: see docs/promises.md.
+# The check from outside: see rigs/promises/README.md.
 promises: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises
 	$(TARGET)/release/driftline-promises run $(TARGET)/release/driftline --seeds 200 --jobs $$(nproc) \
@@ -152,7 +152,7 @@ promises-short: programs
 	$(TIMED) $(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
 		--seconds 12 --edits 1500 --keep $(TARGET)/promises
 
-# Each story once, from a random seed, against the list of promises: see docs/promises.md.
+# Each story once, from a random seed, against the list of promises: see rigs/promises/README.md.
 .PHONY: stories
 stories: toolchain
 	cargo build --release --locked -p driftline
@@ -181,7 +181,7 @@ kept-folders: programs chromium
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_conflicts.py $$(git rev-parse --short=8 HEAD)
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_stolen.py $$(git rev-parse --short=8 HEAD)
 
-# One harm at a time to a ship with 5,000 unsent keystrokes: see docs/promises.md.
+# One harm at a time to a ship with 5,000 unsent keystrokes: see rigs/promises/README.md.
 damage: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises
 	$(TARGET)/release/driftline-promises damage $(TARGET)/release/driftline --jobs $$(nproc) --report $(TARGET)/damage.json

@@ -1,6 +1,6 @@
 # Bugs found from outside
 
-[The check](../docs/promises.md) was written from the documents alone, once real peers ran. Its first five runs
+[The check](../rigs/promises/README.md) was written from the documents alone, once real peers ran. Its first five runs
 already broke a promise. [Every run is listed.](runs-of-the-outside-check.md)
 
 ## In the system

@@ -2,7 +2,7 @@
 
 Each figure is from one run, and is **real** unless it says simulated. All are from 0d7b917 or before. [Running the whole target](the-target.md) has later ones.
 
-[The lab](../docs/lab.md#on-many-hosts) explains the runs on many hosts. Those were virtual machines with one core and 4 GiB, whose
+[The lab](../rigs/lab/REAL.md#on-many-hosts) explains the runs on many hosts. Those were virtual machines with one core and 4 GiB, whose
 speeds differ by up to a factor of two, and whose traffic passes through tunnels that use the same core. Each played
 
     driftline-lab host SCENARIO --hosts $ALL --index $N --start $START --dir peers --notes notes
@@ -49,7 +49,7 @@ sites, stations of five peers on 352 kbit/s, 2,000 documents, and 1,000 edits/s 
     done
 
 The machine has 32 cores, 128 GiB and one virtual ext4 disk. It was busy with other work throughout, which shows in
-`save_p99`. [The lab](../docs/lab.md) kept up in every run. Processor, memory and disk are the kernel's counts, and bytes are
+`save_p99`. [The lab](../rigs/lab/REAL.md) kept up in every run. Processor, memory and disk are the kernel's counts, and bytes are
 counted at the link.
 
 | Peers | 60 | 150 | 300 | 600 |

@@ -1,6 +1,6 @@
 # Every run of the check from outside
 
-All on real processes, as [promises.md](../docs/promises.md) describes: 7,680 runs and 75,583,243 saved edits, of which 160 runs failed.
+All on real processes, as [promises.md](../rigs/promises/README.md) describes: 7,680 runs and 75,583,243 saved edits, of which 160 runs failed.
 
 **At `3f6ffeb`, 340 runs with 3,603,341 saved edits broke no promise.** 180 of them were heavy, and six long.
 The runs of batch 61 are not among those: we deleted their folders by mistake while they ran.
@@ -204,7 +204,7 @@ A script showed that it stays there for good if the delete is refused. An insert
 
 ## A damaged ship
 
-[Trials of one harm each](../docs/promises.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
+[Trials of one harm each](../rigs/promises/README.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
 flipped bit, a zeroed sector and an unreadable one.
 
 | | At `9923177` | At `c17f320`, and again at `de99275` | At `c17f320`, with parity and copies deleted first |

@@ -1,6 +1,6 @@
 # Runs of the simulator and the fuzzer
 
-Every figure here is simulated, as [the simulator's page](../docs/simulator.md) describes.
+Every figure here is simulated, as [the simulator's page](../rigs/lab/README.md) describes.
 
 ## Scenarios
 

@@ -1,6 +1,6 @@
 # Runs of the stories
 
-[`rigs/stories`](../docs/promises.md#the-stories) holds real peers under load and faults against [84 promises](../rigs/stories/PROMISES.md).
+[`rigs/stories`](../rigs/promises/README.md#the-stories) holds real peers under load and faults against [84 promises](../rigs/stories/PROMISES.md).
 An independent reader wrote the list and the check. No run was repeated. Minutes are on the peers' clocks, which run 20 times as fast.
 
 ## The first 300 runs, at 0d7b917

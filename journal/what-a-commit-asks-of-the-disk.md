@@ -6,7 +6,7 @@ All figures are **real**, on a virtual disk with one queue, under ext4 without a
 
 ## The problem
 
-With 600 peers on one disk, `peak-short` gave a `delay_p99` of 3.1 to 3.6 s, where we wanted 2.4, and a `save_p99` of 350 ms, where we wanted 100. [We had guessed at the cause](where-a-peers-time-goes.md#wrong-guesses), and never counted.
+With 600 peers on one disk, `peak-short` gave a `delay_p99` of 3.1 to 3.6 s, where we wanted 2.4, and a `save_p99` of 350 ms, where we wanted 100. [We had guessed at the cause](where-a-peers-time-goes.md), and never counted.
 
 ## The count
 

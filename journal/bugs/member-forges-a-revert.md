@@ -14,5 +14,5 @@ The same test then has 6 reverts, and the revocation is decided.
 
 **Not chosen.** To ignore a second word would lose text if it is true. Shunning costs only time: a machine that is reverted twice to ever later snapshots is without that neighbour for a minute.
 
-**What stays within [trust](../../docs/limits.md#trust).** A forged word can still double the edits that no cut has, and did so in the test. Text is not signed, so the member can make all that a first life would have left,
+**What stays within [trust](../../docs/trust.md).** A forged word can still double the edits that no cut has, and did so in the test. Text is not signed, so the member can make all that a first life would have left,
 and no peer can tell that from a true revert. It could also type those lines again in their author's name. A voter that does this can stall the council, as any voter that lies can.

@@ -13,7 +13,7 @@ On a quiet machine the test mostly ends before the peer has sent anything that c
 **Fix.** Each end knows the session by another id. The test is unchanged, and passed 150 runs of 150 under load.
 To take no acknowledgement for proof was the other way. That would lose text after a true revert, if the peer then finds another parent.
 
-**Cost.** The protocol changes, and no packet grows. A changed program can still forge such an acknowledgement, as it can [write any text](../../docs/limits.md#trust).
+**Cost.** The protocol changes, and no packet grows. A changed program can still forge such an acknowledgement, as it can [write any text](../../docs/trust.md).
 
 **Independent reading.** Every segment, parity, welcome and reset has the id of its receiver. On real peers, links came back after stops and kills, and the cases of a dead parent, a sender that restarts and a snapshot with memory hold.
 No packet was sent back to a real peer.

@@ -40,7 +40,7 @@ Where both judged one promise, the new rule fails on whatever the runs' judge fa
 
 ## Otherwise changed
 
-- Breaches have the ids of the list in both rigs. [The tables](../../docs/promises.md#the-promises) give them. Tags that only named the circumstances, such as `-after-damage`, have gone.
+- Breaches have the ids of the list in both rigs. [The tables](../../rigs/promises/README.md#the-promises) give them. Tags that only named the circumstances, such as `-after-damage`, have gone.
 - The 34 unit tests of the runs' judge are in `rigs/judge/tests`, with the same names and cases, on four peers in place of nine. They now demand the tag too.
 - The planted bug `gone-called-exact` had come to show as a false `unchecked`, which passed as `reports-true`. It is now planted where the outcome is worked out, and must be caught as `R4/false-exact`.
 - Peers in Python all run with `--until-stdin-closes`. No case's steps or demands have changed.

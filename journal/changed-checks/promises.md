@@ -1,6 +1,6 @@
 # Changed promises, and the checks on real peers, since d614c6e3
 
-By a reader who wrote none of the product. Every difference in `rigs/stories`, in `rigs/promises/src` and in [the promises](../../docs/promises.md) was read. The brief's five promises are unchanged.
+By a reader who wrote none of the product. Every difference in `rigs/stories`, in `rigs/promises/src` and in [the promises](../../rigs/promises/README.md) was read. The brief's five promises are unchanged.
 
 ## Lines of the list
 

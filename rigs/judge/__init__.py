@@ -1,7 +1,7 @@
 """The judge from outside: holds a record of what clients sent and got back against `rigs/stories/PROMISES.md`.
 
 Both `rigs/promises` and `rigs/stories` write such records. The judge reads nothing else, and has no CRDT: no character
-is typed twice in a run, so a text says which edits it has. See `docs/promises.md`.
+is typed twice in a run, so a text says which edits it has. See `rigs/promises/README.md`.
 """
 
 from collections import Counter

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from ..facts import Facts
 from ..verdict import Verdict
 
-MULTIPLE, ALLOWANCE = 4, 256 * 1024  # The "fixed multiple", as scenarios/README.md and docs/promises.md fix it.
+MULTIPLE, ALLOWANCE = 4, 256 * 1024  # The "fixed multiple", as scenarios/README.md and rigs/promises/README.md fix it.
 
 
 def markers(facts: Facts, verdict: Verdict) -> None:

@@ -1,4 +1,4 @@
-//! Driftline's proving ground. `docs/simulator.md` explains it.
+//! Driftline's proving ground. `rigs/lab/README.md` explains it.
 //!
 //! A [`scenario`] is expanded into a [`timeline`] of faults and a [`load`]. A driver plays those over the [`link`]
 //! model, samples [`delay`] along [`paths`], and fills in a [`report`].

@@ -29,7 +29,7 @@ pub struct Figures {
     pub rejected: u64,
     pub refused: u64,
     pub destroyed: u64,
-    // The rest are additions to the format, which `docs/simulator.md` defines.
+    // The rest are additions to the format, which `rigs/lab/README.md` defines.
     pub saved: u64,
     pub delay_p50: Option<f64>,
     pub reanchored_in_good_standing: Option<u64>,

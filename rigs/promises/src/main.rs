@@ -1,5 +1,5 @@
 //! Checks Driftline's promises from outside. It knows only the documents and the public interface; see
-//! `docs/promises.md`.
+//! `rigs/promises/README.md`.
 
 mod afterwards;
 mod clients;

@@ -1,4 +1,4 @@
-//! Plays a scenario on real `driftline` processes, through their public interface. `docs/lab.md` explains it.
+//! Plays a scenario on real `driftline` processes, through their public interface. `rigs/lab/REAL.md` explains it.
 //!
 //! Each host prepares its share of the sites (`setup`), and its `host_runner` plays them. Each peer gets a `peer_runner`, a
 //! thread that plays its faults and its `user`. All that they see goes into the host's `record_file`. Afterwards `merge`

@@ -1,4 +1,4 @@
-//! Trials of one harm each, on a ship with thousands of unsent keystrokes. See `docs/promises.md`.
+//! Trials of one harm each, on a ship with thousands of unsent keystrokes. See `rigs/promises/README.md`.
 
 mod ship;
 mod tally;

@@ -13,7 +13,9 @@ import { editorKey } from "./names/open-document";
 import { TrashPage } from "./names/trash-page";
 import { Empty } from "./parts/empty";
 import { useShortcut } from "./parts/hooks";
-import { status } from "./peer/status";
+import { PeoplePage } from "./people/people-page";
+import { SignIn, SignOut } from "./people/sign-in";
+import { contact, mayManage, status } from "./peer/status";
 import { LossesPage } from "./report/losses-page";
 import { ReportPage } from "./report/report-page";
 import { route } from "./route";
@@ -69,12 +71,14 @@ function TopBar() {
             {tab("/", "Documents", ["/", "/doc", "/history", "/trash", "/collisions"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
             {tab("/link", "Link", path === "/link")}
+            {mayManage.value && tab("/people", "People", path === "/people")}
             {peer.conflicts > 0 && tab("/conflicts", "Conflicts", path === "/conflicts")}
             {peer.reports + peer.reorderings > 0 && tab("/report", "Report", path === "/report")}
             {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
           </nav>
           <span class="who">
-            <b>{peer.name}</b> at {peer.site}
+            {peer.person === null ? <b>{peer.name}</b> : <SignOut person={peer.person} laptop={peer.name} />} at{" "}
+            {peer.site}
           </span>
         </>
       )}
@@ -87,8 +91,11 @@ function Page() {
   const state = useComputed(() => status.value?.state).value;
   const isRefused = useComputed(() => status.value?.refused).value;
   const hasDocuments = useComputed(() => !!status.value?.documents && !status.value.reads_wait).value;
+  const isShutOut = useComputed(() => contact.value === "signed-out" && !mayManage.value).value;
   const { path, query } = route.value;
   if (state === undefined) return <NoAnswer />;
+  if (isShutOut) return <SignIn />;
+  if (path === "/people" && mayManage.value) return <PeoplePage />;
   if (path === "/losses") return <LossesPage />;
   if (state === "joining" && isRefused) {
     return <Empty title="This laptop has not been let in">The line above says why. An operator can help.</Empty>;

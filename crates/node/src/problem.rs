@@ -24,7 +24,7 @@ pub enum Code {
     BadOrigin,
     /// This peer's key is retired or revoked.
     Revoked,
-    /// This peer was invited only to read.
+    /// This peer was invited only to read, or the person may only read.
     ReadOnly,
     /// Only an operator may ask that.
     NotOperator,
@@ -40,6 +40,8 @@ pub enum Code {
     NoSuchVersion,
     /// The roster has no such member or site.
     NoSuchMember,
+    /// Nobody of that name, or no such device, may sign in here.
+    NoSuchPerson,
     /// The API has no such path.
     NotFound,
     /// The path does not take that method.
@@ -83,7 +85,7 @@ impl Code {
             Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
             BadHost | BadOrigin | Revoked | ReadOnly | NotOperator => StatusCode::FORBIDDEN,
-            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchMember | NotFound => {
+            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchMember | NoSuchPerson | NotFound => {
                 StatusCode::NOT_FOUND
             }
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,

@@ -5,7 +5,7 @@ import { bytes, count } from "../format";
 import { Dialog } from "../parts/dialog";
 import { ask, explain } from "../peer/api";
 import { pollAgain } from "../peer/polling";
-import { status } from "../peer/status";
+import { mayManage, status } from "../peer/status";
 import type { TopFolder, TopFolders } from "../peer/types";
 
 const labelOf = (name: string) => (name === "/" ? "Documents in no folder" : name);
@@ -33,7 +33,7 @@ export function ChooseFoldersButton({ look }: { look: "quiet" | "inline" }) {
   const [isChoosing, setChoosing] = useState(false);
   return (
     <>
-      <button class={look} onClick={() => setChoosing(true)}>
+      <button class={look} hidden={!mayManage.value} onClick={() => setChoosing(true)}>
         Choose folders
       </button>
       {isChoosing && <ChooseFolders onClose={() => setChoosing(false)} />}

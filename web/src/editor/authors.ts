@@ -4,7 +4,7 @@ import { Annotation, type Range, StateEffect, StateField } from "@codemirror/sta
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import { ask, docPath } from "../peer/api";
 import { repeat } from "../peer/polling";
-import { status } from "../peer/status";
+import { writer } from "../peer/status";
 import type { Authors } from "../peer/types";
 import { toOffset } from "../sync/positions";
 import type { Step } from "../sync/replica";
@@ -68,7 +68,7 @@ export const authorColours = StateField.define<Colouring | null>({
     const author = transaction.annotation(writtenBy);
     return colourInserted(old, {
       changes: transaction.changes,
-      author: author === undefined ? status.peek()!.name : author,
+      author: author === undefined ? writer.peek() : author,
     });
   },
   provide: (field) => EditorView.decorations.from(field, (value) => value?.marks ?? Decoration.none),
@@ -81,7 +81,7 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
     if (view.state.field(authorColours)?.isIncomplete ?? true) {
       const authors = await ask<Authors>("GET", `${docPath(session.identity!)}/authors`).catch(() => undefined);
       // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
-      const since = authors && session.replica.since(authors.version, status.peek()!.name);
+      const since = authors && session.replica.since(authors.version, writer.peek());
       if (!since || !isShown || isHoldingBack.peek()) return;
       const names = [...(view.state.field(authorColours)?.names ?? [])];
       let position = 0;

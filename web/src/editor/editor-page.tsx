@@ -10,7 +10,7 @@ import { useFiling } from "../names/filing";
 import { NameTools, useName } from "../names/open-document";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
-import { contact, isCutOff, mayWrite, status } from "../peer/status";
+import { contact, isCutOff, mayWrite, writer } from "../peer/status";
 import { docLink, folderLink, historyLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
@@ -35,7 +35,7 @@ export function EditorPage(props: { name: string }) {
   const [view, setView] = useState<EditorView>();
   const [showsAuthors, setShowsAuthors] = useState(false);
   const host = useRef<HTMLDivElement>(null);
-  const me = status.peek()!.name;
+  const me = writer.peek();
   const { folder, file } = splitName(name);
   const { query } = route.value;
   const isPreview = query.has("preview");

@@ -1,5 +1,6 @@
 // What the site's link has carried, and the rules for it: a pause, a budget and a schedule.
 
+import { mayManage } from "../peer/status";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { bytes } from "../format";
@@ -39,14 +40,18 @@ export function LinkPage() {
       <div class="heading">
         <h1>This site’s link</h1>
         {usage.silence !== "paused" && usage.summary.includes(RESUME) && (
-          <button onClick={order("resume")}>Catch up now</button>
+          <button hidden={!mayManage.value} onClick={order("resume")}>
+            Catch up now
+          </button>
         )}
         {usage.silence === "paused" ? (
-          <button class="primary" onClick={order("resume")}>
+          <button class="primary" hidden={!mayManage.value} onClick={order("resume")}>
             Resume
           </button>
         ) : (
-          <button onClick={order("pause")}>{action.isBusy ? "Pausing…" : "Pause"}</button>
+          <button hidden={!mayManage.value} onClick={order("pause")}>
+            {action.isBusy ? "Pausing…" : "Pause"}
+          </button>
         )}
       </div>
       <p role="status">
@@ -65,7 +70,7 @@ export function LinkPage() {
               usage.metered ? "metered" : "not metered",
             )}
       </dl>
-      <div class="pair">
+      <div class="pair" hidden={!mayManage.value}>
         <BudgetForm usage={usage} />
         <ScheduleForm usage={usage} />
       </div>

@@ -5,7 +5,7 @@ import { count, splitName } from "../format";
 import { GoBackDialog } from "../history/dialogs";
 import { ask, Problem } from "../peer/api";
 import { pollAgain } from "../peer/polling";
-import { mayWrite } from "../peer/status";
+import { mayManage, mayWrite } from "../peer/status";
 import type { Listed } from "../peer/types";
 import { folderLink } from "../route";
 import { DeleteDialog, RenameDialog } from "./dialogs";
@@ -37,7 +37,7 @@ export function ListTools({ folder, listed }: { folder: string; listed: Listed[]
         </>
       )}
       <a href="#/trash">Trash</a>
-      {!folder && mayWrite.value && (
+      {!folder && mayWrite.value && mayManage.value && (
         <button class="quiet" onClick={() => setAsking("go-back")}>
           Go back in time
         </button>

@@ -1,12 +1,12 @@
 import { useState } from "preact/hooks";
 
-export function CopyButton({ text }: { text: string }) {
-  const [label, setLabel] = useState("Copy");
+export function CopyButton({ text, label: usual = "Copy" }: { text: string; label?: string }) {
+  const [label, setLabel] = useState(usual);
   async function copy() {
     setLabel((await toClipboard(text)) ? "Copied" : "Select the text to copy it");
   }
   return (
-    <button type="button" onClick={copy} onBlur={() => setLabel("Copy")}>
+    <button type="button" onClick={copy} onBlur={() => setLabel(usual)}>
       {label}
     </button>
   );

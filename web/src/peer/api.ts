@@ -1,6 +1,7 @@
 // Requests to the peer that served the page, and signing in to it.
 
-import { currentToken, renewToken, signInWith, trade } from "./tokens";
+import { signal } from "@preact/signals";
+import { currentToken, renewToken, signInAsPerson, signInWith, trade } from "./tokens";
 
 export { freshId } from "../fresh-id";
 
@@ -30,7 +31,7 @@ export interface Address {
 }
 
 export async function ask<T>(method: string, path: string, body?: unknown): Promise<T> {
-  const attempt = () => askAt<T>({ url: "", token: currentToken() }, method, path, body);
+  const attempt = () => askAt<T>({ url: ".", token: currentToken() }, method, path, body);
   try {
     return await attempt();
   } catch (error) {
@@ -54,8 +55,13 @@ export function docPath(name: string): string {
   return `/docs/${encodeURIComponent(name)}`;
 }
 
+/** With a slash at its end. A proxy may serve the page under any path. */
+export const pageAddress = () => new URL(".", location.href).href;
+
+export const isOnTheLaptop = () => /^(localhost|127\.[\d.]+|\[::1\])$/.test(location.hostname);
+
 export function openSocket(): WebSocket {
-  const url = `${location.origin.replace(/^http/, "ws")}/v1/live`;
+  const url = `${pageAddress().replace(/^http/, "ws")}v1/live`;
   return new WebSocket(url, ["driftline", `bearer.${currentToken()}`]);
 }
 
@@ -65,7 +71,18 @@ export async function signIn(): Promise<void> {
   const code = fragment.get("code");
   if (location.hash.startsWith("#/") || (code === null && !fragment.has("token"))) return;
   history.replaceState(null, "", `#${fragment.get("to") ?? "/"}`);
-  const bought = code === null ? undefined : await trade(code).catch(() => undefined);
-  const token = bought ?? fragment.get("token");
-  if (token !== null) await signInWith(token).catch(() => {});
+  const token = fragment.get("token");
+  if (code !== null) await signInByCode(code).catch((error) => (linkFailure.value = explain(error)));
+  else if (token !== null) await signInWith(token).catch(() => {});
+}
+
+/** Why the link by which the user came has not signed them in. */
+export const linkFailure = signal<string>();
+
+/** With a link's code, or a person's digits. */
+export async function signInByCode(code: string): Promise<void> {
+  const { token, person, detail } = await trade(code);
+  if (token === undefined) throw new Problem("unauthorized", detail ?? "");
+  await (person === undefined ? signInWith(token) : signInAsPerson(token));
+  linkFailure.value = undefined;
 }

@@ -24,3 +24,9 @@ export async function codeFor(run: string): Promise<string | undefined> {
   const row = await resultOf<{ secret: CryptoKey } | undefined>(table.get(ROW));
   return row && bytesToHex(new Uint8Array(await crypto.subtle.sign("HMAC", row.secret, utf8ToBytes(run))));
 }
+
+export async function dropKey(): Promise<void> {
+  const transaction = (await open()).transaction(TABLE, "readwrite");
+  transaction.objectStore(TABLE).delete(ROW);
+  await commit(transaction);
+}

@@ -24,6 +24,7 @@ export type Code =
   | "no-such-conflict"
   | "no-such-version"
   | "no-such-member"
+  | "no-such-person"
   | "not-found"
   | "method-not-allowed"
   | "base-too-old"
@@ -115,6 +116,8 @@ export type LossKind =
   | "differed"
   | "emptied";
 
+export type Role = "read" | "write" | "operate";
+
 export type ReorderingKind = "swapped" | "guessed";
 
 export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "changed" | "failed";
@@ -147,6 +150,12 @@ export interface Acknowledgement {
   acked: number;
   name: string;
   site: string;
+}
+
+export interface AddPerson {
+  address?: string;
+  name: string;
+  read_only?: boolean;
 }
 
 export interface Agreed {}
@@ -291,6 +300,12 @@ export interface Created {
   identity: string;
   name: string;
   run: Run;
+}
+
+export interface Device {
+  id: string;
+  name: string;
+  since: number;
 }
 
 export interface Dismissal {
@@ -482,6 +497,13 @@ export interface Invited {
   ticket: string;
 }
 
+export interface Lan {
+  address: string | null;
+  fingerprint: string | null;
+  on: boolean;
+  problem: string | null;
+}
+
 export interface Listed {
   changed: number;
   conflicts: number;
@@ -518,9 +540,26 @@ export interface Move {
   by: string | null;
 }
 
+export interface Pairing {
+  address: string;
+  digits: string;
+  expires: number;
+  is_shared: boolean;
+  link: string;
+  name: string;
+  qr: string[];
+  role: Role;
+}
+
 export interface Period {
   bytes: number;
   date: string;
+}
+
+export interface Person {
+  devices: Device[];
+  name: string;
+  role: Role;
 }
 
 export interface Problem {
@@ -658,6 +697,11 @@ export interface Schedule {
   windows: string[];
 }
 
+export interface SetLan {
+  listen?: string;
+  on: boolean;
+}
+
 export interface Settle {
   text: string | null;
 }
@@ -666,9 +710,16 @@ export interface Settled {
   id: string;
 }
 
+export interface SignIn {
+  code: string;
+  device?: string;
+}
+
 export interface SignInCode {
   code: string;
 }
+
+export interface SignedOut {}
 
 export interface Status {
   attempts: Attempt[];
@@ -698,6 +749,7 @@ export interface Status {
   name: string;
   now: number;
   operator: boolean;
+  person: string | null;
   problem: string | null;
   reach: "this-peer" | "another-site" | "everyone";
   read_only: boolean;
@@ -758,6 +810,7 @@ export interface TakeBack {
 }
 
 export interface Token {
+  person?: string;
   token: string;
 }
 

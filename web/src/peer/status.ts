@@ -32,6 +32,15 @@ export const reach = computed<Reach>(() => {
 /** The council takes no request from an operator who is out of the fleet. */
 export const mayOperate = computed(() => !!status.value?.operator && status.value.state === "member");
 
+/** Whether the user decides for this laptop and its site, as a person on their own device does not. */
+export const mayManage = computed(() => !!status.value && status.value.person === null);
+
+/** What the user's writing is signed with, as the peer names authors. */
+export const writer = computed(() => {
+  const { person, name } = status.value ?? {};
+  return person ? `${person} on ${name}` : (name ?? "");
+});
+
 /** False on a laptop that can only read, is not let in yet, or can never return. */
 export const mayWrite = computed(
   () => !!status.value && !status.value.read_only && status.value.state !== "joining" && !isFinal(status.value.state),

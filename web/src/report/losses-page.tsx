@@ -8,7 +8,7 @@ import { Empty } from "../parts/empty";
 import { useAction, useLoaded, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
-import { status } from "../peer/status";
+import { mayManage, status } from "../peer/status";
 import type { Loss } from "../peer/types";
 import { docLink } from "../route";
 import "./report.css";
@@ -37,7 +37,7 @@ export function LossesPage() {
     <div class="page report">
       <div class="heading">
         <h1>What has been lost</h1>
-        <button onClick={() => action.run(dismiss)} onBlur={() => setAskedThrough(undefined)}>
+        <button hidden={!mayManage.value} onClick={() => action.run(dismiss)} onBlur={() => setAskedThrough(undefined)}>
           {isAsking ? "Dismiss, and drop the text for good" : more ? `Dismiss these ${shown.length}` : "Dismiss"}
         </button>
       </div>

@@ -1,15 +1,10 @@
 import { Empty } from "../parts/empty";
+import { SignIn } from "../people/sign-in";
 import { contact, status } from "../peer/status";
 
 /** Stands where the peer's answer would, and says why there is none. For the usual moment's wait it is blank. */
 export function NoAnswer() {
-  if (contact.value === "signed-out") {
-    return (
-      <Empty title="Sign in to this laptop’s Driftline">
-        Run <code>driftline open</code>. It opens this page signed in, and the browser remembers that.
-      </Empty>
-    );
-  }
+  if (contact.value === "signed-out") return <SignIn />;
   if (contact.value === "silent") {
     return (
       <Empty title="Waiting for Driftline">

@@ -4,7 +4,7 @@ import { useComputed } from "@preact/signals";
 import { useLayoutEffect, useState } from "preact/hooks";
 import { failure } from "../failure";
 import { count, duration, number } from "../format";
-import { contact, isCutOff, reach, status } from "../peer/status";
+import { contact, isCutOff, mayManage, reach, status } from "../peer/status";
 import { isStorageFragile, thisTab } from "../sync/this-tab";
 
 /** In the order in which an edit gets there. */
@@ -43,7 +43,8 @@ function SaveState() {
   const isSlow = useLasting(isPending, SLOW_MS, false);
   const isSettled = useLasting(!isPending, SETTLING_MS, true);
   if (!hasStatus) return null;
-  if (isReader && !isPending && !isListed) return <span class="save-state">This laptop can only read</span>;
+  if (isReader && !isPending && !isListed)
+    return <span class="save-state">{mayManage.value ? "This laptop" : "You"} can only read</span>;
   const refusal = thisTab.pending.value.find((session) => session.refusal.value)?.refusal.value;
   const [stage, label] = ((): [string, string] => {
     if (failure.value) return ["unsaved", "Not saving: the page has failed"];
@@ -88,7 +89,8 @@ function Connection() {
     : `This browser keeps your typing${isStorageFragile.value ? ", but could lose the last minute of it in a crash" : ""}.`;
   if (contact.value === "silent") return line("waiting", `Driftline is not running, or not answering. ${keeping}`);
   if (!peer) return null;
-  if (contact.value === "signed-out") return line("waiting", `Signed out. Run “driftline open” to go on. ${keeping}`);
+  if (contact.value === "signed-out")
+    return line("waiting", `Signed out. ${mayManage.value ? "Run “driftline open” to go on. " : ""}${keeping}`);
   const advice = peer.read_only ? "" : ". Keep writing: it will be sent later.";
   if (peer.silence) return line("away", `${SILENCES[peer.silence]}${advice}`);
   if (peer.catch_up) {

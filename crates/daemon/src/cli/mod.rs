@@ -13,6 +13,7 @@ mod losses;
 mod manuals;
 mod names;
 mod open;
+mod people;
 mod reports;
 mod restore;
 mod revoked;
@@ -73,6 +74,10 @@ enum Command {
     Service(service::Service),
     /// Open the peer's page in a browser, signed in; starts the peer if need be
     Open(open::Open),
+    /// Serve the page to the site's tablets and phones, or no longer
+    Lan(people::Lan),
+    /// List, add or remove those who may sign in here from their own devices
+    People(people::People),
     /// Say whether edits are safe, who has them, and who holds up cleanup
     Status(status::Ask),
     /// List the documents
@@ -232,6 +237,8 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         }
         Command::Service(service) => service.run(&folder).await,
         Command::Open(open) => open.run(&folder).await,
+        Command::Lan(lan) => lan.run(&peer.await?).await,
+        Command::People(people) => people.run(&peer.await?).await,
         Command::Status(ask) => status::status(&peer.await?, ask).await,
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,

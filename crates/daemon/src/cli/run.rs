@@ -4,14 +4,13 @@ use crate::http::{self, Guard, Limits};
 use crate::platform;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use driftline_node::engine::{Engine, bind};
+use driftline_node::engine::Engine;
 use driftline_node::folder::{Folder, Lock, Running, Settings};
 use driftline_node::observation_log::Writer;
 use driftline_node::platform::is_drive_error;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
-use tokio::net::TcpListener;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -20,8 +19,6 @@ const TIME_TO_ANSWER: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LAST_PAUSE: Duration = Duration::from_secs(30);
 const BETWEEN_ANNOUNCEMENTS: Duration = Duration::from_secs(1);
-/// Connections that wait to be accepted.
-const BACKLOG: i32 = 1024;
 
 #[derive(Args)]
 pub struct Run {
@@ -82,7 +79,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     if let Err(error) = folder.save_metrics_token(&guard.metrics_token) {
         tracing::warn!("{error:#}");
     }
-    let listener = listen(settings.http);
+    let listener = http::listen(settings.http);
     let listener =
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
     let witness = run.witness.as_deref().map(Writer::open).transpose().context("cannot write the witness file")?;
@@ -93,12 +90,14 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     if !running.http.ip().is_loopback() {
         tracing::warn!("the API is open to other machines, and its token travels unencrypted");
     }
+    let page = running.http;
     let announcing = folder.announce(&running).err().map(|error| {
         tracing::warn!("{error:#}");
         tokio::spawn(announce_once_there_is_room(Folder::new(folder.path()), running))
     });
     let limits = Limits::USUAL.within(platform::allow_open_files);
-    tokio::spawn(http::serve(listener, http::router(handle, folder.clone(), guard, run.adjustable_clock), limits));
+    let router = http::router(handle, folder.clone(), guard, page, limits, run.adjustable_clock);
+    tokio::spawn(http::serve(listener, router, limits));
 
     // As a task it queues behind the requests that arrived together, and so commits them together.
     let outcome = tokio::spawn(engine.run(async { drop(stop.await) })).await;
@@ -115,13 +114,6 @@ async fn announce_once_there_is_room(folder: Folder, running: Running) {
     while folder.announce(&running).is_err() {
         tokio::time::sleep(BETWEEN_ANNOUNCEMENTS).await;
     }
-}
-
-/// Clients dial `[::]` at 127.0.0.1, which Windows serves only if it is told to.
-fn listen(address: std::net::SocketAddr) -> io::Result<TcpListener> {
-    let socket = bind(address, socket2::Type::STREAM)?;
-    socket.listen(BACKLOG)?;
-    TcpListener::from_std(socket.into())
 }
 
 /// Takes the lock and reads the small files. Read errors often pass, so it waits while there are any.

@@ -1,5 +1,6 @@
 //! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
 
+use super::people::Register;
 use super::proof::{CHALLENGE, Ends, PROOF, proof};
 use super::roles::{Caller, Role};
 use super::server::Permit;
@@ -13,7 +14,7 @@ use driftline_node::folder::{Folder, Settings};
 use driftline_node::hex;
 use driftline_node::problem::{Code, Problem};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use subtle::ConstantTimeEq;
 use tokio::sync::Notify;
 
@@ -28,11 +29,12 @@ pub struct Guard {
     pub(crate) metrics_token: String,
     pub(super) codes: Codes,
     pub(super) run: Run,
+    people: Mutex<Register>,
     /// A client has asked the peer to stop.
     pub(crate) stop: Arc<Notify>,
     /// Where a token that stops the peer may be put.
     folder: Option<Folder>,
-    allowed_hosts: Vec<String>,
+    pub(super) allowed_hosts: Vec<String>,
     allowed_origins: Vec<String>,
     page_policy: HeaderValue,
 }
@@ -49,6 +51,7 @@ impl Guard {
             metrics_token: hex(&blake3::derive_key("Driftline 2027 token for metrics", token.as_bytes())),
             token,
             codes: Codes::default(),
+            people: Mutex::default(),
             stop: Arc::default(),
             folder: None,
             allowed_hosts: settings.allowed_hosts.clone(),
@@ -59,7 +62,11 @@ impl Guard {
 
     /// For the peer that runs in `folder`.
     pub fn in_folder(self, folder: &Folder) -> Guard {
-        Guard { folder: Some(Folder::new(folder.path())), ..self }
+        Guard { folder: Some(Folder::new(folder.path())), people: Mutex::new(Register::load(folder)), ..self }
+    }
+
+    pub(super) fn people(&self) -> MutexGuard<'_, Register> {
+        self.people.lock().expect("nothing panics while holding this")
     }
 
     /// For a page that calls other peers on this machine, as the demo's does.
@@ -105,12 +112,13 @@ impl Guard {
         let bearer = authorization.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
         let protocols = text(headers, header::SEC_WEBSOCKET_PROTOCOL).split(',');
         let mut offered = bearer.into_iter().chain(protocols.filter_map(|name| name.trim().strip_prefix("bearer.")));
-        if offered.any(|token| good.iter().flatten().any(|good| token.trim().as_bytes().ct_eq(good.as_bytes()).into()))
-        {
-            return Ok(Caller { role: Role::Operate });
-        }
-        Err(Code::Unauthorized
-            .because("send `Authorization: Bearer TOKEN`, with the token from the peer's api-token file"))
+        let caller = offered.find_map(|token| {
+            let is_own = good.iter().flatten().any(|good| token.trim().as_bytes().ct_eq(good.as_bytes()).into());
+            let own = is_own.then(|| Caller { role: Role::Operate, person: None, ended: Default::default() });
+            own.or_else(|| self.people().identify(token.trim()))
+        });
+        let advice = "send `Authorization: Bearer TOKEN`, with the token from the peer's api-token file";
+        caller.ok_or_else(|| Code::Unauthorized.because(advice))
     }
 
     async fn pass(&self, mut request: Request, next: Next) -> Result<Response, Problem> {

@@ -1,9 +1,10 @@
 //! A document's earlier versions, and what has changed between two of them.
 
 use super::documents::Named;
+use super::roles::Caller;
 use super::{Answer, App};
-use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
 use driftline_node::chronicle::{Kind, Past, Point, VersionId, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Recent;
@@ -257,13 +258,21 @@ fn points(past: &mut Past, WhichChanges { from, since, seen, to }: WhichChanges)
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Look {
-    /// Names the look before this one, for `seen` and `after`. Null if this is the first.
+    /// Names the look before this one, for `seen` and `after`. Null if this is the first, or if a person asks.
     pub before: Option<String>,
 }
 
 /// Note that this peer's user has seen the document as it is now
 #[utoipa::path(post, path = "/v1/docs/{name}/looks", params(Named), responses((status = OK, body = Look)))]
-pub(super) async fn look(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Look> {
+pub(super) async fn look(
+    State(app): State<App>,
+    Extension(caller): Extension<Caller>,
+    Path(Named { name }): Path<Named>,
+) -> Answer<Look> {
+    // A peer keeps one look for each document, and a person's must not hide news from its owner.
+    if caller.person.is_some() {
+        return Ok(Json(Look { before: None }));
+    }
     let asked = app.engine.inspect(move |node| Ok(node.chronicle.look(Recent::identity_of(&mut node.peer, &name)?)));
     Ok(Json(Look { before: asked.await?.get().await?.map(|id| id.to_string()) }))
 }

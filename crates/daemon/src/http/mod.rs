@@ -12,12 +12,14 @@ mod give_up;
 mod guard;
 pub mod history;
 pub mod holdings;
+pub mod lan;
 pub mod losses;
 mod metrics;
 pub mod names;
 pub mod operate;
 mod orders;
 pub mod page;
+pub mod people;
 mod previews;
 pub(crate) mod proof;
 pub mod reorderings;
@@ -38,7 +40,7 @@ mod websocket;
 mod whom;
 
 pub use guard::{Guard, admit};
-pub use server::{Limits, serve};
+pub use server::{Limits, listen, serve};
 
 use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
@@ -51,6 +53,7 @@ use driftline_node::problem::{Code, Problem};
 use futures_util::TryStreamExt;
 use roles::Routes;
 use serde::de::DeserializeOwned;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -63,6 +66,9 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 struct App {
     engine: Handle,
     guard: Arc<Guard>,
+    lan: Arc<lan::Service>,
+    /// Of the page, on this machine.
+    own_address: String,
     orders: Arc<orders::Orders>,
     shown_trash: names::Shown,
     previews: previews::Previews,
@@ -78,10 +84,23 @@ type Answer<T> = Result<Json<T>, Problem>;
 )]
 struct Description;
 
-/// Also takes up the orders that the last run left undecided.
-pub(crate) fn router(engine: Handle, folder: Folder, guard: Guard, adjustable_clock: bool) -> Router {
+/// Also takes up the orders that the last run left undecided, and serves the site if that did.
+pub(crate) fn router(
+    engine: Handle,
+    folder: Folder,
+    guard: Guard,
+    mut address: SocketAddr,
+    limits: Limits,
+    adjustable_clock: bool,
+) -> Router {
     let (orders, undecided) = orders::Orders::load(folder.clone());
+    let lan = Arc::new(lan::Service::new(folder.clone(), guard.allowed_hosts.clone(), limits.for_the_site()));
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
     let app = App {
+        lan: lan.clone(),
+        own_address: format!("http://{address}"),
         engine,
         orders: Arc::new(orders),
         guard: Arc::new(guard),
@@ -95,12 +114,16 @@ pub(crate) fn router(engine: Handle, folder: Folder, guard: Guard, adjustable_cl
     if adjustable_clock {
         api = api.operate(routes!(status::set_clock));
     }
-    api.finish()
+    let router = api
+        .finish()
         .0
+        .route("/driftline.crt", axum::routing::get(lan::authority))
         .fallback(page::serve)
         .layer(middleware::map_response(as_problem))
         .layer(middleware::from_fn_with_state(app.guard.clone(), guard::admit))
-        .with_state(app)
+        .with_state(app);
+    lan.resume(router.clone());
+    router
 }
 
 fn api() -> Routes {
@@ -168,6 +191,11 @@ fn api() -> Routes {
         .operate(routes!(operate::set_policy))
         .operate(routes!(operate::restore))
         .operate(routes!(sign_in::issue_code))
+        .operate(routes!(lan::lan, lan::set_lan))
+        .operate(routes!(people::people, people::add_person))
+        .operate(routes!(people::remove_person))
+        .operate(routes!(people::remove_device))
+        .read(routes!(people::sign_out))
         .operate(routes!(stop::stop))
 }
 

@@ -152,7 +152,11 @@ pub(super) struct HavingSeen {
 
 /// List the trash, the last to be put there first
 #[utoipa::path(get, path = "/v1/trash", params(Viewing), responses((status = OK, body = [Trashed])))]
-pub(super) async fn trash(State(app): State<App>, Query(Viewing { viewer }): Query<Viewing>) -> Answer<Vec<Trashed>> {
+pub(super) async fn trash(
+    State(app): State<App>,
+    axum::Extension(caller): axum::Extension<super::roles::Caller>,
+    Query(Viewing { viewer }): Query<Viewing>,
+) -> Answer<Vec<Trashed>> {
     let trash = app.engine.inspect(|node| {
         node.peer.may_list()?;
         let all = Registry::of(&mut node.peer).trash();
@@ -173,7 +177,10 @@ pub(super) async fn trash(State(app): State<App>, Query(Viewing { viewer }): Que
     if let Ok(Ok(arrivals)) = tokio::time::timeout(PATIENCE_WITH_HISTORY, arrivals.get()).await {
         all.iter_mut().zip(arrivals).for_each(|(it, at_ms)| it.arrived = at_ms.map(time_in_words));
     }
-    app.shown_trash.lock().expect("nothing panics with it").insert(viewer.unwrap_or_default(), edited);
+    // Only the owner can empty the trash, so what a person has seen there does not count.
+    if caller.person.is_none() {
+        app.shown_trash.lock().expect("nothing panics with it").insert(viewer.unwrap_or_default(), edited);
+    }
     Ok(Json(all))
 }
 

@@ -9,6 +9,8 @@ use axum::middleware::{self, Next};
 use driftline_node::live::LiveRequest;
 use driftline_node::problem::{Code, Problem};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 use utoipa::openapi::path::{Operation, Paths};
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
@@ -39,6 +41,17 @@ impl Role {
 #[derive(Clone)]
 pub(super) struct Caller {
     pub role: Role,
+    /// None for the peer's own tokens.
+    pub person: Option<SignedIn>,
+    /// Cancelled when the token is revoked, or gets another role.
+    pub ended: CancellationToken,
+}
+
+#[derive(Clone)]
+pub(super) struct SignedIn {
+    pub name: Arc<str>,
+    /// The id of the device.
+    pub device: String,
 }
 
 impl Caller {
@@ -76,9 +89,15 @@ impl Routes {
             operation.extensions.get_or_insert_default().insert("x-role".into(), serde_json::json!(role));
         }
         let check = middleware::from_fn(move |request: Request, next: Next| async move {
-            let caller = request.extensions().get::<Caller>();
-            caller.ok_or_else(|| Code::Unauthorized.because("this path takes a token"))?.may(role)?;
-            Ok::<_, Problem>(next.run(request).await)
+            let caller = request.extensions().get::<Caller>().cloned();
+            let caller = caller.ok_or_else(|| Code::Unauthorized.because("this path takes a token"))?;
+            caller.may(role)?;
+            // A body can take any time to come, and must not take effect after a revocation.
+            tokio::select! {
+                biased;
+                () = caller.ended.cancelled() => Err(Code::Busy.because("your rights have changed meanwhile; ask again")),
+                response = next.run(request) => Ok(response),
+            }
         });
         Routes(self.0.routes((schemas, paths, handlers.route_layer(check))))
     }

@@ -5,23 +5,34 @@
 
 use super::proof::Ends;
 use axum::Router;
+use axum::http::header;
+use axum::response::{IntoResponse, Redirect, Response};
+use driftline_node::engine::bind;
 use driftline_node::problem::Code;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use std::io::Write;
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 
 /// Accepting fails when the process is out of files, and that takes a moment to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 /// However fast a flood comes, a newcomer has about so many turns to show its token, unless there are fewer strangers.
 const TURNS_FOR_A_NEWCOMER: usize = 8;
+/// Connections that wait to be accepted.
+const BACKLOG: i32 = 1024;
+/// The first byte that a client of TLS sends.
+const TLS_HANDSHAKE: u8 = 22;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -41,25 +52,55 @@ impl Limits {
     pub fn within(self, allow: impl FnOnce(usize) -> usize) -> Limits {
         Limits { connections: allow(2 * self.connections) / 2, ..self }
     }
+
+    /// The site's devices have places of their own, so they cannot lock the owner out.
+    pub(super) fn for_the_site(self) -> Limits {
+        Limits { connections: self.connections / 2, ..self }
+    }
 }
 
 /// A connection's place among the limited number. Each request carries it, and it is free once nobody holds it.
 #[derive(Clone, Default)]
-pub struct Permit(Arc<AtomicBool>);
+pub struct Permit(Arc<AtomicBool>, CancellationToken);
 
 impl Permit {
     /// A request has shown the token.
     pub fn vouch(&self) {
         self.0.store(true, Ordering::Relaxed);
     }
+
+    /// Ends when the connection's [`Door`] is closed.
+    pub async fn withdrawal(&self) {
+        self.1.cancelled().await
+    }
+}
+
+/// How one listener's connections begin and end.
+#[derive(Clone, Default)]
+pub(super) struct Door {
+    pub tls: Option<TlsAcceptor>,
+    /// Stops the listener, and ends all its connections.
+    pub closed: CancellationToken,
+}
+
+/// Clients dial `[::]` at 127.0.0.1, which Windows serves only if it is told to.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = bind(address, socket2::Type::STREAM)?;
+    socket.listen(BACKLOG)?;
+    TcpListener::from_std(socket.into())
 }
 
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
+    serve_through(Door::default(), listener, router, limits).await
+}
+
+pub(super) async fn serve_through(door: Door, listener: TcpListener, router: Router, limits: Limits) {
     // Oldest first.
     let mut permits: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
     let mut evicted = 0;
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Some(accepted) = door.closed.run_until_cancelled(listener.accept()).await else { return };
+        let Ok((stream, _)) = accepted else {
             sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
@@ -78,10 +119,10 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
                 tokio::task::yield_now().await;
             }
         }
-        let permit = Permit::default();
+        let permit = Permit(Arc::default(), door.closed.clone());
         permits.push((
             Arc::downgrade(&permit.0),
-            tokio::spawn(converse(stream, router.clone(), permit, limits)).abort_handle(),
+            tokio::spawn(converse(stream, door.clone(), router.clone(), permit, limits)).abort_handle(),
         ));
     }
 }
@@ -90,7 +131,7 @@ fn is_a_strangers(permit: &Weak<AtomicBool>) -> bool {
     permit.upgrade().is_none_or(|is_vouched| !is_vouched.load(Ordering::Relaxed))
 }
 
-async fn converse(stream: TcpStream, router: Router, permit: Permit, limits: Limits) {
+async fn converse(stream: TcpStream, door: Door, router: Router, permit: Permit, limits: Limits) {
     // The keepalive frees the permit of a WebSocket whose other end has vanished.
     let _ = (stream.set_nodelay(true), socket2::SockRef::from(&stream).set_keepalive(true));
     let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&permit.0));
@@ -108,11 +149,29 @@ async fn converse(stream: TcpStream, router: Router, permit: Permit, limits: Lim
             std::future::pending().await
         }
     };
+    let conversation = async {
+        let Some(tls) = &door.tls else {
+            return drop(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await);
+        };
+        let mut first = [0];
+        if stream.peek(&mut first).await.is_ok() && first != [TLS_HANDSHAKE] {
+            drop(http.keep_alive(false).serve_connection(TokioIo::new(stream), service_fn(to_https)).await)
+        } else if let Ok(stream) = Box::pin(tls.accept(stream)).await {
+            drop(Box::pin(http.serve_connection(TokioIo::new(stream), service).with_upgrades()).await)
+        }
+    };
     tokio::select! {
         biased;
-        _ = http.serve_connection(TokioIo::new(stream), service).with_upgrades() => {}
+        () = door.closed.cancelled() => {}
+        () = conversation => {}
         () = overstays => {}
     }
+}
+
+/// For someone who has typed the address without `https://`.
+async fn to_https(request: hyper::Request<hyper::body::Incoming>) -> Result<Response, Infallible> {
+    let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
+    Ok(Redirect::temporary(&format!("https://{host}/")).into_response())
 }
 
 /// The answer fits any socket's empty buffer, so this never waits.
@@ -129,7 +188,6 @@ mod tests {
     use super::*;
     use axum::{Extension, routing::get};
     use std::io::Read;
-    use std::net::SocketAddr;
     use std::net::TcpStream;
 
     const NEVER: Duration = Duration::from_secs(3600);

@@ -3,7 +3,7 @@
 use super::{Answer, App, Body};
 use axum::http::{HeaderName, HeaderValue};
 use axum::{Json, extract::State};
-use driftline_node::problem::Code;
+use driftline_node::engine::system_wall;
 use driftline_node::{hex, random};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,19 @@ pub struct SignInCode {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Token {
     token: String,
+    /// Whose device it now is, if the code was a person's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    person: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct SignIn {
+    /// Of a link, or a person's digits.
+    code: String,
+    /// What to call a person's device in the list.
+    #[schema(nullable = false)]
+    device: Option<String>,
 }
 
 /// Get a code that signs the page in, once, within two minutes
@@ -68,15 +81,17 @@ pub(super) async fn issue_code(State(app): State<App>) -> Json<SignInCode> {
 }
 
 /// Trade a code for the token
-#[utoipa::path(post, path = "/v1/sign-in", security(()), request_body = SignInCode, responses((status = OK, body = Token)))]
-pub(super) async fn sign_in(State(app): State<App>, Body(offered): Body<SignInCode>) -> Answer<Token> {
+#[utoipa::path(post, path = "/v1/sign-in", security(()), request_body = SignIn, responses((status = OK, body = Token)))]
+pub(super) async fn sign_in(State(app): State<App>, Body(offered): Body<SignIn>) -> Answer<Token> {
     let run = &app.guard.run;
     if run.code.as_bytes().ct_eq(offered.code.as_bytes()).into() {
-        return Ok(Json(Token { token: run.token.clone() }));
+        return Ok(Json(Token { token: run.token.clone(), person: None }));
     }
     let mut codes = app.guard.codes.good();
-    match codes.extract_if(.., |(code, _)| code.as_bytes().ct_eq(offered.code.as_bytes()).into()).next() {
-        Some(_) => Ok(Json(Token { token: app.guard.token.clone() })),
-        None => Err(Code::Unauthorized.because("that link is used up or too old; run `driftline open` again")),
+    if codes.extract_if(.., |(code, _)| code.as_bytes().ct_eq(offered.code.as_bytes()).into()).next().is_some() {
+        return Ok(Json(Token { token: app.guard.token.clone(), person: None }));
     }
+    let (person, token) =
+        app.guard.people().pair(&offered.code, offered.device.as_deref(), system_wall().unix_seconds)?;
+    Ok(Json(Token { token, person: Some(person.to_string()) }))
 }

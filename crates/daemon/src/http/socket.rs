@@ -77,6 +77,10 @@ fn accept(
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
         let Ok(subscriber) = engine.subscribe(outbox).await else { return };
         tokio::select! {
+            // First, so that no request is passed on after either.
+            biased;
+            () = caller.ended.cancelled() => {}
+            () = permit.withdrawal() => {}
             // Only here is it certain that no message is half written.
             _ = write(&mut messages, &mut sender) => drop(timeout(TIME_TO_LEAVE, sender.close()).await),
             () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}

@@ -1,6 +1,7 @@
 //! How this peer is doing.
 
 use super::attempts::{Attempt, attempts};
+use super::roles::{Caller, Role};
 use super::waits::{Wait, waits};
 use super::warnings::{Topic, Warning};
 use super::{Answer, App, Body, cleanup, losses, usage};
@@ -28,8 +29,12 @@ pub struct Status {
     pub name: String,
     pub site: String,
     pub key: String,
+    /// Who asks, if that is not the peer's owner.
+    #[serde(default)]
+    pub person: Option<String>,
+    /// False also if a person asks.
     pub operator: bool,
-    /// It was invited only to read.
+    /// It was invited only to read, or the person who asks may only read.
     #[serde(default)]
     #[schema(required)]
     pub read_only: bool,
@@ -144,9 +149,16 @@ pub(super) struct Detail {
 
 /// This peer's health
 #[utoipa::path(get, path = "/v1/status", params(Detail), responses((status = OK, body = Status)))]
-pub(super) async fn status(extract::State(app): extract::State<App>, Query(detail): Query<Detail>) -> Answer<Status> {
+pub(super) async fn status(
+    extract::State(app): extract::State<App>,
+    extract::Extension(caller): extract::Extension<Caller>,
+    Query(detail): Query<Detail>,
+) -> Answer<Status> {
     let mut status = app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await?;
     status.warnings.extend(app.orders.warnings(status.now).await);
+    status.person = caller.person.map(|it| it.name.to_string());
+    status.operator &= caller.role == Role::Operate;
+    status.read_only |= caller.role == Role::Read;
     Ok(Json(status))
 }
 
@@ -184,6 +196,7 @@ impl Status {
             name: me.map_or(node.profile, |me| &me.profile).name.clone(),
             site: node.profile.site.clone(),
             key: hex(&node.profile.key.0),
+            person: None,
             operator: me.is_some_and(|me| me.is_operator()),
             read_only: me.is_some_and(|me| me.is_reader()),
             version: env!("CARGO_PKG_VERSION").into(),

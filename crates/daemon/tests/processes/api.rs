@@ -17,7 +17,10 @@ pub struct Socket(pub WebSocket<TcpStream>);
 impl Socket {
     /// Signs in as a browser does.
     pub fn open(station: &Station, path: &str) -> Socket {
-        let client = station.client();
+        Socket::open_as(&station.client(), path)
+    }
+
+    pub fn open_as(client: &driftline::Client, path: &str) -> Socket {
         let mut request = format!("ws://{}{path}", client.address).into_client_request().unwrap();
         let protocols = format!("driftline, bearer.{}", client.token);
         request.headers_mut().insert("sec-websocket-protocol", protocols.parse().unwrap());

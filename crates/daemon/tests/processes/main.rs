@@ -32,6 +32,7 @@ mod mistakes;
 mod names;
 mod orders;
 mod paths;
+mod people;
 mod privacy;
 mod readers;
 mod restores;

@@ -1,13 +1,18 @@
 //! Every route that the peer describes is walked here, so a new one cannot be left open.
 
 use crate::hostile::http;
+use crate::people::device;
 use crate::station::{Station, fleet};
 use driftline::http::roles::Role;
 use serde_json::Value;
 
 /// Those that only read may ask these, though they are no GET. None of them changes a document or a setting.
-const HARMLESS: [&str; 3] =
-    ["POST /v1/docs/{name}/compare", "POST /v1/docs/{name}/looks", "POST /v1/conflicts/{id}/preview"];
+const HARMLESS: [&str; 4] = [
+    "POST /v1/sign-out",
+    "POST /v1/docs/{name}/compare",
+    "POST /v1/docs/{name}/looks",
+    "POST /v1/conflicts/{id}/preview",
+];
 
 /// Each request but signing in, as in "GET /v1/docs/{name}", with the role that it needs.
 async fn routes(station: &Station) -> Vec<(String, Role)> {
@@ -39,5 +44,17 @@ async fn every_route_has_a_role_and_takes_a_token() {
         assert!(role > Role::Read || only_reads, "{line} is open to readers");
         assert_eq!(ask(&ada, &line, "wrong"), 401, "{line}");
         assert_eq!(ask(&ada, &line, &for_metrics), if line == "GET /metrics" { 200 } else { 401 }, "{line}");
+    }
+}
+
+#[tokio::test]
+async fn a_person_is_refused_each_route_above_their_role_and_no_other() {
+    let [ada] = fleet(["ada"], "").await;
+    for (words, own) in [("cadet --read-only", Role::Read), ("mate", Role::Write)] {
+        let token = device(&ada, words).await.token;
+        for (line, needed) in routes(&ada).await.into_iter().filter(|it| it.0 != "POST /v1/sign-out") {
+            let status = ask(&ada, &line, &token);
+            assert!(status != 401 && (status == 403) == (needed > own), "{line} answers {status} to {words}");
+        }
     }
 }

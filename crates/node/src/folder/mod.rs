@@ -9,7 +9,8 @@ mod settings;
 mod spares;
 mod unfinished;
 
-pub(crate) use address::{guess_address, is_local};
+pub use address::guess_address;
+pub(crate) use address::is_local;
 pub use contacts::{Contact, Contacts, Disowned, HexKey, Mates};
 pub use founding::{found_fleet, found_in};
 pub(crate) use proxy_url::ProxyUrl;
@@ -39,6 +40,8 @@ pub(crate) const USAGE: &str = "usage.json";
 pub(crate) const RECENT_USAGE: &str = "usage-recent.json";
 const ORDERS: &str = "orders.json";
 const PREVIEWS: &str = "previews.json";
+const PEOPLE: &str = "people.json";
+const LAN: &str = "lan.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
 const LEAST_TOKEN_BYTES: usize = 16;
@@ -235,7 +238,7 @@ impl Folder {
 
     /// Copying a folder tends to open its secrets to other users.
     fn keep_secrets_private(&self) -> Result<()> {
-        let files = [KEY, TOKEN, METRICS_TOKEN, STOP_TOKEN, ORDERS, PREVIEWS, CONTACTS, SETTINGS, LINK]
+        let files = [KEY, TOKEN, METRICS_TOKEN, STOP_TOKEN, ORDERS, PREVIEWS, PEOPLE, LAN, CONTACTS, SETTINGS, LINK]
             .map(String::from)
             .into_iter()
             .chain(spares::spares());
@@ -326,7 +329,7 @@ impl Folder {
 
     /// What [`Folder::save_orders`] last wrote, if anything.
     pub fn orders(&self) -> Result<Option<String>> {
-        self.path.join(ORDERS).try_exists()?.then(|| self.read(ORDERS)).transpose()
+        self.read_if_there(ORDERS)
     }
 
     /// Keeps the operator's undecided orders, durably.
@@ -336,12 +339,36 @@ impl Folder {
 
     /// What [`Folder::save_previews`] last wrote, if anything.
     pub fn previews(&self) -> Result<Option<String>> {
-        self.path.join(PREVIEWS).try_exists()?.then(|| self.read(PREVIEWS)).transpose()
+        self.read_if_there(PREVIEWS)
     }
 
     /// Keeps what the latest previews of a restore showed, durably.
     pub fn save_previews(&self, json: &str) -> Result<()> {
         self.write(PREVIEWS, json)
+    }
+
+    /// What [`Folder::save_people`] last wrote, if anything.
+    pub fn people(&self) -> Result<Option<String>> {
+        self.read_if_there(PEOPLE)
+    }
+
+    /// Keeps who may sign in, durably.
+    pub fn save_people(&self, json: &str) -> Result<()> {
+        self.write(PEOPLE, json)
+    }
+
+    /// What [`Folder::save_lan`] last wrote, if anything.
+    pub fn lan(&self) -> Result<Option<String>> {
+        self.read_if_there(LAN)
+    }
+
+    /// Keeps how the page is served to the site, durably.
+    pub fn save_lan(&self, json: &str) -> Result<()> {
+        self.write(LAN, json)
+    }
+
+    fn read_if_there(&self, file: &str) -> Result<Option<String>> {
+        self.path.join(file).try_exists()?.then(|| self.read(file)).transpose()
     }
 
     pub(crate) fn read(&self, file: &str) -> Result<String> {

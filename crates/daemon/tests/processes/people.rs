@@ -1,0 +1,187 @@
+//! People sign in from their own devices, and can do no more than they were allowed.
+
+use crate::api::Socket;
+use crate::station::{Station, code, fleet, until};
+use driftline::Client;
+use driftline::http::lan::Lan;
+use driftline::http::people::{Pairing, Person};
+use driftline::http::roles::Role;
+use driftline_node::problem::Code;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use serde_json::{Value, json};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
+use tungstenite::client::IntoClientRequest;
+
+async fn sign_in(station: &Station, code: &str) -> anyhow::Result<Client> {
+    let address = station.settings.http;
+    let answer: Value = Client::new(address, String::new()).post("/v1/sign-in", &json!({"code": code})).await?;
+    Ok(Client::new(address, answer["token"].as_str().unwrap().into()))
+}
+
+/// `words` follow `people add`.
+pub async fn device(station: &Station, words: &str) -> Client {
+    let said = station.says(&format!("people add {words}"));
+    sign_in(station, &said.split_once("#code=").unwrap().1[..32]).await.unwrap()
+}
+
+fn is_closed(socket: &mut Socket) -> bool {
+    let error = std::iter::repeat_with(|| socket.0.read()).find_map(Result::err).unwrap();
+    !matches!(error, tungstenite::Error::Io(it) if it.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+#[tokio::test]
+async fn a_device_pairs_once_and_stays_signed_in_until_it_is_removed() {
+    let [mut ada] = fleet(["ada"], "").await;
+    let pairing: Pairing = serde_json::from_str(&ada.says("people add Mate --json")).unwrap();
+    let tablet = sign_in(&ada, &pairing.digits).await.unwrap();
+    for used in [&pairing.digits, pairing.link.split_once("#code=").unwrap().1] {
+        assert_eq!(code(sign_in(&ada, used).await.map(drop)), Code::Unauthorized);
+    }
+    let phone = device(&ada, "mate").await;
+    ada.kill();
+    ada.start().await;
+    let status: Value = tablet.get("/v1/status").await.unwrap();
+    assert_eq!((&status["person"], &status["operator"]), (&json!("Mate"), &json!(false)));
+    assert!(!std::fs::read_to_string(ada.folder.path().join("people.json")).unwrap().contains(&tablet.token));
+
+    let [mut first, mut second] = [&tablet, &phone].map(|it| Socket::open_as(it, "/v1/docs/log/live"));
+    let people: Vec<Person> = serde_json::from_str(&ada.says("people --json")).unwrap();
+    ada.says(&format!("people remove mate --device {}", people[0].devices[0].id));
+    assert!(is_closed(&mut first));
+    second.next("text");
+    second.send(json!({"type": "append", "id": "a", "text": "still here"}));
+    ada.shows("still here").await;
+    let unused = ada.says("people add mate");
+    ada.says("people remove MATE");
+    assert!(is_closed(&mut second));
+    assert_eq!(code(sign_in(&ada, &unused.split_once("#code=").unwrap().1[..32]).await.map(drop)), Code::Unauthorized);
+    ada.refuses("people remove mate", "nobody here is called");
+    ada.refuses("people add ..", "a name has");
+}
+
+#[tokio::test]
+async fn a_request_that_began_before_a_removal_does_not_take_effect_after_it() {
+    let [ada] = fleet(["ada"], "one").await;
+    let (token, body) = (device(&ada, "mate").await.token, r#"{"id": "late", "text": "two"}"#);
+    let mut stream = TcpStream::connect(ada.settings.http).unwrap();
+    let head = format!("host: localhost\r\nauthorization: Bearer {token}\r\nexpect: 100-continue\r\nconnection: close");
+    write!(stream, "POST /v1/docs/log/append HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n", body.len()).unwrap();
+    stream.read_exact(&mut [0; "HTTP/1.1 100".len()]).unwrap();
+    ada.says("people remove mate");
+    let _ = (stream.write_all(body.as_bytes()), stream.read_to_end(&mut Vec::new()));
+    assert_eq!(ada.read("log").await.unwrap().text, "one");
+}
+
+/// The model is a list of devices with their roles. After each step, every token that there has ever been is tried.
+#[tokio::test]
+async fn no_token_does_more_than_its_role_allows_whatever_happens() {
+    let [mut ada] = fleet(["ada"], "").await;
+    let (mut random, mut text) = (SmallRng::seed_from_u64(92), String::new());
+    let mut devices: Vec<(&str, Client, Option<Role>)> = Vec::new();
+    let mut tried = std::collections::BTreeSet::new();
+    for step in 0..30 {
+        let name = ["ann", "bo", "cy"][random.random_range(0..3)];
+        let is_theirs = |it: &&mut (&str, Client, Option<Role>)| it.0 == name && it.2.is_some();
+        match random.random_range(0..7) {
+            0..3 => {
+                let (flag, role) = [("--read-only", Role::Read), ("--write", Role::Write)][random.random_range(0..2)];
+                devices.push((name, device(&ada, &format!("{name} {flag}")).await, Some(role)));
+                devices.iter_mut().filter(is_theirs).for_each(|it| it.2 = Some(role));
+            }
+            3 => {
+                ada.output(&format!("people remove {name}"), "");
+                devices.iter_mut().filter(is_theirs).for_each(|it| it.2 = None);
+            }
+            4 => {
+                let Some((_, client, role)) = devices.iter_mut().find(is_theirs) else { continue };
+                Client::new(client.address, client.token.clone()).post::<Value>("/v1/sign-out", &()).await.unwrap();
+                *role = None;
+            }
+            _ => {
+                ada.kill();
+                ada.start().await;
+            }
+        }
+        for (number, (_, client, role)) in devices.iter().enumerate() {
+            let (client, id) = (Client::new(client.address, client.token.clone()), format!("{step}.{number} "));
+            let appended = client.post::<Value>("/v1/docs/log/append", &json!({"id": id, "text": id})).await;
+            let operated = code(client.post::<Value>("/v1/people", &json!({"name": "friend"})).await);
+            assert_eq!(operated, if role.is_some() { Code::NotOperator } else { Code::Unauthorized });
+            tried.insert(*role);
+            match role {
+                None => assert_eq!(code(appended), Code::Unauthorized),
+                Some(Role::Read) => {
+                    assert_eq!(code(appended), Code::ReadOnly);
+                    let mut socket = Socket::open_as(&client, "/v1/docs/log/live");
+                    assert_eq!(socket.next("text")["text"], text);
+                    for kind in ["append", "edit"] {
+                        socket.send(json!({"type": kind, "id": id, "text": "x", "patches": [[0, 0, "x"]]}));
+                        let error = socket.next("error");
+                        assert_eq!((&error["code"], &error["id"]), (&json!("read-only"), &json!(id)));
+                    }
+                }
+                Some(_) => text += appended.map(|_| &id).unwrap(),
+            }
+        }
+        assert_eq!(ada.read("log").await.unwrap().text, text);
+    }
+    assert_eq!(tried.len(), 3);
+}
+
+/// As a device does that has installed `driftline.crt`.
+fn connect_securely(address: SocketAddr, authority: &str) -> impl Read + Write + std::fmt::Debug + use<> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).unwrap()).unwrap();
+    #[allow(deprecated, reason = "there is only one provider")]
+    let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    rustls::StreamOwned::new(rustls::ClientConnection::new(config.into(), address.ip().into()).unwrap(), stream)
+}
+
+#[tokio::test]
+async fn the_site_is_served_by_https_across_restarts_until_that_is_turned_off() {
+    let [mut ada] = fleet(["ada"], "secret").await;
+    let address = SocketAddr::new(ada.settings.http.ip(), 17743);
+    assert!(ada.says("people add mate").contains("run `driftline lan on`"));
+    assert!(ada.says(&format!("lan on --listen {address}")).contains(&format!("https://{address}/")));
+    assert!(ada.says("people add mate").contains(&format!("https://{address}/#code=")));
+    let token = device(&ada, "mate").await.token;
+    let file = crate::hostile::http(&ada, "GET /driftline.crt", "host: localhost\r\n", b"");
+    let watch = || {
+        let mut request = format!("wss://{address}/v1/docs/log/live").into_client_request().unwrap();
+        request.headers_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+        let mut socket = tungstenite::client(request, connect_securely(address, &file)).unwrap().0;
+        assert!(socket.read().unwrap().to_string().contains("secret"));
+        socket
+    };
+    watch();
+
+    let (mut plain, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(plain, "GET /v1/docs/log HTTP/1.1\r\nhost: {address}\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
+    plain.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains(&format!("location: https://{address}/")) && !answer.contains("secret"), "{answer}");
+
+    ada.kill();
+    let squatter = until("the port is free", async || TcpListener::bind(address).ok()).await;
+    ada.start().await;
+    let problem = async || ada.client().get::<Lan>("/v1/lan").await.unwrap().problem;
+    assert!(until("it says why", problem).await.contains("cannot listen"));
+    drop(squatter);
+    until("it listens", async || problem().await.is_none().then_some(())).await;
+    let mut socket = watch();
+
+    ada.says("lan off");
+    let end = std::iter::repeat_with(|| socket.read()).find_map(Result::err).unwrap();
+    assert!(!matches!(end, tungstenite::Error::Io(it) if it.kind() == std::io::ErrorKind::WouldBlock));
+    assert!(TcpStream::connect(address).is_err());
+    ada.stop();
+    ada.start().await;
+    assert!(ada.says("lan").contains("not served"));
+    ada.says("lan on");
+    watch();
+}

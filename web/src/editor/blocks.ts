@@ -2,6 +2,7 @@
 // blocks of code, so a change to the text is a change to few of them.
 
 import type { MarkdownIt, Token } from "markdown-it";
+import { directionOf } from "../direction";
 
 /** A browser can take the square of a paragraph's length to lay it out. */
 const LONGEST_RUN = 4000;
@@ -37,7 +38,7 @@ export function toBlocks(tokens: Token[], parser: MarkdownIt, lineStarts: number
     if (token.nesting === 0) return { content: "" };
     if (token.tag === "tr") {
       const first = next;
-      while (tokens[next++].type !== "tr_close");
+      while (tokens[next++].tag !== "tr");
       return { content: splitLongRuns(breakLongWords(renderer.render(tokens.slice(first, next - 1), options, {}))) };
     }
     const parts = siblings();
@@ -58,6 +59,21 @@ export function toBlocks(tokens: Token[], parser: MarkdownIt, lineStarts: number
   }
 
   return siblings();
+}
+
+/** Each block that reads from the other side than what is `around` it says so. A table's rows follow the table. */
+export function setDirections(blocks: Block[], around: string): void {
+  for (const block of blocks) {
+    const own = block.tag === "pre" ? "ltr" : (directionOf(startOf(block)) ?? around);
+    if (own !== around) block.attributes = [...block.attributes, ["dir", own]];
+    if (Array.isArray(block.content) && block.tag !== "table") setDirections(block.content, own);
+  }
+}
+
+function startOf({ content }: Block): string {
+  return typeof content === "string"
+    ? content.replace(/<[^>]*>|&\w+;/g, "")
+    : content.slice(0, 5).map(startOf).join(" ");
 }
 
 /** But not inside emphasis or a link. */

@@ -33,14 +33,23 @@ class Box extends WidgetType {
     return code === this.code && times === this.times;
   }
 
+  /** Serial instruments end each reading with a carriage return alone. */
+  get lineBreaks(): number {
+    return this.code === 13 ? 1 : 0;
+  }
+
   toDOM(): HTMLElement {
     // Few fonts have the symbol for a carriage return.
     const symbol = this.code === 13 ? "CR" : this.code < 32 ? String.fromCharCode(0x2400 + this.code) : "•";
-    return Object.assign(document.createElement("span"), {
+    const box = Object.assign(document.createElement("span"), {
       className: "cm-specialChar",
       title: `Control character U+${this.code.toString(16).toUpperCase().padStart(4, "0")}`,
       textContent: this.times > 1 ? `${symbol} …` : symbol,
     });
+    if (this.lineBreaks === 0) return box;
+    const broken = document.createElement("span");
+    broken.append(box, document.createElement("br"));
+    return broken;
   }
 
   ignoreEvent(): boolean {

@@ -21,6 +21,7 @@ import { colleaguesCarets } from "./carets";
 import { HeldChanges } from "./composition";
 import { controlCharacters } from "./control-characters";
 import { dragging } from "./dragging";
+import { lineDirection } from "./line-direction";
 import { lineEnds } from "./line-ends";
 import { addLogEntry, logEntries } from "./log-entry";
 import { markdown } from "./markdown";
@@ -68,6 +69,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       follower.of([]),
       pasting,
       lineEnds,
+      lineDirection,
       controlCharacters,
       wholeCharacters(),
       logEntries,

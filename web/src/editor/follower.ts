@@ -8,12 +8,16 @@ import { signal } from "@preact/signals";
 import { markBlocks } from "../conflicts/marks";
 import { boxEdit } from "./checkboxes";
 import { followChanges } from "./editor";
+import { followNames, knownNames } from "./known-names";
+import type { Names } from "./links";
 import { Renderer } from "./renderer";
 import { Sheet, tracked } from "./sheet";
 import { drawSteadily } from "./steady";
 
 const PAUSE_MS = { least: 200, most: 1000 };
 const LATE_MS = 2000;
+/** The first drawing waits so long for the names that its links lead to. */
+const NAMES_MS = 2000;
 
 /** A change has waited for some seconds to be drawn. */
 export const isPreviewLate = signal(false);
@@ -32,6 +36,7 @@ export class Follower {
   /** Those since the text that was last given to the renderer. */
   private unrendered: ChangeDesc;
   private isDue = true;
+  private names?: Names;
   private ticks = 0;
   private isTicking = false;
   private pointer?: number;
@@ -49,6 +54,7 @@ export class Follower {
     this.undrawn = this.unrendered = ChangeSet.empty(view.state.doc.length).desc;
     const { signal } = this.ending;
     signal.onabort = followChanges(view, (changes) => this.note(changes));
+    signal.addEventListener("abort", followNames());
     this.scroller.addEventListener("change", ({ target }) => this.tick(target as HTMLInputElement), { signal });
     this.scroller.addEventListener("pointermove", ({ clientY }) => (this.pointer = clientY), { signal });
     this.scroller.addEventListener("pointerleave", () => (this.pointer = undefined), { signal });
@@ -85,7 +91,9 @@ export class Follower {
   }
 
   private async follow(): Promise<void> {
+    for (let ms = 0; ms < NAMES_MS && !knownNames.peek(); ms += 10) await pause(10);
     while (!this.ending.signal.aborted) {
+      this.isDue ||= this.names !== knownNames.peek();
       const ms = this.isDue || !this.undrawn.empty ? await this.draw() : 0;
       if (this.undrawn.empty) markBlocks(this.sheet, this.view.state);
       await pause(Math.min(PAUSE_MS.most, Math.max(PAUSE_MS.least, 4 * ms)));
@@ -96,7 +104,7 @@ export class Follower {
   private async draw(): Promise<number> {
     const { ticks, undrawn: changes, view, sheet } = this;
     this.unrendered = ChangeSet.empty(view.state.doc.length).desc;
-    const rendered = await this.renderer.render(view.state.doc.toString());
+    const rendered = await this.renderer.render(view.state.doc.toString(), (this.names = knownNames.peek()));
     // A link or a box that is replaced while the button is down gets no click.
     while (sheet.element.querySelector("a:active, input:active")) await pause(PAUSE_MS.least);
     // It would show a box as it was before its click.

@@ -1,9 +1,9 @@
 // Line ends survive editing. A "\r" stays in the text, so that positions agree with the peer's, but the user never
 // meets the one in "\r\n": it is not drawn, the cursor cannot rest after it, and it comes and goes with its "\n". Any
-// other is drawn in a box, like all control characters.
+// other is drawn in a box, like all control characters, and ends its line on the screen.
 
 import { type ChangeSpec, EditorSelection, EditorState, Prec, type Text, type Transaction } from "@codemirror/state";
-import { Decoration, keymap, MatchDecorator, ViewPlugin, type ViewUpdate } from "@codemirror/view";
+import { Decoration, EditorView, keymap, MatchDecorator, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 
 export function splitsLineEnd(text: Text, offset: number): boolean {
   return offset > 0 && text.sliceString(offset - 1, offset + 1) === "\r\n";
@@ -70,6 +70,8 @@ const hideReturnsOfPairs = ViewPlugin.define(
 
 export const lineEnds = [
   EditorState.lineSeparator.of("\n"),
+  // A document of "\r\n" gets its returns back from `repairs`.
+  EditorView.clipboardInputFilter.of((text) => text.replaceAll("\r\n", "\n")),
   keepPairsWhole,
   Prec.high(keymap.of([{ key: "End", run: isAtLineEnd, shift: isAtLineEnd }])),
   Prec.high(hideReturnsOfPairs),

@@ -37,8 +37,7 @@ export function Preview({ view, name, top }: Props) {
   }, [view, name]);
 
   useLayoutEffect(() => {
-    const anchor = CSS.escape(query.get("preview") ?? "");
-    const heading = anchor && sheet.current!.querySelector(`[data-anchor="${anchor}"]`);
+    const heading = anchored(sheet.current!, query.get("preview") ?? "");
     if (heading) heading.scrollIntoView();
     else if (visit !== firstVisit) sheet.current!.parentElement!.scrollTo(0, 0);
   }, [query, isDrawn]);
@@ -67,6 +66,19 @@ export function Preview({ view, name, top }: Props) {
       {!isFitToPrint && <PrintedText view={view} />}
     </>
   );
+}
+
+/** MkDocs, GitHub and Obsidian each spell a heading's anchor in their own way, but agree on its letters and digits. */
+function anchored(sheet: HTMLElement, anchor: string): HTMLElement | undefined {
+  const bare = (text: string) =>
+    text
+      .normalize("NFKD")
+      .replace(/[^\p{L}\p{N}]/gu, "")
+      .toLowerCase();
+  const all = anchor ? [...sheet.querySelectorAll<HTMLElement>("[data-anchor]")] : [];
+  const isLoosely = ({ dataset, textContent }: HTMLElement) =>
+    [dataset.anchor!, textContent].map(bare).includes(bare(anchor));
+  return all.find(({ dataset }) => dataset.anchor === anchor) ?? all.find(isLoosely);
 }
 
 /** The browser says nothing of a link to the address that it is at, though the user may have scrolled away. */

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { previewLink } from "../route";
 import type { Block } from "./blocks";
 import { renderBounded } from "./render";
 
@@ -110,7 +111,7 @@ test("a very long line is broken, and loses nothing", () => {
   const lines = renderMarkdown(text).split('<span class="split"></span>');
   expect(Math.max(...lines.map(({ length }) => length))).toBeLessThan(5000);
   expect(lines.every((line) => line.isWellFormed())).toBe(true);
-  expect(lines.join("")).toBe(`<p>${text.replaceAll("&", "&amp;")}</p>`);
+  expect(lines.join("")).toBe(`<p dir="rtl">${text.replaceAll("&", "&amp;")}</p>`);
 });
 
 test.each(["", "> "])("a cell that has no heading is shown, after %j", (prefix) => {
@@ -122,4 +123,120 @@ test.each(["", "> "])("a cell that has no heading is shown, after %j", (prefix) 
 
 test("two lines of a log with one label both show", () => {
   expect(renderMarkdown("[14:00]: #3\n[14:00]: pump is off")).toMatch(/\[14:00\]: #3.*pump is off/);
+});
+
+const HANDBOOK = {
+  documents: ["m/a/ice.md", "m/a/Pump.md", "m/b/Pump.md", "m/b/Radio.md", "m/b/index.md", "n/Radio.md"],
+  files: [],
+};
+const inHandbook = (text: string) => htmlOf(renderBounded(text, "m/a/ice.md", false, HANDBOOK).blocks);
+
+test.each([
+  ["[[pump]]", "m/a/Pump.md", ""],
+  ["[[Radio#Calls#Daily round|the round]]", "m/b/Radio.md", "daily-round"],
+  ["[[b/Pump]]", "m/b/Pump.md", ""],
+  ["[[#^step-one]]", "m/a/ice.md", "^step-one"],
+  ["[[Not yet]]", "m/a/Not yet.md", ""],
+  ["| a |\n|-|\n| [[Radio\\|call]] |", "m/b/Radio.md", ""],
+  ["[a](Pump.md#Daily%20round)", "m/a/Pump.md", "daily-round"],
+  ["[a](../b/)", "m/b/index.md", ""],
+  ["[a](../../b/Radio/#calls)", "m/b/Radio.md", "calls"],
+  ["[a](/b/Radio.md)", "m/b/Radio.md", ""],
+  ["[a](Radio.md)", "m/a/Radio.md", ""],
+  ['<a href="Pump.md" onclick="x">a</a>', "m/a/Pump.md", ""],
+])("in a handbook, %j leads to %s", (text, name, anchor) => {
+  expect(inHandbook(text)).toContain(`<a href="${previewLink(name, anchor).replace("&", "&amp;")}">`);
+});
+
+const box = (tone: string, title: string) =>
+  `<div class="box${tone}" role="note"><p class="box-title">${title}</p><p>Do <strong>not</strong></p></div><p>After</p>`;
+
+test.each([
+  ["!!! danger\n\n\n    Do **not**\n\nAfter", box(" grave", "Danger")],
+  ['??? warning "Hot"\n\tDo **not**\n\nAfter', box(" waiting", "Warning: Hot")],
+  ['=== "Linux"\n\n    Do **not**\n\nAfter', box("", "Linux")],
+  ["> [!CAUTION]\n> Do **not**\n\nAfter", box(" grave", "Caution")],
+  ["> [!tip]- A *hint*\n>\n> Do **not**\n\nAfter", box(" well", "A <em>hint</em>")],
+  ["!!! pump failed", "<p>!!! pump failed</p>"],
+  ["a<br/>b H<sub>2</sub>O <name> <i>", "<p>a<br>b H<sub>2</sub>O &lt;name&gt; &lt;i&gt;</p>"],
+  ['<div class="grid" markdown>\n<kbd onclick="x">F2</kbd>\n</div>', "<p><kbd>F2</kbd></p>"],
+  ["<!-- old\n\nstep -->\nGo %%later%%==now==, 5%% or 9%%", "<p>Go <mark>now</mark>, 5%% or 9%%</p>"],
+  ["<!-- never closed\n\nGo", "<p>&lt;!-- never closed</p><p>Go</p>"],
+  ['<a href="javascript:x">a</a>', "<p>&lt;a href=&quot;javascript:x&quot;&gt;a&lt;/a&gt;</p>"],
+  ["-\tFuel\n-\tMail", "<ul><li>Fuel</li><li>Mail</li></ul>"],
+  ["\ta\tb\n\tc\td", "<pre><code>a\tb\nc\td\n</code></pre>"],
+  [
+    "V2 أغلق الصمام\n\n- שלום\n- Fuel",
+    '<p dir="rtl">V2 أغلق الصمام</p><ul dir="rtl"><li>שלום</li><li dir="ltr">Fuel</li></ul>',
+  ],
+])("%j is drawn as its author meant", (text, html) => expect(inHandbook(text)).toBe(html));
+
+test("a checkbox in a box inside a list knows where it is", () => {
+  const text = "1. Drain\n\n    !!! note\n\n        - [ ] Valve\n\n> [!todo]\n> - [ ] Hose";
+  const boxes = leaves(renderBounded(text, "", false).blocks).flatMap(({ box }) => box ?? []);
+  expect(boxes).toEqual([text.indexOf("[ ] V"), text.indexOf("[ ] H")]);
+});
+
+test("a footnote is linked to, and one that nothing refers to is still shown", () => {
+  const html = inHandbook("45 Nm[^cold]\n\n[^cold]: When cold.\n[^spare]: In oil.\n[^empty]:");
+  expect(html).toContain('preview=fn-1" class="footnote-mark">[1]</a>');
+  expect(html).toMatch(/data-label="\[1\]" data-anchor="fn-1"><p>When cold.*data-label="\[spare\]"><p>In oil/);
+});
+
+test("pasted cells keep their columns, also under an empty corner", () => {
+  const rows = inHandbook("Stock\n\tIn\tOut\nOil\t200\t\nOil\t\t300").matchAll(/<tr>(.*?)<\/tr>/gs);
+  const cells = Array.from(rows, ([, row]) => Array.from(row.matchAll(/<td>(.*?)<\/td>/g), ([, cell]) => cell).join());
+  expect(cells).toEqual([",In,Out", "Oil,200,", "Oil,,300"]);
+});
+
+test("front matter may begin with a comment, and a heading may choose its anchor", () => {
+  const html = inHandbook("---\n# checked yearly\nrev: 3\n---\n# Tent { #shelter }");
+  expect(html).toMatch(/^<dl.*checked yearly.*<dt>rev.*<h1 data-anchor="shelter">Tent<a/);
+});
+
+test("no mixture of the handbooks' marks fails to render, lets a tag through, or puts blocks out of order", () => {
+  const marks = [
+    "\n",
+    "\n",
+    "\n\n",
+    "    ",
+    "\t",
+    "> ",
+    "- ",
+    "[ ] ",
+    "# ",
+    "!!! note",
+    '??? tip "t"',
+    "[!x]",
+    "[^a]",
+    "[^a]: ",
+  ]
+    .concat([
+      "[[",
+      "]]",
+      "![",
+      "](",
+      ")",
+      "[",
+      "]",
+      "|",
+      "|-|",
+      "a",
+      "<!--",
+      "-->",
+      "%%",
+      "<div>",
+      "</a>",
+      '<a href="b">',
+    ])
+    .concat(["<img src=a>", "<script>", "{ width=1 }", "^abcd", "[a]: b.md", "```", "ש"]);
+  let state = 1;
+  const draw = () => marks[(state = (state * 48271) % 0x7fffffff) % marks.length];
+  for (let run = 0; run < 3000; run++) {
+    const text = Array.from({ length: 25 }, draw).join("");
+    const { blocks } = renderBounded(text, "a.md", false);
+    const starts = leaves(blocks).map(({ from }) => from);
+    expect(starts, JSON.stringify(text)).toEqual(starts.map(Number).sort((a, b) => a - b));
+    expect(htmlOf(blocks), JSON.stringify(text)).not.toMatch(/<script|<img|href="(?!#\/doc)/);
+  }
 });

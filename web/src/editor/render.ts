@@ -1,14 +1,16 @@
-// Markdown to the preview's blocks, for text that anyone in the fleet may have written. HTML in the text is shown as text, links lead
-// only to documents and to web and mail addresses, and nothing is ever fetched: an image is a link to it.
+// Markdown to the preview's blocks, for text that anyone in the fleet may have written. No HTML of the text reaches the
+// page, links lead only to what the fleet has and to web and mail addresses, and nothing is ever fetched from the web.
 
 import Slugger from "github-slugger";
-import MarkdownIt, { type StateCore, type Token } from "markdown-it";
-import { previewLink } from "../route";
-import { type Block, toBlocks } from "./blocks";
+import MarkdownIt, { type StateCore } from "markdown-it";
+import { hasRightToLeft } from "../direction";
+import { type Block, setDirections, toBlocks } from "./blocks";
 import { BOX } from "./checkboxes";
 import { hideUsedDefinitions, showDefinitions } from "./definitions";
 import { frontMatter } from "./front-matter";
-import { isOutside, linkWithin } from "./links";
+import { handbook } from "./handbook";
+import { addAnchors, directLinks, takeChosenAnchors } from "./link-tokens";
+import { isOutside, Links, type Names } from "./links";
 
 const PROSE_LENGTH = 30;
 
@@ -19,21 +21,25 @@ const PIECE_LENGTH = 8000;
 const MOST_TAGS = 100_000;
 const MOST_HTML = 10_000_000;
 
+const NO_NAMES = { documents: [], files: [] };
+
 export interface Rendered {
   blocks: Block[];
   isCutShort: boolean;
 }
 
 /** As much of the text as a tab can draw. `name` is the document's own, from which its links start. */
-export function renderBounded(text: string, name: string, isInPieces: boolean): Rendered {
+export function renderBounded(text: string, name: string, isInPieces: boolean, names: Names = NO_NAMES): Rendered {
+  const links = new Links(name, names);
   const [slugger, room] = [new Slugger(), { tags: MOST_TAGS, html: MOST_HTML }];
   const start = text.startsWith("\ufeff") ? 1 : 0;
   const [matter, length = 0] = frontMatter(text.slice(start), start, new MarkdownIt().utils.escapeHtml) ?? [];
   const pieces = [matter ? [matter] : []];
   for (let from = start + length, to; from < text.length && !isOverdrawn(room); from = to) {
     to = (isInPieces && text.indexOf("\n", from + PIECE_LENGTH) + 1) || text.length;
-    pieces.push(fit(renderPiece(text.slice(from, to), name, from, slugger), room));
+    pieces.push(fit(renderPiece(text.slice(from, to), links, from, slugger), room));
   }
+  if (hasRightToLeft(text)) setDirections(pieces.flat(), "ltr");
   return { blocks: pieces.flat(), isCutShort: isOverdrawn(room) };
 }
 
@@ -60,22 +66,24 @@ function fitHtml(html: string, room: Room): string {
 }
 
 /** `text` begins at `offset` in its document. */
-function renderPiece(text: string, name: string, offset: number, slugger: Slugger): Block[] {
+function renderPiece(text: string, links: Links, offset: number, slugger: Slugger): Block[] {
   // The parser's own copy of the text will not do for offsets, since it has lost every "\r".
   const lineStarts = [offset, ...Array.from(text.matchAll(/\r\n?|\n/g), (end) => offset + end.index + end[0].length)];
   const boxOn = (line: number) => offset + text.indexOf("[", lineStarts[line] - offset);
-  const parser = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image");
-  const isLink = (url: string) => isOutside(url) || linkWithin(url, name) !== undefined;
+  const parser = new MarkdownIt({ html: false, linkify: true, breaks: true }).use(handbook);
+  const isLink = (url: string) => isOutside(url) || links.ofPath(url) !== undefined;
   // "[14:00]: Calm" is not meant to make a link of every "[14:00]".
-  parser.validateLink = (url) => isLink(url) && (isOutside(url) || /^#|\.md(#|$)/.test(url));
+  parser.validateLink = (url) =>
+    isLink(url) && (isOutside(url) || /^#|\.md(#|$)/.test(url) || links.ofPath(url)?.kind === "file");
   const { ruler } = parser.core;
   ruler.after("block", "any-link", () => void (parser.validateLink = isLink));
   ruler.at("strip_references", showDefinitions);
   ruler.before("inline", "checkboxes", (state) => addCheckboxes(state, boxOn));
   ruler.before("inline", "surplus-cells", keepSurplusCells);
+  ruler.before("inline", "chosen-anchors", takeChosenAnchors);
   ruler.push("definitions", hideUsedDefinitions);
-  ruler.push("links", (state) => directLinks(state, name));
-  ruler.push("anchors", (state) => addAnchors(state, name, slugger));
+  ruler.push("links", (state) => directLinks(state, links));
+  ruler.push("anchors", (state) => addAnchors(state, links.from, slugger));
   ruler.push("tables", prepareTables);
   return toBlocks(parser.parse(text, {}), parser, lineStarts);
 }
@@ -120,38 +128,4 @@ function addCheckboxes({ tokens, Token }: StateCore, boxOn: (line: number) => nu
     inline.children!.push(box);
     tokens[index - 2].attrSet("class", "task");
   });
-}
-
-function directLinks({ tokens }: StateCore, name: string): void {
-  for (const link of tokens.flatMap(({ children }) => children ?? []).filter(({ type }) => type === "link_open")) {
-    const url = String(link.attrGet("href"));
-    if (isOutside(url)) {
-      link.attrSet("target", "_blank");
-      link.attrSet("rel", "noopener noreferrer");
-      if (link.info === "auto") link.attrSet("class", "bare");
-    } else {
-      link.attrSet("href", linkWithin(url, name) ?? previewLink(name));
-    }
-  }
-}
-
-/** An anchor is not an `id`, with which a heading could pass for a part of the page. */
-function addAnchors({ tokens, Token }: StateCore, name: string, slugger: Slugger): void {
-  tokens.forEach((heading, index) => {
-    if (heading.type !== "heading_open") return;
-    const children = tokens[index + 1].children!;
-    const anchor = slugger.slug(plainText(children));
-    heading.attrSet("data-anchor", anchor);
-    const link = new Token("link_open", "a", 1);
-    link.attrSet("class", "anchor");
-    link.attrSet("href", previewLink(name, anchor));
-    link.attrSet("title", `#${anchor}`);
-    link.attrSet("tabindex", "-1");
-    link.attrSet("aria-hidden", "true");
-    children.push(link, new Token("link_close", "a", -1));
-  });
-}
-
-function plainText(tokens: Token[]): string {
-  return tokens.map(({ content }) => content).join("");
 }

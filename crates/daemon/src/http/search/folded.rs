@@ -5,12 +5,10 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use unicode_normalization::char::{compose, decompose_compatible, is_combining_mark};
 
-/// Those of Latin, Greek and Cyrillic. The marks of other scripts make other letters, and stay.
-const ACCENTS: RangeInclusive<char> = '\u{300}'..='\u{36f}';
 const HANGUL_PARTS: RangeInclusive<char> = '\u{1100}'..='\u{11ff}';
 const HANGUL_SYLLABLES: RangeInclusive<char> = '\u{ac00}'..='\u{d7a3}';
 const IDEOGRAPHS: RangeInclusive<char> = '\u{4e00}'..='\u{9fff}';
-/// What those scripts' usual letters fold to, by code point. None unless that is one character, whatever comes before.
+/// What the usual letters of Latin, Greek and Cyrillic fold to, by code point. None unless that is one character, whatever comes before.
 static COMMON: LazyLock<Vec<Option<char>>> = LazyLock::new(|| {
     let fold = |written: char| {
         let mut text = String::new();
@@ -77,14 +75,20 @@ fn push_folded(text: &mut String, written: char) {
         let last = text.chars().next_back().filter(|_| is_combining_mark(part) || HANGUL_PARTS.contains(&part));
         match last.and_then(|last| compose(last, part)) {
             // "≠" is "=" with an accent, as far as Unicode knows.
-            Some(whole) if !(ACCENTS.contains(&part) && whole.is_alphabetic()) => {
+            Some(whole) if !(is_accent(part) && whole.is_alphabetic()) => {
                 text.pop();
                 text.push(whole);
             }
-            _ if ACCENTS.contains(&part) => {}
+            _ if is_accent(part) => {}
             _ => text.push_str(as_typed(part).unwrap_or(part.encode_utf8(&mut [0; 4]))),
         }
     });
+}
+
+/// Those of Latin, Greek and Cyrillic, and the vowels of Hebrew and Arabic, which most writers leave out. The marks of
+/// other scripts make other letters, and stay.
+fn is_accent(part: char) -> bool {
+    matches!(part, '\u{300}'..='\u{36f}' | '\u{591}'..='\u{5c7}' | '\u{610}'..='\u{6ed}') && is_combining_mark(part)
 }
 
 /// What a plain keyboard has for a character that Unicode does not take apart.
@@ -101,6 +105,10 @@ fn as_typed(written: char) -> Option<&'static str> {
         '“' | '”' | '„' | '‟' | '«' | '»' => "\"",
         '‐' | '‒' | '–' | '—' | '−' => "-",
         '⁄' => "/",
+        // Arabic's and Persian's forms of yeh and kaf, and the stroke that only stretches a word.
+        '\u{649}' | '\u{6cc}' => "\u{64a}",
+        '\u{6a9}' => "\u{643}",
+        '\u{640}' => "",
         // A soft hyphen, joiners, marks of direction, choices of glyph, and a byte order mark.
         '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{2066}'..='\u{2069}' => "",
         '\u{fe00}'..='\u{fe0f}' | '\u{feff}' => "",
@@ -117,6 +125,11 @@ mod tests {
     fn accents_go_and_the_marks_that_make_other_letters_stay() {
         let plain = Folded::new("Ålesund, Łódź, Việt, ά, e\u{301}; 한글 が कि ≠ 🐧");
         assert_eq!(plain.text(), "Alesund, lodz, Viet, α, e; 한글 が कि ≠ 🐧");
+    }
+
+    #[test]
+    fn arabic_and_hebrew_are_found_without_their_vowels() {
+        assert_eq!(Folded::new("مُوَلِّد أغلـق שָׁלוֹם").text(), "مولد اغلق שלום");
     }
 
     #[test]

@@ -10,11 +10,13 @@ mod filing;
 mod forks;
 mod revoked;
 mod saved;
+mod tables;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 pub use forks::{AbandonedCopy, Brought};
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
+pub use tables::{Rewrite, Table, TableLine};
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};
@@ -187,6 +189,13 @@ pub enum Request {
     Reopen {
         /// As it was settled.
         conflict: ConflictId,
+    },
+    /// Changes all these tables or none, in this order, and answers `Done`. Other peers may see one change before the next.
+    RewriteTables {
+        /// What to do.
+        rewrites: Vec<Rewrite>,
+        /// Refuses it unless this peer is an operator.
+        needs_operator: bool,
     },
     /// Replaces [`Config::folders`](crate::config::Config::folders) until the next start, and answers `Done`.
     ChooseFolders(crate::selection::Selection),

@@ -14,6 +14,8 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 /// The control character that an identity may have.
 const MARK: char = '\u{1f}';
 const SEALS: &str = "\u{1f}seals/";
+/// What the identity of each [table](crate::api::Table) begins with. Its name follows, and then `/` and its folder if it has one.
+const TABLE: &str = "\u{1f}/table/";
 /// The first name of the hidden document that has the names.
 pub(crate) const NAMES: &str = "\u{1f}names";
 /// That of the hidden document which has the orders to erase histories.
@@ -133,12 +135,25 @@ pub fn has_the_names(identity: &str) -> bool {
     identity.starts_with(NAMES)
 }
 
-/// What people call a hidden document that the whole fleet shares. None for seals, and for any that is not hidden.
-pub fn label_of(identity: &str) -> Option<&'static str> {
+/// The first identity of a table.
+pub(crate) fn table_identity(name: &str, folder: Option<&str>) -> String {
+    assert!(name.len() <= 24 && name.bytes().all(|it| it.is_ascii_lowercase()), "a table's name is a short word");
+    folder.map_or_else(|| format!("{TABLE}{name}"), |folder| format!("{TABLE}{name}/{folder}"))
+}
+
+/// The name and the folder of the table that has this identity, in any generation.
+pub(crate) fn table_of(identity: &str) -> Option<(&str, Option<&str>)> {
+    let rest = parts_of(identity.strip_prefix(TABLE)?).0;
+    Some(rest.split_once('/').map_or((rest, None), |(name, folder)| (name, Some(folder))))
+}
+
+/// What people call a hidden document. None for seals, and for any that is not hidden.
+pub fn label_of(identity: &str) -> Option<&str> {
     match parts_of(identity).0 {
         NAMES => Some(NAMES_LABEL),
         ERASURES => Some(ERASURES_LABEL),
         FORKS => Some(FORKS_LABEL),
+        table if table.starts_with(TABLE) => table.strip_prefix(MARK),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 //! A *folder* here is the first part of a name. A document belongs to the folder in which it was created, since its identity
 //! never changes. One that has been moved in from another folder is selected by itself.
 
-use crate::naming::{composed, is_hidden, parts_of, sealed_by};
+use crate::naming::{composed, is_hidden, parts_of, sealed_by, table_of};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -18,6 +18,11 @@ pub fn folder_of(name: &str) -> Cow<'_, str> {
         Some((folder, _)) if !folder.is_empty() => composed(folder),
         _ => TOP.into(),
     }
+}
+
+/// The folder that a document belongs to. None for a hidden one that every peer has.
+fn home_of(identity: &str) -> Option<Cow<'_, str>> {
+    if is_hidden(identity) { table_of(identity)?.1.map(Cow::from) } else { Some(folder_of(parts_of(identity).0)) }
 }
 
 /// A set of documents, which also says whether it has those that are yet to be created. It is cheap to clone.
@@ -46,7 +51,7 @@ impl Selection {
     }
 
     fn new<'a>(folders: BTreeSet<String>, documents: impl IntoIterator<Item = &'a str>) -> Selection {
-        let is_apart = |it: &&str| !is_hidden(it) && !folders.contains(&*folder_of(parts_of(it).0));
+        let is_apart = |it: &&str| home_of(it).is_some_and(|folder| !folders.contains(&*folder));
         let documents = documents.into_iter().filter(is_apart).map(String::from).collect();
         Selection(Some(Arc::new(Part { folders, documents })))
     }
@@ -66,11 +71,11 @@ impl Selection {
         self.folders().is_none_or(|folders| folders.contains(&*folder_of(name)))
     }
 
-    /// Whether it has the document with this identity. Seals go with their document, and all have the other hidden ones.
+    /// Whether it has the document with this identity. Seals go with their document.
     pub fn covers(&self, identity: &str) -> bool {
         let Some(part) = &self.0 else { return true };
         let identity = sealed_by(identity).unwrap_or(identity);
-        is_hidden(identity) || self.has_name(parts_of(identity).0) || part.documents.contains(identity)
+        home_of(identity).is_none_or(|folder| part.folders.contains(&*folder)) || part.documents.contains(identity)
     }
 
     /// Whether it has all that `other` has.
@@ -111,7 +116,7 @@ impl Selection {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::naming::{NAMES, identity_of, seals_of};
+    use crate::naming::{NAMES, identity_of, seals_of, table_identity};
 
     #[test]
     fn a_document_belongs_to_the_folder_that_it_was_created_in() {
@@ -124,6 +129,15 @@ mod tests {
             assert!(!selection.covers(identity), "{identity:?}");
         }
         assert!(Selection::of_folders([TOP]).covers("ice"));
+    }
+
+    #[test]
+    fn a_table_goes_with_its_folder_in_every_generation() {
+        let (selection, table) = (Selection::of_folders(["ice", TOP]), |folder| table_identity("stock", folder));
+        for generation in [0, 2] {
+            let covers = |folder| selection.covers(&identity_of(&table(folder), generation));
+            assert!(covers(None) && covers(Some("ice")) && covers(Some(TOP)) && !covers(Some("crew")));
+        }
     }
 
     #[test]

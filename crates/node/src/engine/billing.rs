@@ -67,6 +67,11 @@ impl Billing {
         }
     }
 
+    /// By the roster, or by what this peer is about to tell it.
+    pub fn is_metered(&self) -> bool {
+        self.is_listed_metered || self.declaration().0
+    }
+
     pub fn has_unsaved_rules(&self) -> bool {
         !self.files.have_rules_of(&self.bill)
     }

@@ -8,8 +8,9 @@ use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request};
 use driftline_protocol::ledger::Motion;
+use driftline_protocol::network::background::Pipe;
 use std::sync::Arc;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub type Answer<T> = oneshot::Sender<Result<T, Problem>>;
 
@@ -34,6 +35,8 @@ pub enum Command {
     Live(SubscriberId, Arc<str>, LiveRequest, Option<oneshot::Sender<()>>),
     Refuse(SubscriberId, FromPeer),
     RuleTheLink(Order, Answer<()>),
+    FollowTables(Answer<watch::Receiver<u64>>),
+    SendInBackground(Vec<(Pipe, Vec<u8>)>),
     SetWallOffset(i64, Answer<()>),
 }
 
@@ -115,6 +118,17 @@ impl Handle {
     /// Changes the budget, the schedule or the pause of this peer's whole site.
     pub async fn rule_the_link(&self, order: Order) -> Result<(), Problem> {
         self.ask(|answer| Command::RuleTheLink(order, answer)).await
+    }
+
+    /// A number that changes whenever any table does, and is zero while there is none. To read the tables,
+    /// [inspect](Handle::inspect) the peer with [`Tables`](driftline_protocol::Tables).
+    pub async fn follow_tables(&self) -> Result<watch::Receiver<u64>, Problem> {
+        self.ask(Command::FollowTables).await
+    }
+
+    /// For the [listener](super::Engine::listen_in_background), which hears when each has left.
+    pub async fn send_in_background(&self, messages: Vec<(Pipe, Vec<u8>)>) {
+        let _ = self.0.send(Command::SendInBackground(messages)).await;
     }
 
     /// Sets the peer's wall clock wrong by so much, for tests.

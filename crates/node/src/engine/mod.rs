@@ -9,6 +9,7 @@ mod capture;
 mod clients;
 mod clock;
 mod directory;
+mod features;
 mod handle;
 mod history;
 mod inviting;
@@ -23,6 +24,7 @@ mod versions;
 mod wire;
 
 pub use clock::system_wall;
+pub use features::{BackgroundNews, Spending};
 pub use handle::Handle;
 pub use history::Sample;
 pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
@@ -79,6 +81,7 @@ pub struct Engine {
     clock: Clock,
     billing: Billing,
     clients: Clients,
+    features: features::Features,
     saturation: Saturation,
     pacing: Pacing,
     /// The member for whose sake edits were last slowed.
@@ -248,6 +251,7 @@ impl Engine {
             clock,
             billing,
             clients: Clients::default(),
+            features: Default::default(),
             saturation: Saturation::new(Instant::now()),
             pacing: Pacing::default(),
             overloaded: None,
@@ -271,6 +275,13 @@ impl Engine {
     /// Where its socket is bound.
     pub fn address(&self) -> Result<SocketAddr> {
         Ok(self.wire.address())
+    }
+
+    /// Makes the caller the one listener on the background channel. It must keep up, since nothing bounds what waits for it.
+    pub fn listen_in_background(&mut self) -> mpsc::UnboundedReceiver<BackgroundNews> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.features.listener = Some(sender);
+        receiver
     }
 
     /// Runs until `stop`, or until the disk is beyond hope.
@@ -374,6 +385,7 @@ impl Engine {
             true => self.abandon(&Code::Busy.because("the disk was opened again; ask again")),
             false => {}
         }
+        self.features.listen(&mut self.supervisor);
         let first_packet = self.take_packets(now);
         let stirred = first_packet.is_some() || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
         let stirred = stirred || self.pacing.deadline(now).is_some_and(|at| at <= now);
@@ -394,6 +406,11 @@ impl Engine {
                 self.inspections.drain(..).for_each(|it| (it.look)(Err(problem.clone()))());
             }
         }
+        let spending = || Spending {
+            is_metered: self.billing.is_metered(),
+            is_near_budget: self.billing.bill.is_near_budget(self.clock.wall()),
+        };
+        self.features.tell_listener(&mut self.supervisor, spending);
         self.wire.flush();
         self.weigh_turn(first_packet.unwrap_or(now).min(self.wake_by));
         Ok(())
@@ -500,6 +517,8 @@ impl Engine {
                 self.billing.obey(order, &self.clock);
                 let _ = answer.send(Ok(()));
             }
+            Command::FollowTables(answer) => drop(answer.send(Ok(self.features.edition.subscribe()))),
+            Command::SendInBackground(messages) => self.features.send(supervisor, messages),
             Command::SetWallOffset(seconds, answer) => {
                 self.clock.wall_offset_seconds = seconds;
                 self.keeper.chronicle.set_wall_offset(seconds);
@@ -602,12 +621,13 @@ impl Engine {
         let may_inspect = self.may_inspect();
         let trouble = if may_inspect { self.trouble() } else { None };
         let (disk_failures, disk_has_failed) = (self.supervisor.failures, self.supervisor.working().is_err());
-        let Some(peer) = self.supervisor.inspect()? else {
+        let Some(mut peer) = self.supervisor.inspect()? else {
             let problem = self.supervisor.working().err().expect("a working peer can be inspected");
             self.inspections.drain(..).for_each(|it| (it.look)(Err(problem.clone()))());
             return Ok(());
         };
         self.clients.subscribers.review(now, &peer, stirred);
+        self.features.review_tables(&mut peer);
         if period_ended || *peer.network().contact() != self.history.contact {
             let arrivals = peer.network().contact().iter().filter(|&member| !self.history.contact.contains(member));
             for member in arrivals.filter_map(|member| peer.ledger()?.roster().get(member)) {

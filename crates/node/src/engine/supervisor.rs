@@ -344,6 +344,8 @@ pub fn needs_room(request: &Request) -> bool {
         | DecideRevoked { .. }
         | Reopen { .. }
         | Settle { .. } => true,
+        // An operator's may be the way to free space.
+        RewriteTables { needs_operator, .. } => !needs_operator,
         // A filing is a short line, and the way to empty the trash.
         File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) | EndBringingHome => false,
         Read { .. } | Recall { .. } | Watch { .. } | Unwatch { .. } | AskForFolders => false,

@@ -56,6 +56,7 @@ pub struct Link {
     /// The last that passed, from the parent to the child.
     pub advice: Option<Advice>,
     pub mail: QueuedMail,
+    pub background: Option<Box<super::pieces::Queues>>,
     pub told_lag: Duration,
     /// The caller is to be woken when this channel has room.
     pub wants_room: Option<Channel>,
@@ -132,6 +133,14 @@ struct Slot {
     link: Box<Link>,
 }
 
+/// The order in which links get the uplink, by what they have to send next.
+#[derive(Clone, Copy, PartialEq)]
+enum Rank {
+    Live,
+    Bulk,
+    Background,
+}
+
 pub struct Links {
     /// In the order of their ids.
     slots: Vec<Slot>,
@@ -141,8 +150,8 @@ pub struct Links {
     uplink: Pacer,
     /// Each backlogged session's part of the uplink.
     pub share_bytes_per_second: u64,
-    /// Where the next round of sending starts for each channel, so that a busy uplink is shared fairly.
-    first: [usize; 2],
+    /// Where the next round of sending starts for each rank, so that a busy uplink is shared fairly.
+    first: [usize; 3],
     /// When the sessions are next told how many of them wait in queues.
     counts_queueing_at: Time,
 }
@@ -157,7 +166,7 @@ impl Links {
             due_at: Time::NEVER,
             uplink,
             share_bytes_per_second,
-            first: [0; 2],
+            first: [0; 3],
             counts_queueing_at: Time::default(),
         }
     }
@@ -244,13 +253,13 @@ impl Links {
             self.slots.iter_mut().for_each(|slot| slot.link.session.set_queueing_sessions(sessions));
         }
         // One neighbour's catch-up gets only what the others' live messages leave of the uplink.
-        for channel in [Channel::Live, Channel::Bulk] {
-            self.take_turns(now, channel, turn, traffic, out);
+        for rank in [Rank::Live, Rank::Bulk, Rank::Background] {
+            self.take_turns(now, rank, turn, traffic, out);
         }
         self.due_at = self.slots.iter().map(|slot| slot.due_at).min().unwrap_or(Time::NEVER);
         self.share_bytes_per_second = self.uplink.bytes_per_second();
         if now < self.uplink.free_at() {
-            let is_waiting = |link: &&Link| !link.session.is_local() && link.session.is_backlogged();
+            let is_waiting = |link: &&Link| !link.session.is_local() && link.session.has_text_backlog();
             self.share_bytes_per_second /= self.iter().filter(is_waiting).count().max(1) as u64;
         }
     }
@@ -260,20 +269,22 @@ impl Links {
     fn take_turns(
         &mut self,
         now: Time,
-        channel: Channel,
+        rank: Rank,
         turn: TurnLength,
         traffic: &mut Traffic,
         out: &mut impl FnMut(Key, Vec<u8>),
     ) {
         let mut has_more = true;
         while std::mem::take(&mut has_more) {
-            let first = self.first[channel as usize].min(self.slots.len());
+            let first = self.first[rank as usize].min(self.slots.len());
             for at in (first..self.slots.len()).chain(0..first) {
                 if now < self.slots[at].due_at {
                     continue;
                 }
                 let is_overdue = self.slots[at].link.session.age_bulk(now);
-                if channel == Channel::Live && !is_overdue && self.goes_with_bulk(at) {
+                if rank == Rank::Live && !is_overdue && self.goes_with_bulk(at)
+                    || rank == Rank::Bulk && self.slots[at].link.session.has_only_background()
+                {
                     continue;
                 }
                 let Slot { due_at, link, .. } = &mut self.slots[at];
@@ -283,7 +294,7 @@ impl Links {
                     out(link.key, packet);
                 }
                 if was_free && now < self.uplink.free_at() {
-                    self.first[channel as usize] = at + 1;
+                    self.first[rank as usize] = at + 1;
                 }
                 let packet_at = link.session.packet_at(&self.uplink);
                 has_more |= now >= packet_at;

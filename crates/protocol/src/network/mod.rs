@@ -14,6 +14,7 @@
 //! because it is overloaded. Its *mates* are the other members at its site, and its *uplink* is that site's link.
 
 mod aside;
+pub mod background;
 mod crew;
 mod event;
 mod gauge;
@@ -26,6 +27,7 @@ mod offer;
 mod overlay;
 mod overload;
 mod overload_count;
+mod pieces;
 mod queued;
 mod routing;
 mod session;
@@ -70,6 +72,7 @@ pub struct Network {
     watch: Watch,
     lag: Lag,
     aside: Aside,
+    background: pieces::Background,
     turn: TurnLength,
 }
 
@@ -102,6 +105,7 @@ impl Network {
             watch: Watch::default(),
             lag: Lag::new(now),
             aside: Aside::default(),
+            background: Default::default(),
             turn: TurnLength::default(),
         }
     }
@@ -228,8 +232,8 @@ impl Network {
                 watch.iter_mut().for_each(|watch| watch.count_received(bytes.len()));
                 self.neighbours.events.push_back(Event::Message { link: id, channel, bytes });
             }
-            Lane::Routed | Lane::Tree if access == ReadAccess::Full => for_us.push((lane, bytes)),
-            Lane::Routed | Lane::Tree => {}
+            Lane::Routed | Lane::Tree | Lane::Background if access == ReadAccess::Full => for_us.push((lane, bytes)),
+            Lane::Routed | Lane::Tree | Lane::Background => {}
         };
         let reader = &mut Reader { access, deliver };
         link.session.count_received(length);
@@ -253,6 +257,9 @@ impl Network {
         for (lane, bytes) in for_us {
             result = result.and_then(|()| match lane {
                 Lane::Tree => self.upkeep.handle_news(now, &mut self.neighbours, id, &bytes),
+                Lane::Background => self.neighbours.links.get_mut(id).map_or(Ok(()), |link| {
+                    self.background.hear(pieces::Pipe::of(session, id), link.background.get_or_insert_default(), bytes)
+                }),
                 _ => routing::receive(&mut self.neighbours, id, bytes),
             });
         }

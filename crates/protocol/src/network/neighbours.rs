@@ -246,6 +246,7 @@ impl Neighbours {
             mail: QueuedMail::default(),
             told_lag: Duration::ZERO,
             wants_room: None,
+            background: None,
         });
         if upward {
             assert!(self.parent.replace(id).is_none(), "a peer has one parent");

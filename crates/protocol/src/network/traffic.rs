@@ -9,7 +9,7 @@ pub struct Traffic {
     pub tree: u64,
     /// The council's messages.
     pub routed: u64,
-    /// Replication's messages.
+    /// Replication's messages, and those of the background channel.
     pub payload: u64,
     /// Bytes that were sent again because they seemed lost.
     pub resent: u64,

@@ -60,13 +60,13 @@ impl LoadMeter {
         let children = links.iter().filter(|link| link.is_remote_branch());
         let before = std::mem::replace(
             &mut self.sent_bytes,
-            children.map(|link| (link.id, link.session.sent_bytes())).collect(),
+            children.map(|link| (link.id, link.session.sent_bytes() - link.session.background_bytes)).collect(),
         );
         let mut sent = Vec::from_iter(self.sent_bytes.iter().filter_map(|(id, sent)| Some(sent - before.get(id)?)));
         sent.sort_unstable();
         let typical = sent.get(sent.len().saturating_sub(1) / 2).copied().unwrap_or(0);
         // A full uplink shows only that the load is greater.
-        let waiting = links.iter().filter(|link| link.is_remote_branch() && link.session.is_backlogged()).count();
+        let waiting = links.iter().filter(|link| link.is_remote_branch() && link.session.has_text_backlog()).count();
         let typical = if 2 * waiting > sent.len() { typical * 3 / 2 } else { typical };
         typical.max(std::mem::take(&mut self.received_bytes) * 3 / 2)
     }

@@ -4,6 +4,7 @@
 //! `gate`, which is why nothing is called saved, shown or acknowledged before it is durable.
 
 mod access;
+mod background;
 mod bans;
 mod comparison;
 mod conflicts;
@@ -22,6 +23,7 @@ mod history;
 mod holders;
 mod inspector;
 mod inviting;
+mod known_tables;
 mod listed;
 mod lookup;
 mod mail;
@@ -42,11 +44,13 @@ mod space;
 mod strain;
 mod submissions;
 mod submit;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod vouching;
 mod waits;
 
+pub use background::Background;
 pub use conflicts::Conflicts;
 pub use examination::{Examination, Salvaged};
 pub use folders::Folders;
@@ -62,6 +66,7 @@ pub use registry::Registry;
 pub use revoked::{revoked_edits, unconfirmed_docs};
 pub use space::Space;
 pub use submit::note_aboard;
+pub use tables::{HeldTable, Tables};
 
 use crate::api::{Observation, Output};
 use crate::change::{DocId, Index};
@@ -122,6 +127,7 @@ pub struct Peer {
     last_poll: LastPoll,
     links_deadline: Time,
     strain: strain::Strain,
+    tables: known_tables::KnownTables,
     /// What waits for the disk.
     pub gate: Gate,
     observation_sink: Option<ObservationSink>,

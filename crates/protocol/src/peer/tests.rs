@@ -7,6 +7,7 @@ mod limits;
 mod readers;
 mod replica;
 mod reverts;
+mod tables;
 
 use super::*;
 use crate::api::{Output, Request, RequestId, RevertSign};

@@ -250,7 +250,7 @@ impl Offers {
         let (Some(parent), Some(member)) = (place.parent, place.topology.member(key)) else { return false };
         let turn = if parent.session.is_local() && place.topology.is_mate(member) {
             GUEST_TURN
-        } else if parent.session.is_backlogged() {
+        } else if parent.session.has_text_backlog() {
             // A thin link may need more than a turn.
             return false;
         } else if place.topology.is_metered_link(key) && !place.topology.is_mate(member) {

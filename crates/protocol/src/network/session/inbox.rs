@@ -63,7 +63,7 @@ impl Inbox {
         }
         // Nothing that an untrusted key may say is bulk.
         let access = if reader.access == ReadAccess::Full { ReadAccess::Full } else { ReadAccess::FirstBytes(0) };
-        let reader = &mut Reader { access, deliver: reader.deliver };
+        let reader = &mut Reader { access, deliver: &mut |lane, bytes| (reader.deliver)(lane.in_bulk(), bytes) };
         match (data.content, self.live.through() >= self.bulk_after) {
             (Content::Bulk { .. }, true) => self.bulk.receive(now, data.offset, data.bytes, reader)?,
             (Content::Bulk { .. }, false) => self.bulk.keep(data.offset, data.bytes, access)?,

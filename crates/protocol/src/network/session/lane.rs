@@ -18,17 +18,29 @@ pub enum Lane {
     Routed,
     /// The neighbour's overlay.
     Tree,
+    /// The neighbour's driver, in the bulk stream. It has the number that `Routed` has in the live one.
+    Background,
 }
 
 impl Lane {
     const ALL: [Lane; 4] = [Lane::Payload(Channel::Live), Lane::Routed, Lane::Tree, Lane::Payload(Channel::Bulk)];
 
     pub(super) fn channel(self) -> Channel {
-        if let Lane::Payload(channel) = self { channel } else { Channel::Live }
+        match self {
+            Lane::Payload(channel) => channel,
+            Lane::Routed | Lane::Tree => Channel::Live,
+            Lane::Background => Channel::Bulk,
+        }
+    }
+
+    /// What a header that was read as this means in the bulk stream.
+    pub(super) fn in_bulk(self) -> Lane {
+        if self == Lane::Routed { Lane::Background } else { self }
     }
 
     pub(super) fn header(self, length: usize) -> u64 {
-        (length as u64) << 2 | Lane::ALL.iter().position(|&lane| lane == self).expect("all are listed") as u64
+        let listed = if self == Lane::Background { Lane::Routed } else { self };
+        (length as u64) << 2 | Lane::ALL.iter().position(|&lane| lane == listed).expect("all are listed") as u64
     }
 
     pub(super) fn of_header(header: u64) -> (Lane, usize) {

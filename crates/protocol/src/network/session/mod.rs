@@ -85,6 +85,8 @@ pub struct Session {
     their_lag: Duration,
     /// When the sender began on something that takes many messages.
     pub transfer_since: Option<Time>,
+    /// How much of [`Session::sent_bytes`] was for the background channel.
+    pub background_bytes: u64,
 }
 
 impl Session {
@@ -107,6 +109,7 @@ impl Session {
             our_lag: Duration::ZERO,
             their_lag: Duration::ZERO,
             transfer_since: None,
+            background_bytes: 0,
         };
         session.size_window(0);
         session
@@ -187,9 +190,9 @@ impl Session {
         self.liveness.is_suspect() && self.liveness.is_overdue()
     }
 
-    /// The stretch of that stream which the other end has yet to read.
+    /// The stretch of that stream which the other end has yet to read, as far as it has text.
     pub fn undelivered(&self, channel: Channel) -> Range<u64> {
-        self.outbox.stream(channel).undelivered()
+        self.outbox.undelivered_text(channel)
     }
 
     /// Whether some of what the other end sent was thrown away unread, as all that follows it will be.
@@ -273,6 +276,15 @@ impl Session {
         self.ready_channel().is_some()
     }
 
+    /// Whether the next packet of data has nothing but the background channel's bytes.
+    pub fn has_only_background(&self) -> bool {
+        !self.outbox.has_bulk_text() && self.ready_channel() == Some(Channel::Bulk)
+    }
+
+    pub fn has_text_backlog(&self) -> bool {
+        self.is_backlogged() && !self.has_only_background()
+    }
+
     /// Call it before each packet. Returns whether bulk has been passed over for too long.
     pub fn age_bulk(&mut self, now: Time) -> bool {
         self.outbox.age_bulk(now)
@@ -309,7 +321,7 @@ impl Session {
         }
         if !self.local {
             *match lane {
-                Lane::Payload(_) => &mut traffic.payload,
+                Lane::Payload(_) | Lane::Background => &mut traffic.payload,
                 Lane::Routed => &mut traffic.routed,
                 Lane::Tree => &mut traffic.tree,
             } += framed_bytes;
@@ -459,9 +471,11 @@ impl Session {
         }
         let unmetered = &mut Traffic::default();
         let traffic = if self.local { unmetered } else { traffic };
+        let is_background = self.has_only_background();
         let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
         let cost = packet.len() + OVERHEAD_BYTES;
         self.outbox.sent_bytes += cost as u64;
+        self.background_bytes += if is_background { cost as u64 } else { 0 };
         self.credit.iter_mut().for_each(|credit| credit.spend(cost));
         self.congestion.pacer.charge(now, cost, self.congestion.turn);
         if !self.local {

@@ -53,6 +53,8 @@ pub struct Outbox {
     pub sent_bytes: u64,
     /// Where the live stream ended when the last bulk was queued.
     bulk_after: u64,
+    /// Where the bulk stream's last message ends that is not of the background channel.
+    bulk_text_end: u64,
     /// Since when bulk has been waiting for its next packet.
     bulk_since: Option<Time>,
     is_bulk_overdue: bool,
@@ -79,7 +81,21 @@ impl Outbox {
         if lane.channel() == Channel::Bulk {
             self.bulk_after = self.stream(Channel::Live).end();
         }
-        self.streams[lane.channel() as usize].push(lane, message)
+        let bytes = self.streams[lane.channel() as usize].push(lane, message);
+        if lane == Lane::Payload(Channel::Bulk) {
+            self.bulk_text_end = self.stream(Channel::Bulk).end();
+        }
+        bytes
+    }
+
+    /// Whether the bulk that is yet to be sent has more than the background channel's bytes.
+    pub fn has_bulk_text(&self) -> bool {
+        self.stream(Channel::Bulk).next_offset() < self.bulk_text_end
+    }
+
+    pub fn undelivered_text(&self, channel: Channel) -> Range<u64> {
+        let all = self.stream(channel).undelivered();
+        if channel == Channel::Live { all } else { all.start.min(self.bulk_text_end)..self.bulk_text_end }
     }
 
     /// When the oldest long message that is not all acknowledged began to go.
@@ -107,7 +123,8 @@ impl Outbox {
 
     /// Returns whether bulk has waited so long that its next packet goes ahead of live ones.
     pub fn age_bulk(&mut self, now: Time) -> bool {
-        self.bulk_since = self.stream(Channel::Bulk).is_ready().then(|| self.bulk_since.unwrap_or(now));
+        let is_waiting = self.stream(Channel::Bulk).is_ready() && self.has_bulk_text();
+        self.bulk_since = is_waiting.then(|| self.bulk_since.unwrap_or(now));
         let is_readable = self.bulk_after <= self.stream(Channel::Live).fresh_offset();
         self.is_bulk_overdue = is_readable && self.bulk_since.is_some_and(|since| now - since >= BULK_PATIENCE);
         self.is_bulk_overdue

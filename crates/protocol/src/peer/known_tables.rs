@@ -1,0 +1,22 @@
+//! The documents that are tables, so that looking for a change need not go through the whole catalog.
+
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::naming::table_of;
+
+#[derive(Default)]
+pub(super) struct KnownTables {
+    docs: Vec<DocId>,
+    /// How much of the catalog has been searched.
+    numbers: usize,
+}
+
+impl KnownTables {
+    /// Some may not exist yet, or any longer.
+    pub(super) fn docs(&mut self, documents: &Documents) -> &[DocId] {
+        let new = (self.numbers..documents.catalog.numbers()).map(|number| DocId(number as u32));
+        self.docs.extend(new.filter(|&doc| table_of(documents.identity(doc)).is_some()));
+        self.numbers = documents.catalog.numbers();
+        &self.docs
+    }
+}

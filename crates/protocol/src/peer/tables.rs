@@ -1,0 +1,130 @@
+//! Reading and rewriting [tables](Table) for the features above the core. Each is a [hidden](crate::hidden) document.
+
+use super::replica::Replica;
+use super::{Inspector, Peer, filing};
+use crate::api::{Rejection, Reply, Revision, Rewrite, Table, TableLine};
+use crate::change::DocId;
+use crate::hidden;
+use crate::identity::PeerId;
+use crate::naming::{Identity, table_identity, table_of};
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+
+/// A larger rewrite is made as several changes, in one commit.
+const MOST_BYTES_IN_A_CHANGE: usize = 64 << 10;
+
+fn identity(peer: &Peer, table: &Table) -> Identity {
+    Identity::recorded(peer.replica.names.closings().current(&table_identity(table.name, table.folder.as_deref())))
+}
+
+/// Fails unless the table's folder is held and has arrived.
+fn require_here(peer: &Peer, identity: &Identity) -> Result<(), Rejection> {
+    let documents = &peer.replica.documents;
+    if !documents.holding.selection().covers(identity) && !peer.replica.names.chosen().covers(identity) {
+        return Err(Rejection::NotHeld);
+    }
+    documents.presence_of(identity).require_come()
+}
+
+pub(super) fn rewrite(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: bool) -> Result<Reply, Rejection> {
+    filing::require_standing(peer, needs_operator)?;
+    if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
+        return Err(Rejection::Joining);
+    }
+    let most = MOST_BYTES_IN_A_CHANGE.min(peer.env.thresholds.limits.most_deleted());
+    let mut docs = Vec::new();
+    for Rewrite { table, add, .. } in rewrites {
+        let identity = Identity::parse(&identity(peer, table)).ok_or(Rejection::BadName)?;
+        if add.iter().any(|line| line.len() >= most || line.contains('\n')) {
+            return Err(Rejection::TooLarge);
+        }
+        require_here(peer, &identity)?;
+        peer.replica.names.chosen().covers(&identity).then_some(()).ok_or(Rejection::NotHeld)?;
+        let doc = peer.replica.documents.intern(&mut peer.env, &identity);
+        // Damage must show before the first table is changed.
+        peer.replica.documents.view(&mut peer.env, doc)?;
+        docs.push(doc);
+    }
+    let (env, Replica { documents, recovery, .. }) = (&mut peer.env, &mut peer.replica);
+    for (Rewrite { remove, add, .. }, doc) in rewrites.iter().zip(docs) {
+        let remove = BTreeSet::from_iter(remove.iter().map(String::as_str));
+        let mut doomed = if remove.is_empty() { Vec::new() } else { hidden::lines(env, documents, doc)? };
+        doomed.retain(|line| remove.contains(&*line.text));
+        // Additions go first, so that a peer which has only some of the changes lacks no line.
+        let (mut add, mut doomed) = (&add[..], &doomed[..]);
+        while !add.is_empty() || !doomed.is_empty() {
+            let mut room = most;
+            let added = take_fitting(&mut add, &mut room, String::len);
+            let removed = if add.is_empty() { take_fitting(&mut doomed, &mut room, |it| it.text.len()) } else { &[] };
+            hidden::replace(env, documents, recovery, doc, &removed.iter().map(|line| line.id).collect(), added)?;
+        }
+    }
+    Ok(Reply::Done)
+}
+
+/// Takes lines from the front until there is no more `room`. The last may overdraw it.
+fn take_fitting<'a, T>(lines: &mut &'a [T], room: &mut usize, bytes: impl Fn(&T) -> usize) -> &'a [T] {
+    let fits = |line: &&T| std::mem::replace(room, room.saturating_sub(2 * (bytes(line) + 1))) > 0;
+    let count = lines.iter().take_while(fits).count();
+    lines.split_off(..count).expect("they were just counted")
+}
+
+/// A table that this peer holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeldTable {
+    /// Which one.
+    pub table: Table,
+    /// Its lines are the same for as long as this is.
+    pub revision: Revision,
+}
+
+/// What an [`Inspector`] can say of tables.
+pub struct Tables<'a, 'peer>(pub &'a mut Inspector<'peer>);
+
+impl Tables<'_, '_> {
+    fn docs(&mut self) -> (&Replica, &[DocId]) {
+        let Peer { tables: known, replica, .. } = &mut *self.0.0;
+        (replica, known.docs(&replica.documents))
+    }
+
+    /// Differs whenever any table does. It is zero while there is none, and cheap enough to ask after each poll.
+    pub fn edition(&mut self) -> u64 {
+        let (Replica { documents, names, .. }, docs) = self.docs();
+        let mut hasher = rustc_hash::FxHasher::default();
+        for &doc in docs {
+            let meta = &documents.catalog[doc];
+            let is_closed = names.closings().is_closed(&meta.identity);
+            (meta.revision, meta.exists(), documents.presence(doc) as u8, is_closed).hash(&mut hasher);
+        }
+        if docs.is_empty() { 0 } else { hasher.finish() | 1 }
+    }
+
+    /// Those of this name that have been written to. A gateway also has those of its shipmates' folders.
+    pub fn held(&mut self, name: &'static str) -> Vec<HeldTable> {
+        let (Replica { documents, names, .. }, docs) = self.docs();
+        let held = |&doc: &DocId| {
+            let meta = &documents.catalog[doc];
+            let (_, folder) = table_of(&meta.identity).filter(|(of, _)| *of == name)?;
+            (meta.exists() && documents.is_selected(doc) && !names.closings().is_closed(&meta.identity))
+                .then(|| HeldTable { table: Table { name, folder: folder.map(String::from) }, revision: meta.revision })
+        };
+        docs.iter().filter_map(held).collect()
+    }
+
+    /// In the order in which they stand, which is the same on every peer.
+    pub fn lines(&mut self, table: &Table) -> Result<Vec<TableLine>, Rejection> {
+        let peer = &mut *self.0.0;
+        let identity = identity(peer, table);
+        require_here(peer, &identity)?;
+        let Some(doc) = peer.replica.documents.catalog.find(&identity) else { return Ok(Vec::new()) };
+        let lines = hidden::lines(&mut peer.env, &mut peer.replica.documents, doc)?.into_iter();
+        Ok(lines.map(|line| TableLine { author: PeerId::author_of(line.id.stream), text: line.text }).collect())
+    }
+
+    /// Whether this peer is new, or its disk is old, and a neighbour is still bringing it up to date.
+    pub fn are_arriving(&self) -> bool {
+        let peer = &*self.0.0;
+        peer.is_joining() && !peer.replica.documents.progress.has_caught_up()
+            || peer.readiness.holds_back_the_list(peer.env.now, &peer.situation())
+    }
+}

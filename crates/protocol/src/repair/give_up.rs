@@ -85,16 +85,11 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
         env.effects.emit(Output::Closed { doc: documents.identity(doc).text() });
     }
     let cut = &documents.progress.newest().cut;
-    let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
-    let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
-    let mut void = Version::clone(cut);
-    void.extend(ids.spans().chain(stranded));
-    let void = documents.renumberings.all_first(void);
-    reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
-    if let Some(stranded) = documents.stranded.get(doc).filter(|_| is_hidden(documents.identity(doc))) {
-        let own = stranded.ids.spans().filter(|&ids| documents.is_ours(ids)).collect();
-        reports.losses.note_hidden_given_up(&mut env.store, &documents.renumberings.all_first(own));
-    }
+    let mut had: Version = journal::changes(&mut env.store, doc).iter().map(Change::span).collect();
+    let ids = had.without(cut);
+    had.extend(documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans()));
+    had.merge(&documents.shown(doc).cut);
+    reports.losses.note_given_up(&mut env.store, documents, &reports.receipts, doc, &had);
     drop_closed(env, documents, doc, &ids);
     env.effects.observe(|| Observation::Withdrawn { doc: documents.identity(doc).text(), ids });
     env.effects.raise(DocEvent::Retracted);

@@ -237,16 +237,23 @@ impl Losses {
         self.save(&mut env.store);
     }
 
-    /// No disk is to blame for this document's edits among these first ids. It has been given up.
-    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &First<Version>) {
-        let is_void = |receipt: &Receipt| receipt.doc == doc;
-        self.given_up.merge(&receipts.of(store, ids).into_iter().filter(is_void).map(|it| it.ids).collect());
-        self.save(store);
-    }
-
-    /// The same for its own changes to a hidden document, which have no receipts.
-    pub fn note_hidden_given_up(&mut self, store: &mut Store, ids: &First<Version>) {
-        self.given_up.merge(ids);
+    /// No disk is to blame for lacking this document's changes. It has been given up, when it `had` these.
+    pub fn note_given_up(
+        &mut self,
+        store: &mut Store,
+        documents: &Documents,
+        receipts: &Receipts,
+        doc: DocId,
+        had: &Version,
+    ) {
+        let mut ids = Version::clone(&documents.progress.newest().cut);
+        ids.merge(had);
+        let saved = receipts.of(store, &documents.renumberings.all_first(ids));
+        self.given_up.merge(&saved.into_iter().filter(|it| it.doc == doc).map(|it| it.ids).collect());
+        // A change to a hidden document has no receipt, and an old one has none left. Beyond the held cut, the next start
+        // would find no trace of those, and take the disk for an old one.
+        let own = had.spans_not_in(&documents.progress.held().cut).filter(|&ids| documents.is_ours(ids));
+        self.given_up.merge(&documents.renumberings.all_first(own.collect()).without(&receipts.ids()));
         self.save(store);
     }
 

@@ -4,7 +4,7 @@ use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home, restart};
 use crate::returns::noise;
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Rejection, Reply, Request};
+use driftline_protocol::api::{Lost, Rejection, Reply, Request, State};
 use driftline_text::{Span, Splice};
 use std::time::Duration;
 
@@ -197,4 +197,26 @@ fn a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved() {
     for (request, why) in refusals {
         assert_eq!(fleet.ask(ship, &request), Some(Err(Rejection::InDoubt(why.into()))));
     }
+}
+
+/// The seal has no receipt, and a retired peer holds no further checkpoint. So only the give-up says where it went.
+#[test]
+fn a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up() {
+    let fleet = &mut at_sea("wind 40 kn");
+    fleet.run_for(Duration::from_secs(600));
+    let unsent = Tie::Run.entry(fleet, FUEL);
+    fleet.splice(SHIP, 5..7, "55");
+    fleet.run_for(Duration::from_secs(60));
+    fleet.isolate(&[SHIP]);
+    fleet.connect(&[SHORE[0], SHORE[1], SHORE[2], MATE]);
+    fleet.run_for(Duration::from_secs(600));
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.agree(SHORE[0], Order::Revoke(vec![SHIP]));
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.state(SHIP) == Some(State::Revoked)));
+    assert!(losses(fleet).contains(&Lost::GivenUp("wind 55 kn".into())));
+    restart(fleet, SHIP);
+    fleet.run_for(MOMENT);
+    let answer = send(fleet, &unsent);
+    assert!(matches!(&answer, Err(refusal) if !matches!(refusal, Rejection::InDoubt(_))), "{answer:?}");
 }

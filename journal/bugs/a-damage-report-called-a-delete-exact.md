@@ -1,11 +1,15 @@
-# After damage, a report called a delete exact, and the checker disagreed
+# A delete that a write-off had undone was called exact
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: the fuzzer, seed 489, on a draft of the rule for two replacements in one word
 - Cases: none
-- Test: none
+- Test: `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` and `nor_is_one_that_had_been_exact_before` in `rigs/lab/tests/simulated/mending.rs`
 
-**How it showed.** At 1,900 s peer 3 had a report of cause `Damage` and outcome `Exact`, for a delete of three characters in two other streams. The checker allowed only `Unchecked` or `Absent`.
+**How it showed.** A report of cause `Damage` said `exact` of a delete of three characters. The checker allowed only `unchecked` or `absent`.
 
-**Not traced.** Either the report or the checker may be wrong. The draft differed only in when a seal is published, which gave the seed another history, and the seed passes on a build with a narrower rule. [The draft's rule](../seals-when-behind.md#later-steps) is described in the journal.
+**Tracing.** The draft was never committed, and eleven reconstructions of it gave the seed other histories. But the checker allows `absent` beside another outcome only if the report has just said so. So it had gone from `absent` to `exact`, which a script reproduces.
+
+**Cause.** A delete is `absent` while a write-off has brought its text back, and that is read from the text each time. The stored outcome was `exact`, since no rival had deleted that text. When somebody deleted it again, the stored outcome showed.
+
+**Fix.** A look that finds such a delete undone writes that down (`Entry::Undone`). From then on it is `absent` or `unchecked`.

@@ -11,7 +11,7 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::first::First;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Span, Version};
+use driftline_text::{Document, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -39,7 +39,8 @@ impl Kept {
     /// What the next look will find in a document that has passed a write-off ahead of the others.
     pub(super) fn ahead(&self, env: &mut Env, documents: &mut Documents, doc: DocId) -> First<Version> {
         let is_ahead = !documents.progress.write_offs(self.through, documents.shown(doc).index).is_empty();
-        if is_ahead { characters_of(env, documents, doc) } else { First::default() }
+        let copy = is_ahead.then(|| copy_of(env, documents, doc)).flatten();
+        copy.map(|copy| characters_of(documents, &copy)).unwrap_or_default()
     }
 
     /// It loads only the documents in which a report or a retry would otherwise be in doubt.
@@ -48,21 +49,29 @@ impl Kept {
         let Some(through) = passed.last().map(|it| it.index) else { return };
         let own = Version::from_iter(passed.iter().flat_map(|it| it.ids.spans()).filter(|&it| documents.is_ours(it)));
         let first = documents.renumberings.all_first(own.clone());
-        let reports = log.read(&mut env.store, documents).into_iter().filter(|it| first.touches(First(it.ids)));
-        let mut docs = BTreeSet::from_iter(reports.filter_map(|it| documents.catalog.find(&it.doc)));
+        let mut reports = log.read(&mut env.store, documents);
+        reports.retain(|it| first.touches(First(it.ids)));
+        let mut docs = BTreeSet::from_iter(reports.iter().filter_map(|it| documents.catalog.find(&it.doc)));
         docs.extend(documents.catalog.docs().filter(|&doc| own.spans().any(|it| losses.is_in_doubt(doc, it))));
 
         let mut characters = self.characters.without(&first);
         for doc in docs {
-            characters.merge(&First(characters_of(env, documents, doc).0.intersection(&first.0)));
+            let Some(copy) = copy_of(env, documents, doc) else { continue };
+            characters.merge(&First(characters_of(documents, &copy).0.intersection(&first.0)));
+            let deletes = reports.iter().filter(|it| it.text.is_empty() && it.doc == **documents.identity(doc));
+            let deletes = deletes.map(|it| (First(it.ids), &it.targets[..]));
+            log.note_undone(&mut env.store, documents, (doc, &copy), deletes);
         }
         *self = Kept { through, characters };
         env.store.save(SLOT, self);
     }
 }
 
+fn copy_of(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Document> {
+    documents.presence(doc).has_come().then(|| documents.fleet_copy(env, doc)).flatten()
+}
+
 /// Live or deleted.
-fn characters_of(env: &mut Env, documents: &mut Documents, doc: DocId) -> First<Version> {
-    let copy = documents.presence(doc).has_come().then(|| documents.fleet_copy(env, doc)).flatten();
-    documents.renumberings.all_first(copy.map(|copy| copy.rivals(|_| true).present).unwrap_or_default())
+fn characters_of(documents: &Documents, copy: &Document) -> First<Version> {
+    documents.renumberings.all_first(copy.rivals(|_| true).present)
 }

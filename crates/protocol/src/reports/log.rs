@@ -1,7 +1,7 @@
 //! The reports on disk. They are only ever added to, and several of one edit are merged when they are read.
 
 use super::cases::Case;
-use super::judge::Verdict;
+use super::judge::{Verdict, is_in_a_write_off, is_undone};
 use super::place::Landmarks;
 use super::receipts::Receipts;
 use crate::api::{Cause, Outcome, Report};
@@ -38,6 +38,9 @@ pub enum Entry {
     Told(Version),
     /// The settled characters on both sides of each insert of the quiet edit with this first id.
     Between(Id, Vec<Bounds>),
+    /// A write-off has brought back what the deletes that were saved with these ids had deleted. If that goes again, it is not
+    /// their doing, so they are never `exact`.
+    Undone(Version),
 }
 
 /// How many reports there are.
@@ -75,6 +78,10 @@ impl ReportLog {
                 Entry::Settled { ids, inexact } => {
                     corrected.merge(&documents.renumberings.all_first(inexact).without(&self.settled));
                     self.settled.merge(&documents.renumberings.all_first(ids));
+                    continue;
+                }
+                Entry::Undone(ids) => {
+                    corrected.merge(&documents.renumberings.all_first(ids));
                     continue;
                 }
                 Entry::Quiet(_) | Entry::Told(_) | Entry::Between(..) => continue,
@@ -146,6 +153,24 @@ impl ReportLog {
         }
     }
 
+    /// Notes each of these `deletes`, with its targets, that a write-off has undone in the fleet's `copy` of `doc`.
+    pub(super) fn note_undone<'a>(
+        &mut self,
+        store: &mut Store,
+        documents: &Documents,
+        (doc, copy): (DocId, &Document),
+        deletes: impl Iterator<Item = (First<Span>, &'a [Span])>,
+    ) {
+        let undone = deletes.filter(|&(ids, targets)| {
+            is_in_a_write_off(documents, doc, ids) && is_undone(documents, copy, ids, false, targets)
+        });
+        let ids = Version::from_iter(undone.map(|(ids, _)| ids.0));
+        if !ids.is_empty() {
+            self.count = None;
+            store.push(SLOT, &Entry::Undone(ids));
+        }
+    }
+
     pub(super) fn quiet(&mut self, store: &mut Store) -> &mut Version {
         self.quiet.get_or_insert_with(|| {
             let mut quiet = Version::default();
@@ -153,7 +178,7 @@ impl ReportLog {
                 match entry {
                     Entry::Quiet(ids) => quiet.insert(ids),
                     Entry::Told(ids) => quiet = quiet.without(&ids),
-                    Entry::Report(_) | Entry::Settled { .. } | Entry::Between(..) => {}
+                    Entry::Report(_) | Entry::Settled { .. } | Entry::Between(..) | Entry::Undone(_) => {}
                 }
             }
             quiet

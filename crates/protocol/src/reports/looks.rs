@@ -196,6 +196,9 @@ impl Reports {
                 }
                 verdict => verdict,
             };
+            let intent = receipt.as_ref().and_then(|it| it.intent.as_ref());
+            let delete = intent.filter(|it| has_markers && it.inserts.is_empty()).map(|it| (case.ids, &it.targets[..]));
+            self.log.note_undone(store, documents, (doc, &copy), delete.into_iter());
             // What was typed on from an edit that has moved has gone along with it, and is not kept quiet either.
             let mut anchors =
                 receipt.iter().flat_map(|it| &it.intent).flat_map(|it| &it.inserts).flat_map(|it| it.anchor);

@@ -280,6 +280,8 @@ impl Case<'_> {
             Outcome::Unchecked if lacks_its_folder && self.evidence.fleet_record.is_in_a_write_off(original.ids) => {
                 None
             }
+            // What it deleted has come back, and somebody has deleted that again.
+            Outcome::Unchecked if is_written_off && report.text.is_empty() => None,
             _ if is_member && is_written_off && !report.text.is_empty() => Some("though it is written off"),
             Outcome::Moved if !has_a_reason => Some("though that has not happened"),
             Outcome::AlreadyGone if !has_rivals => Some("though nobody else deleted all that"),

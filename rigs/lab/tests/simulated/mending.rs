@@ -771,6 +771,16 @@ fn a_stranded_edit_that_is_written_off_is_a_loss_and_has_no_report() {
 /// A removed laptop's edit is brought home by its mate, and written off before it returns. Cleanup has passed the edit, or
 /// waits for the camp. Gives what the laptop is told, beside its loss.
 fn told_after_a_write_off(edit: impl FnOnce(&mut Fleet, usize), dies: bool, camp_is_waited_for: bool) -> Vec<Outcome> {
+    told_after_a_write_off_and(edit, dies, camp_is_waited_for, |_, _| {})
+}
+
+/// The same once the voter has done a `sequel`.
+fn told_after_a_write_off_and(
+    edit: impl FnOnce(&mut Fleet, usize),
+    dies: bool,
+    camp_is_waited_for: bool,
+    sequel: impl FnOnce(&mut Fleet, usize),
+) -> Vec<Outcome> {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 1, 3], "Day 1. Fog.") });
     let [ada, bo, ship, mate, camp] = [0, 1, 2, 3, 4];
     fleet.seat(ada, &[ada]);
@@ -795,6 +805,7 @@ fn told_after_a_write_off(edit: impl FnOnce(&mut Fleet, usize), dies: bool, camp
     write_off_without_the_author(&mut fleet, [ada, bo, ship]);
     assert_eq!(fleet.text(bo), "Log. Day 1. Fog.");
     assert!(!fleet.losses(bo).is_empty());
+    sequel(&mut fleet, ada);
     let told = fleet.reports(bo).iter().map(|it| it.outcome).collect();
     come_home(&mut fleet, camp);
     fleet.assert_promises_kept();
@@ -822,6 +833,38 @@ fn an_edit_that_never_died_is_absent_if_it_is_written_off() {
 fn a_delete_is_absent_if_a_write_off_has_brought_its_text_back() {
     let told = told_after_a_write_off(|fleet, bo| fleet.delete(bo, " Fog."), false, true);
     assert_eq!(told, [Outcome::Absent]);
+}
+
+#[test]
+fn a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again() {
+    let again = |fleet: &mut Fleet, ada| {
+        fleet.delete(ada, " Fog.");
+        fleet.settle();
+    };
+    let told = told_after_a_write_off_and(|fleet, bo| fleet.delete(bo, " Fog."), false, true, again);
+    assert_eq!(told, [Outcome::Unchecked]);
+}
+
+#[test]
+fn nor_is_one_that_had_been_exact_before() {
+    let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1. Fog.");
+    fleet.seat(ada, &[ada]);
+    fleet.stop(ship);
+    fleet.isolate(&[bo]);
+    fleet.delete(bo, " Fog.");
+    fleet.agree(ada, Order::Remove(vec![bo, ship]));
+    fleet.heal();
+    fleet.settle();
+    fleet.append(ada, &"Day 2.".repeat(100));
+    fleet.settle();
+    let told = |fleet: &mut Fleet| fleet.reports(bo)[0].outcome;
+    assert_eq!(told(&mut fleet), Outcome::Exact);
+    write_off_without_the_author(&mut fleet, peers);
+    assert_eq!((fleet.text(bo), told(&mut fleet)), ("Day 1. Fog.".into(), Outcome::Absent));
+    fleet.delete(ada, " Fog.");
+    fleet.settle();
+    assert_eq!(told(&mut fleet), Outcome::Unchecked);
+    fleet.assert_promises_kept();
 }
 
 #[test]

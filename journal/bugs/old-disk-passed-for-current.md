@@ -18,7 +18,7 @@ Its four minutes begin again with each member that it meets. Before, copies of t
 (`backups_of_three_days` 767530332; `copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes`). In three more runs, every old answer came before the ship did.
 
 **Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
-others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits and the page do not wait. The formats of the disk and the wire change.
+others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits do not wait. The formats of the disk and the wire change.
 
 **Tried.** Three parts of the promise cannot be kept.
 
@@ -40,4 +40,21 @@ Take two histories. In both, a laptop is put back from one backup, on a ship who
 Every disk, packet and clock aboard is the same, so any program gives the same answers in both. If it ever lets the crew read in the first, as S6 demands, it gives old text in the second.
 Its only choices are how long to wait, and what to claim. It claims neither `confirmed` nor `fresh`, so the answer is as true as that of any ship out of contact. The first test above runs both histories. The proof is model-labelled.
 
-The proof does not cover confirmed texts that lack text which was shown, or sockets that get old text at once: [a second reading](../changed-checks/since-1018d544-second-reading.md).
+A second reader has accepted that proof. It found [two cases that it does not cover](../changed-checks/since-1018d544-second-reading.md).
+
+**Sockets** got an old disk's text at once. That is mended: a watch waits just as a read does (`a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader`), and the outside judge holds a socket's `text` to F2.
+So the page opens a document on a restored laptop only when a read would answer. Edits still do not wait.
+
+**A confirmed text that lacks what was once shown, and its proof.** Let the peer be confirmed without a word that it showed before its disk was lost or put back. Where is that word now?
+
+| The word is | Then |
+|---|---|
+| On a disk in contact | It must be fetched first. That is a fault, and the judge's `confirmed-without-what-it-had` fails it. |
+| On no disk | Take a second history, in which the word was never typed, and the same disks are lost or put back to the same backups. |
+| Only on disks that are out of contact | Take a second history, in which it was never typed, and the same members are silent. |
+
+In the last two rows, no peer in contact has had the word. If none has had a cut or a version with its id either, all their disks, packets and clocks can be the same in both histories, so any program answers alike.
+In the second history nothing is missing, and the peer must be confirmed in the end: by F1 in the second row, and by S6 in the third, since only cleanup may wait for a silent member. So it is confirmed in the first too.
+If one of them does know the id from a cut, the peer is behind, and is not confirmed until the word has come or has been written off, which is announced.
+
+The judge excuses only the second row, character by character (`is_destroyed`). Sixteen fresh runs of `lost_cut` had no other breach. This proof is model-labelled, and has had no second reader. Nothing else keeps this bug from being closed.

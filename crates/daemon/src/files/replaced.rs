@@ -22,7 +22,7 @@ const MAX_REPORTS: usize = 100;
 pub struct Report {
     pub id: String,
     pub file: PathBuf,
-    identity: String,
+    pub identity: String,
     pub replaced: Replaced,
 }
 

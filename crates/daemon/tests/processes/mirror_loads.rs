@@ -47,6 +47,27 @@ async fn the_same_saves_are_plain_edits_of_one_editor_and_a_conflict_of_two() {
 }
 
 #[tokio::test]
+async fn a_like_line_that_a_second_editor_has_replaced_can_be_put_back_after_its_conflict_has_ended() {
+    let mut it = Stepped::of("Log\n").await;
+    (0..2).for_each(|_| drop(it.load()));
+    for text in ["Log\nWind 10 kn\n", "Log\nWind 12 kn\n", "Log\nCalm\n", "Log\n"] {
+        it.save(text).await;
+    }
+    let conflicts = it.0.client().get::<Vec<Conflict>>("/v1/conflicts").await.unwrap();
+    for Conflict { id, .. } in conflicts {
+        it.0.client()
+            .post::<serde_json::Value>(&format!("/v1/conflicts/{id}/settle"), &serde_json::json!({}))
+            .await
+            .unwrap();
+    }
+    assert!(!it.keeps("Wind 10 kn").await);
+    let listed = it.0.says("mirror work --replaced");
+    let report = listed.lines().find(|it| it.contains("Wind 10 kn")).expect("the line is in a report");
+    it.0.says(&format!("mirror work --put-back {}", report.split_whitespace().next().unwrap()));
+    assert!(it.0.read("log").await.unwrap().text.contains("Wind 10 kn\n"));
+}
+
+#[tokio::test]
 async fn thousands_of_folders_do_not_hide_who_reads() {
     let mut it = Stepped::of("Log\n").await;
     (0..3000).for_each(|n| std::fs::create_dir(it.0.path(&format!("work/{n}"))).unwrap());

@@ -1,7 +1,7 @@
 //! Which lines a save may delete.
 //!
 //! A line goes if every [load](super::loads) that the save could come from had it. If one had not, a line that was typed
-//! in this folder still goes, but is kept as the side of a conflict, or in a report.
+//! in this folder stays, or is kept in a report. A conflict's side alone keeps nothing, since a later save can end it.
 //!
 //! That a save follows an earlier one does not show that its editor had all of that one: a cherry-pick, or the same fix
 //! made twice, repeats a change on an older text. So a line that no editor here has typed goes only if the save also has
@@ -36,7 +36,7 @@ pub(super) enum Fate {
     Goes,
     /// It goes, and this laptop's user is told.
     Reported,
-    /// It goes, and every reader is offered it as a side of a conflict.
+    /// The same, and every reader is offered it as a side of a conflict.
     Offered,
     /// It stays, under a conflict.
     Stays,

@@ -42,7 +42,7 @@ pub struct Reading {
     pub doubts: Doubts,
     /// The lines of those doubts.
     pub overruled: Vec<String>,
-    /// The lines that it deletes, though a load that was not seen may have lacked them.
+    /// The lines that it deletes, though its editor may never have had them.
     pub replaced: Vec<Replaced>,
     /// With the save as the last.
     pub versions: Versions,
@@ -171,7 +171,8 @@ impl Versions {
             let undone_here = between.iter().filter(|it| !typed.is_empty() && it.died.is_some() && !it.is_deleted);
             let undone_here = HashSet::<_>::from_iter(undone_here.map(|it| it.hash));
             let is_back = |&line: &usize| undone.contains(&saved[line]) || undone_here.contains(&saved[line]);
-            let reported = gone.clone().filter(|&line| fates[line] == Fate::Reported).filter_map(line_of_base);
+            let is_reported = |&line: &usize| matches!(fates[line], Fate::Reported | Fate::Offered);
+            let reported = gone.clone().filter(is_reported).filter_map(line_of_base);
             let reported = Vec::from_iter(reported.map(|at| old.all[at].words.to_owned()));
             let by = new.all.get(typed.start).map(|it| it.words.into());
             replaced.extend((!reported.is_empty()).then_some(Replaced { lines: reported, by }));

@@ -94,7 +94,7 @@ impl<'a> Day<'a> {
             peer.delete::<Value>(&document_path(&identity)).await.unwrap();
         }
         let mut rng = SmallRng::seed_from_u64(seed);
-        let desk = Desk {
+        let mut desk = Desk {
             editors: vec![None; rng.random_range(1..3)],
             rng,
             folder: home.path().join("work"),
@@ -106,6 +106,7 @@ impl<'a> Day<'a> {
             commit: None,
             last_change: None,
         };
+        desk.judge.has_other_loads = desk.editors.len() > 1;
         let name = desk.names[0].clone();
         let (surprise, told, is_blind, is_a_share) = Default::default();
         let scene = Rc::new(Scene { desk: desk.into(), surprise, told, is_blind, is_a_share });
@@ -179,7 +180,25 @@ impl<'a> Day<'a> {
                 _ => {}
             }
         }
-        self.check_at_rest().await
+        self.check_at_rest().await?;
+        self.put_all_back().await
+    }
+
+    /// A report excuses a line only because this brings it back.
+    async fn put_all_back(&self) -> Result<(), String> {
+        let folder = self.at_desk(|desk| desk.folder.clone());
+        for report in Report::all_in(&folder).unwrap() {
+            let before = self.shown(&report.identity).await.text;
+            report.put_back(&folder, &self.peer).await.map_err(|error| format!("a report is of no use: {error:#}"))?;
+            let after = self.shown(&report.identity).await.text;
+            let mut lines = after.lines();
+            if !before.lines().all(|line| lines.any(|it| it == line))
+                || report.replaced.lines.iter().any(|line| count(&after, line) == 0)
+            {
+                return Err(format!("to put {:?} back has made {after:?} of {before:?}", report.replaced.lines));
+            }
+        }
+        Ok(())
     }
 
     /// The person changes the file as it stands, and saves. Returns whether the document then reads otherwise, and whether
@@ -322,7 +341,8 @@ impl<'a> Day<'a> {
             self.record(format!("    => {}: {:?}, marked {marked:?}", name.as_deref().unwrap_or("trash"), now.text));
             self.at_desk(|desk| {
                 let reports = Report::all_in(&desk.folder).unwrap_or_default();
-                desk.judge.reported = reports.into_iter().flat_map(|it| it.replaced.lines).collect();
+                let lines = |it: Report| it.replaced.lines.into_iter().map(move |line| (it.identity.clone(), line));
+                desk.judge.reported = reports.into_iter().flat_map(lines).collect();
             });
             self.at_desk(|desk| if is_judged { desk.judge.check(&identity, &now) } else { Ok(()) })?;
             self.at_desk(|desk| desk.judge.accept(&identity, now));

@@ -52,6 +52,7 @@ impl Desk {
             86..88 => self.logger = None,
             88..90 => self.repeat_a_change(editor),
             90..95 => {
+                self.judge.has_other_loads = true;
                 self.commit = self
                     .read_openly(&name)
                     .filter(|text| !is_cut(text) && !text.trim().is_empty())
@@ -85,6 +86,7 @@ impl Desk {
     /// As `grep` or a backup does.
     pub fn read_astray(&mut self) {
         self.story.push("every file is read".into());
+        self.judge.has_other_loads = true;
         self.names.clone().iter().for_each(|name| drop(self.read_openly(name)));
     }
 

@@ -21,8 +21,10 @@ pub struct Judge {
     pub has_unseen_loads: bool,
     /// The lines that some program has read in a file.
     pub read: BTreeSet<String>,
-    /// The lines that `mirror --put-back` would restore.
-    pub reported: BTreeSet<String>,
+    /// There is a second editor, or a program that only reads.
+    pub has_other_loads: bool,
+    /// The lines that `mirror --put-back` would restore, each with its document's identity.
+    pub reported: Vec<(String, String)>,
     /// By identity.
     pub documents: BTreeMap<String, Shown>,
     invented: BTreeSet<String>,
@@ -183,10 +185,15 @@ impl Judge {
         let is_back = |line: &&str| self.homes.contains_key(*line) && count(&now.text, line) > count(before, line);
         self.typed.extend(now.text.lines().filter(is_back).map(String::from));
         // How many more copies of a line of this folder's one step would bring back.
-        let offered = |line: &str| match self.typed.contains(line) {
-            true if self.reported.contains(line) && (self.has_unseen_loads || self.read.contains(line)) => usize::MAX,
-            true => now.offered(line),
-            false => 0,
+        let offered = |line: &str| {
+            let reported = self.reported.iter().filter(|it| it.0 == identity && it.1 == line).count();
+            match self.typed.contains(line) && (self.has_other_loads || self.has_unseen_loads) {
+                // An editor's delete of one may reach two documents, after a rename.
+                true if COMMON.contains(&line) => reported.max(now.offered(line)),
+                true if self.has_unseen_loads || self.read.contains(line) => reported,
+                true => reported.min(now.offered(line)),
+                false => 0,
+            }
         };
         for line in COMMON.into_iter().filter(|_| !before.is_empty()) {
             let (was, is) = (count(before, line), count(&now.text, line));

@@ -1,10 +1,10 @@
 # Undoing a wipe brought back a step that a ship had deleted
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: an independent test of conflicts
 - Cases: `restore_undoes_a_ships_deletion`, `k29_invented_word_has_no_conflict`
-- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`, and all of `neighbours.rs` beside that
+- Test: `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` in `rigs/lab/tests/simulated/conflicts/crossings.rs`, and `an_undone_delete_is_marked_though_its_author_has_also_replaced_the_next_line` in `rigs/lab/tests/simulated/conflicts/sides.rs`, all of `neighbours.rs` beside that, and `nor_a_delete_beside_lines_that_its_author_had_just_added`
 
 **How it showed.** The step was back on every peer, with no conflict. So was a last line that one person deleted and another pasted anew.
 
@@ -30,5 +30,4 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 | In a short outage, a key took over the published seal of a paste, and published nothing. | That key is late too. |
 | A returning ship dropped the seal of its delete before the rival had seen it. | It stays once a newer checkpoint has come. |
 | A seal was mended over a neighbouring line, though one author had also deleted by keys in the line that the other had typed anew. 38 of 96 such crossings were unmarked. | It stays broken if a seal or a wording shows such a delete (`have_changed_one_line` in `seals/neighbours.rs`). Wordings that have been published as answers count too. |
-
-**What is left.** A delete by keys, right after lines that its author had just added, can still be undone unmarked: `known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes`. It is not traced.
+| The delete was beside lines that its author had just added. Those kept its wording in place, away from the new text. | A wording counts as gone if only its author's own text is left of it, and that text is passed over. |

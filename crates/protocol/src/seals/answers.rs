@@ -100,20 +100,22 @@ fn due(
     let is_settled = |edit, cut, place: &Range<usize>| settlements(edit, cut).any(|it| touch(&it, place));
     let added_lines = LazyCell::new(|| AddedLines::of(text, intact.iter().map(|(seal, _)| *seal)));
     let consider = |ours: &Seal, cut: Index, given: &[usize], marked: &[Range<usize>]| {
+        let object_if_retyped = |gone: Gone| {
+            let mut rivals = intact.iter().filter(|(theirs, place)| {
+                !theirs.demand.only_adds()
+                    && may_have_crossed(ours, cut, theirs)
+                    && is_unmarked(place)
+                    && !is_settled(ours.edit, cut, place)
+            });
+            rivals.find_map(|(theirs, place)| gone.dispute_with(text, theirs, place)).map(Due::Objection)
+        };
         let candidate = match ours.judge(text) {
             Verdict::Intact(extent) => Candidate { ours, cut, extent, is_broken: false },
             Verdict::Broken(extent) => Candidate { ours, cut, extent, is_broken: true },
             Verdict::Spent => {
                 // The markers may go within seconds of the checkpoint that has it, so this cannot wait for that.
                 let is_published = || seals.iter().any(|seal| seal.key() == ours.key());
-                let gone = Gone::of(text, ours).filter(|_| may_object(cut) || is_published())?;
-                let mut rivals = intact.iter().filter(|(theirs, place)| {
-                    !theirs.demand.only_adds()
-                        && may_have_crossed(ours, cut, theirs)
-                        && is_unmarked(place)
-                        && !is_settled(ours.edit, cut, place)
-                });
-                return rivals.find_map(|(theirs, place)| gone.dispute_with(text, theirs, place)).map(Due::Objection);
+                return Gone::of(text, ours).filter(|_| may_object(cut) || is_published()).and_then(object_if_retyped);
             }
         };
         let at = clashes.partition_point(|clash| clash.extent.end < candidate.extent.start);
@@ -132,6 +134,8 @@ fn due(
             return Some(Due::Objection(shortened(ours, text, place)));
         } else if clash.is_some() {
             return None;
+        } else if let Some(objection) = Gone::but_for_own_text(text, ours).and_then(object_if_retyped) {
+            return Some(objection);
         }
         let beside = intact.iter().filter(|(_, theirs)| ours.bounds.has_cut_the_end || pairs::are_near(place, theirs));
         let rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));

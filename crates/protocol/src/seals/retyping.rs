@@ -6,10 +6,12 @@
 use super::conflicts::Clash;
 use super::disputes::dispute;
 use super::kept::UNCUT;
+use super::passage::Run;
 use super::seal::{Demand, Seal};
 use super::text::{Text, hull, touch};
 use crate::api::Side;
 use crate::change::Index;
+use crate::identity::PeerId;
 use driftline_text::{Id, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,6 +28,27 @@ impl<'a> Gone<'a> {
         let has_only_deleted = matches!(seal.demand, Demand::Words | Demand::Settled) && seal.newest().is_none();
         (has_only_deleted && seal.passage.place(text).is_none())
             .then(|| Gone { seal, at: seal.passage.all_runs().find_map(|run| text.marker_position(run.ids.start)) })
+    }
+
+    /// The same for a seal of which nothing is left but text that its own author had added beside it.
+    pub fn but_for_own_text(text: Text, seal: &'a Seal) -> Option<Gone<'a>> {
+        let (passage, is_own) = (&seal.passage, |run: &Run| PeerId::author_of(run.ids.start.stream) == seal.author());
+        let is_gone = |run: &Run| text.stretches(run.ids).is_empty();
+        // Its author may have written the whole text. Then the rest of the line that it has cut must be gone.
+        let has_lost_a_side = || {
+            let mut sides = [&passage.left, &passage.right].into_iter().zip(&seal.context);
+            !passage.runs.is_empty()
+                && passage.runs.iter().all(is_gone)
+                && sides.any(|(next, rest)| next.iter().chain(rest).all(is_gone))
+        };
+        (seal.demand == Demand::Words
+            && seal.newest().is_none()
+            && seal.all_runs().all(|run| is_own(run) || is_gone(run))
+            && (!seal.all_runs().all(is_own) || has_lost_a_side()))
+        .then(|| Gone {
+            seal,
+            at: seal.all_runs().filter(|run| is_gone(run)).find_map(|run| text.marker_position(run.ids.start)),
+        })
     }
 
     /// The same, at the `place` of the wording `ours`, if its author's `kept` notes say that it replaced this passage there.
@@ -56,7 +79,9 @@ impl<'a> Gone<'a> {
         let has_its_words = || {
             let new =
                 String::from_iter(anew.passage.added().flat_map(|ids| text.stretches(ids)).map(|it| text.slice(it)));
-            let [old, new] = [&had, &new].map(|it| BTreeSet::from_iter(it.split_whitespace()));
+            let gone = self.seal.all_runs().filter(|run| text.stretches(run.ids).is_empty());
+            let gone = String::from_iter(gone.filter_map(|run| run.text.as_deref()));
+            let [old, new] = [&gone, &new].map(|it| BTreeSet::from_iter(it.split_whitespace()));
             new.len() > 1 && !old.is_empty() && 2 * old.intersection(&new).count() >= old.len()
         };
         // To settle a passage away overrules whoever kept it, though nothing is typed.
@@ -66,7 +91,7 @@ impl<'a> Gone<'a> {
         let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids));
         let is_after_its_text = |at| {
             place.end < at
-                && text.authors(place.end..at) == [anew.author()]
+                && text.authors(place.end..at).iter().all(|it| [anew.author(), self.seal.author()].contains(it))
                 && (anew.bounds.has_cut_the_end || has_its_words())
         };
         let is_at = |at| {

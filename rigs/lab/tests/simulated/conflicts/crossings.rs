@@ -159,6 +159,20 @@ fn undoing_a_wipe_does_not_undo_anothers_delete_in_silence() {
 }
 
 #[test]
+fn nor_a_delete_beside_lines_that_its_author_had_just_added() {
+    const OLD: &str = "Never open the bypass.\nStart the pump.\n";
+    for [deleter, restorer] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(OLD, |fleet| {
+            fleet.splice(deleter, 0..0, "Put gloves on.\nFetch a torch.\n");
+            fleet.run_for(200 * SECOND);
+            fleet.delete(deleter, "Never ");
+            fleet.splice(restorer, 0..OLD.len(), &OLD.replace("Start", "Prime"));
+        });
+        assert!(shown(&mut fleet, READER).iter().any(|it| it[0].contains("Never")), "{deleter}");
+    }
+}
+
+#[test]
 fn a_conflict_that_is_kept_does_not_come_back() {
     let mut fleet = apart(MANUAL, |fleet| {
         fleet.splice(SHIP, 20..39, "Shut every valve.");

@@ -174,8 +174,7 @@ fn a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_for
 }
 
 #[test]
-#[should_panic(expected = "a word is back")]
-fn known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes() {
+fn a_paste_undoes_no_delete_unmarked_after_several_changes() {
     let tally = fuzz::run_crossings(634012193, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }

@@ -1,6 +1,6 @@
 # What a second reader found weaker
 
-The reading was of d0d23e5e, and ran nothing. None of these has been made strict again.
+The reading was of d0d23e5e, and ran nothing. [What has been done since](since-1018d544-old-disks.md).
 
 | Check | How it is weaker | What would mend it |
 |---|---|---|

@@ -25,6 +25,11 @@ def says(peer: Peer, words: str) -> bool:
     return words in ((peer.status() or {}).get("problem") or "")
 
 
+def names_the_version(old: Peer) -> bool:
+    """The first release could not tell which side is the newer."""
+    return says(old, "a newer version") or says(old, "another version")
+
+
 def split_council(fleet: Fleet, new: list[Peer], old: list[Peer], operator: Peer) -> None:
     """One voter of three has been upgraded, and tries to restore the council."""
     fleet.probe(new)
@@ -33,7 +38,7 @@ def split_council(fleet: Fleet, new: list[Peer], old: list[Peer], operator: Peer
     if restoring.returncode == 0 or "older version" not in restoring.stderr:
         raise SetUp(f"restore-council is refused for the older version: {restoring.stdout} {restoring.stderr}")
     fleet.until("the new side says who must upgrade", lambda: says(operator, "it must be upgraded there"))
-    fleet.until("the old side names another version", lambda: any(says(it, "another version") for it in old))
+    fleet.until("the old side names another version", lambda: any(names_the_version(it) for it in old))
 
 
 @story
@@ -59,7 +64,7 @@ def upgrade(fleet: Fleet) -> None:
     fleet.cleanup_passes(shore[0])
 
     fleet.heal()
-    fleet.until("the ship names another version", lambda: any(says(it, "another version") for it in ship))
+    fleet.until("the ship names another version", lambda: any(names_the_version(it) for it in ship))
     fleet.until("the shore says who must upgrade", lambda: any(says(it, "older version") for it in shore))
     fleet.probe(ship)
     for peer in rng.sample(ship, len(ship)):

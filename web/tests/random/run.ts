@@ -29,6 +29,9 @@ export class Run {
   /** The colleague likes to work where the ship has just typed. */
   private lastArrived?: string;
   private socket?: WebSocket;
+  private replacements = 0;
+  /** The id of the colleague's last paste, and the texts around its change. */
+  private paste = { id: "", before: [] as Character[], after: [] as Character[] };
 
   constructor(
     readonly seed: number,
@@ -47,7 +50,10 @@ export class Run {
     socket.onopen = () => socket.send(JSON.stringify({ type: "watch", doc, runs: true }));
     socket.onmessage = ({ data }) => {
       const message = JSON.parse(data);
-      this.text = record.follow(this.text, message);
+      const before = this.text;
+      this.text = record.follow(before, message);
+      if (message.type === "change" && message.id === this.paste.id)
+        Object.assign(this.paste, { before, after: this.text });
       if (message.author === peer.name) this.lastArrived = [...(message.patches.at(-1)?.[2] ?? "")][0];
       this.version = message.version ?? this.version;
     };
@@ -142,11 +148,25 @@ export class Run {
     );
   }
 
+  /** One patch leaves the words that both texts have. Only the peer's change tells which those are. */
+  private async pasteAtStation(patch: Patch): Promise<void> {
+    const { doc, record } = this.setting;
+    const [position, count] = patch;
+    const covered = new Set(this.text.slice(position, position + count).map(({ label }) => label));
+    const paste = (this.paste = { id: freshId(), before: [] as Character[], after: [] as Character[] });
+    await this.station.ask("POST", `${docPath(doc)}/edits`, { id: paste.id, base: this.version, patches: [patch] });
+    await expect.poll(() => paste.after.length).toBeGreaterThan(0);
+    const [before, after] = [paste.before, paste.after].map((text) => new Set(text.map(({ label }) => label)));
+    for (const label of before) if (!after.has(label) && covered.has(label)) record.deleted.add(label);
+    for (const label of after) if (!before.has(label)) record.written.add(label);
+  }
+
   private async editAtStation(patch: Patch): Promise<void> {
     const { doc, record } = this.setting;
     const [position, count, inserted] = patch;
+    if (count > 0 && inserted && this.replacements++ % 2 === 1) return this.pasteAtStation(patch);
     for (const { label } of this.text.slice(position, position + count)) record.deleted.add(label);
-    // As one patch, it would leave the words that both have, and its last ids would not be those of its text.
+    // As two patches, it types every word anew.
     const patches =
       count > 0 && inserted
         ? [

@@ -42,7 +42,9 @@ pub fn places_of(station: &Station, file: &str, text: &str) -> (File, Vec<u64>) 
 }
 
 pub fn flip(station: &Station, file: &str, text: &str) {
-    let (file, places) = places_of(station, file, text);
+    let packed = crate::history::packed_places(&fs::read(station.folder.data().join(file)).unwrap(), text);
+    let (file, mut places) = places_of(station, file, text);
+    places.extend(packed.into_iter().map(|at| at as u64));
     assert!(!places.is_empty(), "{text:?} is not there");
     places.into_iter().for_each(|at| file.write_all_at(&[text.as_bytes()[0] ^ 1], at).unwrap());
 }

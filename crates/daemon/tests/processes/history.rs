@@ -47,8 +47,21 @@ pub async fn this_moment() -> String {
 }
 
 pub fn has(folder: &Path, secret: &str) -> bool {
+    let is_in =
+        |it: &[u8]| memchr::memmem::find(it, secret.as_bytes()).is_some() || !packed_places(it, secret).is_empty();
     let mut files = fs::read_dir(folder).into_iter().flatten().flatten();
-    files.any(|file| fs::read(file.path()).is_ok_and(|it| memchr::memmem::find(&it, secret.as_bytes()).is_some()))
+    files.any(|file| fs::read(file.path()).is_ok_and(|it| is_in(&it)))
+}
+
+/// Where the compressed frames begin that have this text.
+pub fn packed_places(bytes: &[u8], text: &str) -> Vec<usize> {
+    let has_it = |&at: &usize| {
+        let mut plain = Vec::new();
+        let mut frame = zstd::Decoder::with_buffer(&bytes[at..]).unwrap().single_frame();
+        let _a_part_counts_too = std::io::Read::read_to_end(&mut frame, &mut plain);
+        memchr::memmem::find(&plain, text.as_bytes()).is_some()
+    };
+    memchr::memmem::find_iter(bytes, &zstd::zstd_safe::MAGICNUMBER.to_le_bytes()).filter(has_it).collect()
 }
 
 #[tokio::test]

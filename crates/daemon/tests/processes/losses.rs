@@ -269,8 +269,7 @@ async fn an_old_disk_beside_a_damaged_one(old_readings: Option<&str>) -> [Statio
         ship.reaches("everyone has it", |status| status.reach == Reach::Everyone).await;
     }
     keep_a_copy(&mut ship).await;
-    // Too short to be packed, so it can be found on the disk.
-    let readings = hex(&random::<500>());
+    let readings = hex(&random::<3000>());
     write(&shore, "readings", &readings).await;
     shore.append("2", "Day 2.\n").await.unwrap();
     shore.reaches("everyone has it", |status| status.reach == Reach::Everyone).await;

@@ -26,13 +26,14 @@ pub struct Ask {
     /// All that its patches insert, in order.
     pub inserted: String,
     pub deleted: usize,
+    /// What its patches delete, if they also insert. The words that both have may be left in place.
+    pub replaced: String,
     /// Whether its positions refer to an older text, of which others may have deleted some already.
     pub has_base: bool,
 }
 
 impl Ask {
     pub(super) fn is_met_by(&self, edits: &[Edit]) -> bool {
-        // A replacement leaves the words that both have. The clients check the text that it gives.
         let (mut rest, mut deleted, mut left) = (Some(self.inserted.as_str()), 0, self.inserted.chars().count());
         for edit in edits {
             match edit {
@@ -43,7 +44,20 @@ impl Ask {
                 Edit::Delete { targets, .. } => deleted += targets.iter().map(|span| span.len as usize).sum::<usize>(),
             }
         }
-        rest.is_some() && (deleted + left == self.deleted || self.has_base && left == 0 && deleted < self.deleted)
+        rest.is_some()
+            && (deleted + left == self.deleted || self.has_base && left == 0 && deleted < self.deleted)
+            && (left == 0 || self.has_kept_the_rest(edits, deleted))
+    }
+
+    /// Whether each character that `edits` do not insert is one that they may have left standing.
+    fn has_kept_the_rest(&self, edits: &[Edit], deleted: usize) -> bool {
+        let typed =
+            edits.iter().flat_map(|edit| if let Edit::Insert { text, .. } = edit { text.as_str() } else { "" }.chars());
+        let mut spare = BTreeMap::<char, i64>::new();
+        typed.chain(self.replaced.chars()).for_each(|it| *spare.entry(it).or_default() += 1);
+        self.inserted.chars().for_each(|it| *spare.entry(it).or_default() -= 1);
+        let is_idle = deleted == 0 && edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }));
+        spare.values().all(|&count| count >= 0) && (!is_idle || self.inserted == self.replaced)
     }
 }
 

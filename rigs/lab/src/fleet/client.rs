@@ -228,7 +228,13 @@ impl Fleet {
     /// Sends an append to `log`, and waits neither for the answer nor for the disk.
     pub fn send_append(&mut self, peer: usize, text: &str) -> RequestId {
         let (host, doc) = (&mut self.machines[peer].host, Arc::<str>::from(Fleet::LOG));
-        let number = host.record.ask(Ask { doc: doc.clone(), inserted: text.into(), deleted: 0, has_base: false });
+        let number = host.record.ask(Ask {
+            doc: doc.clone(),
+            inserted: text.into(),
+            deleted: 0,
+            replaced: String::new(),
+            has_base: false,
+        });
         host.request(self.now, &by_identity(&Request::Append { doc, id: edit_id(number), text: text.into() }))
     }
 
@@ -254,20 +260,19 @@ impl Fleet {
     /// Edits the text of `now`, which has just been read. Says whether the edit was saved.
     pub fn edit(&mut self, peer: usize, now: &Reading, patches: Vec<Splice>) -> bool {
         let due = check::apply(&now.text, &patches);
-        self.submit(peer, &now.doc, None, patches, |text| Some(text) == due.as_deref())
+        self.submit(peer, now, None, patches, |text| Some(text) == due.as_deref())
     }
 
     /// The same, as a restore of an earlier version.
     pub fn restore_version(&mut self, peer: usize, now: &Reading, patches: Vec<Splice>) -> bool {
         let (due, (doc, base)) = (check::apply(&now.text, &patches), (now.doc.clone(), now.revision));
-        let inserted = patches.iter().map(|patch| patch.inserted.as_str()).collect();
-        let ask =
-            Ask { doc: doc.clone(), inserted, deleted: patches.iter().map(|it| it.deleted).sum(), has_base: true };
+        let ask = ask_of(now, &patches, true);
         self.save(peer, ask, |id| Request::Restore { doc, id, base, patches }, |text| Some(text) == due.as_deref())
     }
 
     pub fn append_to(&mut self, peer: usize, now: &Reading, text: &str) -> bool {
-        let ask = Ask { doc: now.doc.clone(), inserted: text.into(), deleted: 0, has_base: false };
+        let ask =
+            Ask { doc: now.doc.clone(), inserted: text.into(), deleted: 0, replaced: String::new(), has_base: false };
         let request = |id| Request::Append { doc: now.doc.clone(), id, text: text.into() };
         self.save(peer, ask, request, |after| after.strip_suffix(text) == Some(&now.text))
     }
@@ -280,20 +285,18 @@ impl Fleet {
         let neighbour = base.text.chars().take(patch.position).last().filter(|&left| rest.contains(left));
         let (inserted, in_place) = (patch.inserted.clone(), String::from_iter(neighbour) + &patch.inserted);
         let is_right = |text: &str| text.contains(&in_place) && text.replacen(inserted.as_str(), "", 1) == rest;
-        self.submit(peer, &base.doc, Some(base.revision), vec![patch], is_right)
+        self.submit(peer, base, Some(base.revision), vec![patch], is_right)
     }
 
     fn submit(
         &mut self,
         peer: usize,
-        doc: &Arc<str>,
+        on: &Reading,
         base: Option<Revision>,
         patches: Vec<Splice>,
         is_right: impl Fn(&str) -> bool,
     ) -> bool {
-        let inserted = patches.iter().map(|patch| patch.inserted.as_str()).collect();
-        let deleted = patches.iter().map(|patch| patch.deleted).sum();
-        let ask = Ask { doc: doc.clone(), inserted, deleted, has_base: base.is_some() };
+        let (ask, doc) = (ask_of(on, &patches, base.is_some()), &on.doc);
         self.save(peer, ask, |id| Request::Edit { doc: doc.clone(), id, base, patches }, is_right)
     }
 
@@ -489,6 +492,16 @@ impl Fleet {
         sent.drain(..sent.len().saturating_sub(RETRIES_AFTER_HARM));
         sent.iter_mut().for_each(|sent| sent.may_be_forgotten = true);
     }
+}
+
+fn ask_of(on: &Reading, patches: &[Splice], has_base: bool) -> Ask {
+    let (mut text, mut replaced) = (Vec::from_iter(on.text.chars()), String::new());
+    for patch in patches {
+        let [start, end] = [patch.position, patch.position + patch.deleted].map(|at| at.min(text.len()));
+        replaced.extend(text.splice(start..end, patch.inserted.chars()));
+    }
+    let inserted = patches.iter().map(|patch| patch.inserted.as_str()).collect();
+    Ask { doc: on.doc.clone(), inserted, deleted: patches.iter().map(|it| it.deleted).sum(), replaced, has_base }
 }
 
 /// These clients hold on to identities, so their edits follow a document through renames, the trash and give-ups.

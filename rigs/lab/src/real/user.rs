@@ -161,7 +161,8 @@ impl<'a> User<'a> {
         match keystroke {
             Keystroke::Patch(splice) => {
                 let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
-                number = recorder.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
+                number = recorder
+                    .ask(now, Ask { doc: doc.clone(), inserted, deleted, replaced: String::new(), has_base: true });
                 let base = self.windows[&doc].text.as_ref().map(|text| text.version);
                 request = LiveRequest::Edit {
                     id: edit_id(number),
@@ -174,8 +175,16 @@ impl<'a> User<'a> {
                 typing.newest = Some(number);
             }
             Keystroke::Append(text) => {
-                number =
-                    recorder.ask(now, Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
+                number = recorder.ask(
+                    now,
+                    Ask {
+                        doc: doc.clone(),
+                        inserted: text.clone(),
+                        deleted: 0,
+                        replaced: String::new(),
+                        has_base: false,
+                    },
+                );
                 request = LiveRequest::Append { id: edit_id(number), run: self.peer_run, text };
             }
         }

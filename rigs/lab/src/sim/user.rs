@@ -183,7 +183,8 @@ impl<'w> User<'w> {
             Keystroke::Append(text) => (text.clone(), 0),
         };
         host.record.is_removed = host.inspect(|inspector| inspector.state()) == Some(State::Removed);
-        let number = host.record.ask(Ask { doc: name.clone(), inserted, deleted, has_base: false });
+        let number =
+            host.record.ask(Ask { doc: name.clone(), inserted, deleted, replaced: String::new(), has_base: false });
         *last_edit_id = edit_id(number);
         let request = match keystroke {
             Keystroke::Patch(patch) => {

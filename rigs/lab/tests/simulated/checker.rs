@@ -41,7 +41,13 @@ impl Case<'_> {
     }
 
     fn ask(&mut self, text: &str) -> u64 {
-        self.records[BASE].ask(Ask { doc: Fleet::LOG.into(), inserted: text.into(), deleted: 0, has_base: false })
+        self.records[BASE].ask(Ask {
+            doc: Fleet::LOG.into(),
+            inserted: text.into(),
+            deleted: 0,
+            replaced: String::new(),
+            has_base: false,
+        })
     }
 
     fn observe(&mut self, observation: Observation) {

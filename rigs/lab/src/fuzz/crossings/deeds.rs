@@ -13,6 +13,8 @@ const KEY: Duration = Duration::from_millis(100);
 pub enum Way {
     Keys,
     Paste,
+    /// A paste as one patch. It also covers so many bytes on each side, which it leaves as they are.
+    OnePatch([usize; 2]),
     Import,
     /// The old text is deleted, and a restore brings it back.
     WipeAndRestore,
@@ -97,10 +99,32 @@ impl Deed {
         [&text[..self.old.start], &self.new, &text[self.old.end..]].concat()
     }
 
+    /// Makes one patch of a paste that replaces some of `text`, and says whether it is one.
+    pub fn keep_words(&mut self, text: &str) -> bool {
+        let was = &text[self.old.clone()];
+        let is_a_replacement = self.way == Way::Paste && !was.is_empty() && !self.new.is_empty();
+        if is_a_replacement {
+            let [old, new] = [was, &self.new].map(|it| Vec::from_iter(it.split_inclusive([' ', '\n'])));
+            let same = |(a, b): (&&str, &&str)| (a == b).then_some(a.len());
+            let before: usize = old.iter().zip(&new).map_while(same).sum();
+            let after: usize = old.iter().rev().zip(new.iter().rev()).map_while(same).sum();
+            // The white space after the word that differs is kept too.
+            let after = (after + usize::from(after + before > 0)).min(was.len().min(self.new.len()) - before);
+            (self.old, self.way) = (self.old.start + before..self.old.end - after, Way::OnePatch([before, after]));
+            self.new = self.new[before..self.new.len() - after].into();
+        }
+        is_a_replacement
+    }
+
     pub fn carry_out(&self, fleet: &mut Fleet, peer: usize) {
         let Deed { old, new, way } = self;
         match way {
             Way::Paste => fleet.splice(peer, old.clone(), new),
+            Way::OnePatch([before, after]) => {
+                let (text, wide) = (fleet.text(peer), old.start - before..old.end + after);
+                let pasted = [&text[wide.start..old.start], new, &text[old.end..wide.end]].concat();
+                fleet.paste(peer, wide, &pasted);
+            }
             Way::Import => fleet.import_lines(peer, old.clone(), new),
             Way::WipeAndRestore => {
                 fleet.splice(peer, old.clone(), "");

@@ -65,6 +65,8 @@ struct Crossing {
 enum Besides {
     Nothing,
     SequelsAndOtherAbsences,
+    /// Nothing, but a paste leaves the words that it has not changed.
+    KeptWords,
 }
 
 /// What becomes of the conflicts.
@@ -77,7 +79,7 @@ enum Ending {
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let (mut failures, mut counts) = (Vec::new(), BTreeMap::new());
-    for besides in [Besides::Nothing, Besides::SequelsAndOtherAbsences] {
+    for besides in [Besides::Nothing, Besides::SequelsAndOtherAbsences, Besides::KeptWords] {
         for ending in [Ending::SettledApart, Ending::EditedInContact] {
             let (more_failures, more_counts) = run_with(seed, besides, ending, trace);
             let goes_on = more_failures.is_empty() && more_counts.contains_key("crossings: conflicts");
@@ -92,11 +94,14 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
 }
 
 fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
-    let is_plain = besides == Besides::Nothing;
+    let is_plain = besides != Besides::SequelsAndOtherAbsences;
     let (mut rng, mut words) = (generator(seed, "crossings", 0), Words::default());
     let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
     let (base, focus) = (words.lines(&mut rng, lines), rng.random_range(0..lines + lines / 3).min(lines - 1));
-    let deeds = [(); 2].map(|()| Deed::draw(&mut rng, &mut words, &base, focus));
+    let mut deeds = [(); 2].map(|()| Deed::draw(&mut rng, &mut words, &base, focus));
+    if besides == Besides::KeptWords && deeds.each_mut().map(|deed| deed.keep_words(&base)) == [false; 2] {
+        return Default::default();
+    }
     let (mut had, mut more) = (deeds.each_ref().map(|deed| deed.done_to(&base)), generator(seed, "crossings", 1));
     let sequels = had
         .each_mut()

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-707 mended, 42 partly mended, 41 open, and 11 that no program can mend.
+711 mended, 40 partly mended, 39 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,7 +10,6 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [In about one crossing in 1,000, a choice takes more than a rival wording](a-rare-choice-takes-more-than-a-rival.md) | lost | open | see its file |
-| [After damage, a report called a delete exact, and the checker disagreed](a-damage-report-called-a-delete-exact.md) | wrong | open | see its file |
 | [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | open | see its file |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
 | [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | open | see its file |
@@ -23,7 +22,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | promise | open | see its file |
-| [A retired peer doubts its disk after a crash](a-retired-peer-doubts-its-disk-after-a-crash.md) | promise | open | see its file |
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | promise | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
@@ -51,8 +49,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | partly mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
-| [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | partly mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
-| [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | partly mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
@@ -107,6 +103,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
+| [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
+| [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
@@ -231,12 +229,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
+| [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
+| [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
@@ -276,7 +276,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`doctor` and `export` passed off a damaged document as whole](doctor-misses-an-incomplete-document.md) | wrong | mended | `neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_as_whole` |
 | [The doctor called a folder damaged after a plain power cut, and exited with 0 on damage if it salvaged](doctor-took-a-power-cut-for-damage.md) | wrong | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
 | [A document that vanished together with both copies of the store's head was never fetched again](document-vanished-with-the-head.md) | wrong | mended | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
-| [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` |
+| [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `on_an_old_disk_a_sockets_watch_waits_as_a_read_does_and_its_edits_do_not` |
 | [The page saved a draft a second time on an old disk](draft-doubled-on-an-old-disk.md) | wrong | mended | `typing that may have been saved does not go in again, though nothing stands in its place` |
 | [After a rename, `edit` saved a wholly new text into another document](edit-saved-into-another-document.md) | wrong | mended | `an_edit_stays_with_its_document_through_a_rename_though_every_word_changes` |
 | [A holder's edits did not follow text that another put back or moved](edits-did-not-follow-put-back-text.md) | wrong | mended | `a_removed_holder_that_cannot_vouch_for_the_text_makes_its_edits_in_anothers` |

@@ -2,12 +2,13 @@
 
 use crate::http::proof::{Verdict, challenge};
 use anyhow::{Context, Result};
+use axum::body::Body;
 use axum::http::{Method, Request, Uri, header};
-use bytes::Bytes;
 use driftline_node::folder::Folder;
 use driftline_node::problem::{Code, Problem};
 use futures_util::future::BoxFuture;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -25,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// If the peer rejects a request, the error holds a [`Problem`].
 #[derive(Clone)]
 pub struct Client {
-    http: legacy::Client<Connector, Full<Bytes>>,
+    http: legacy::Client<Connector, Body>,
     connector: Connector,
     /// Where the peer serves its API.
     pub address: SocketAddr,
@@ -71,25 +72,25 @@ impl Client {
 
     /// `path` is as in `docs/api.md`, and the answer is read as JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.call(Method::GET, path, Vec::new()).await
+        self.call(Method::GET, path, Body::empty()).await
     }
 
     /// Like [`Client::get`], with a body in JSON.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.call(Method::POST, path, serde_json::to_vec(body)?).await
+        self.call(Method::POST, path, serde_json::to_vec(body)?.into()).await
     }
 
     /// Like [`Client::get`], with a body in JSON.
     pub async fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.call(Method::PUT, path, serde_json::to_vec(body)?).await
+        self.call(Method::PUT, path, serde_json::to_vec(body)?.into()).await
     }
 
     /// Like [`Client::get`].
     pub async fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.call(Method::DELETE, path, Vec::new()).await
+        self.call(Method::DELETE, path, Body::empty()).await
     }
 
-    async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> Result<T> {
+    pub(crate) async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: Body) -> Result<T> {
         let falls_mute = async {
             loop {
                 sleep(PATIENCE).await;
@@ -104,14 +105,19 @@ impl Client {
         }
     }
 
-    async fn exchange<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> Result<T> {
+    async fn exchange<T: DeserializeOwned>(&self, method: Method, path: &str, body: Body) -> Result<T> {
+        self.read_json(self.send(method, path, body).await?).await
+    }
+
+    /// The body of an answer that says it has succeeded.
+    pub(crate) async fn send(&self, method: Method, path: &str, body: Body) -> Result<Incoming> {
         let address = self.address;
         let request = Request::builder()
             .method(method)
             .uri(format!("http://{address}{path}"))
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
             .header(header::CONTENT_TYPE, "application/json")
-            .body(body.into())?;
+            .body(body)?;
         let response = self.http.request(request).await.map_err(|error| {
             match error.source().and_then(|source| source.downcast_ref::<NoPeer>()) {
                 Some(busy @ NoPeer::Busy(_)) => Code::Busy.because(busy).into(),
@@ -119,18 +125,21 @@ impl Client {
                 None => anyhow::Error::new(error).context("the peer did not finish its answer"),
             }
         })?;
-        let succeeded = response.status().is_success();
-        let body = response.into_body().collect().await.context("the peer did not finish its answer")?.to_bytes();
-        let strange = || {
+        if response.status().is_success() {
+            Ok(response.into_body())
+        } else {
+            Err(self.read_json::<Problem>(response.into_body()).await?.into())
+        }
+    }
+
+    async fn read_json<T: DeserializeOwned>(&self, body: Incoming) -> Result<T> {
+        let body = body.collect().await.context("the peer did not finish its answer")?.to_bytes();
+        serde_json::from_slice(&body).with_context(|| {
+            let address = self.address;
             format!(
                 "whatever answers at {address} is not this version of Driftline (after an upgrade, restart the peer)"
             )
-        };
-        if succeeded {
-            serde_json::from_slice(&body).with_context(strange)
-        } else {
-            Err(serde_json::from_slice::<Problem>(&body).with_context(strange)?.into())
-        }
+        })
     }
 }
 

@@ -6,6 +6,7 @@
 
 #![deny(missing_docs)]
 
+pub mod attachments;
 pub mod cli;
 pub mod client;
 mod demo;

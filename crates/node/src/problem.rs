@@ -38,6 +38,10 @@ pub enum Code {
     NoSuchConflict,
     /// This peer's history of the document has no such version.
     NoSuchVersion,
+    /// No attachment has that path, or that hash.
+    NoSuchFile,
+    /// The attachment is listed, and its bytes have not come to this peer.
+    NotHere,
     /// The roster has no such member or site.
     NoSuchMember,
     /// Nobody of that name, or no such device, may sign in here.
@@ -85,11 +89,12 @@ impl Code {
             Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
             BadHost | BadOrigin | Revoked | ReadOnly | NotOperator => StatusCode::FORBIDDEN,
-            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchMember | NoSuchPerson | NotFound => {
-                StatusCode::NOT_FOUND
-            }
+            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchFile | NoSuchMember | NoSuchPerson
+            | NotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            BaseTooOld | RunEnded | EditLost | NameTaken | NotHeld | Unconfirmed | Denied => StatusCode::CONFLICT,
+            BaseTooOld | RunEnded | EditLost | NameTaken | NotHeld | NotHere | Unconfirmed | Denied => {
+                StatusCode::CONFLICT
+            }
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
             Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,

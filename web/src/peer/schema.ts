@@ -23,6 +23,8 @@ export type Code =
   | "no-such-edit"
   | "no-such-conflict"
   | "no-such-version"
+  | "no-such-file"
+  | "not-here"
   | "no-such-member"
   | "no-such-person"
   | "not-found"
@@ -46,6 +48,10 @@ export type Code =
 export type Ids = string;
 
 export type Patch = [number, number, string];
+
+export type FileReach = "this-peer" | "this-site" | "another-site";
+
+export type FileState = "here" | "fetching" | "on-request" | "waiting" | "no-room";
 
 export type FromPeer =
   | {
@@ -118,6 +124,8 @@ export type LossKind =
 
 export type Role = "read" | "write" | "operate";
 
+export type Raw = string;
+
 export type ReorderingKind = "swapped" | "guessed";
 
 export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "changed" | "failed";
@@ -140,7 +148,8 @@ export type Topic =
   | "collisions"
   | "budget"
   | "orders"
-  | "revoked-edits";
+  | "revoked-edits"
+  | "attachments";
 
 export interface Abandoned {
   copy: string;
@@ -387,9 +396,74 @@ export interface Expelled {
   takes_out: string | null;
 }
 
+export interface File {
+  at: number;
+  by: string;
+  emptied_by?: string;
+  hash: string;
+  height?: number;
+  here: boolean;
+  original?: FilePart;
+  path: string;
+  preview?: FilePart;
+  reach?: FileReach;
+  received: number;
+  rival_of?: string;
+  sent?: number;
+  size: number;
+  state: FileState;
+  width?: number;
+}
+
+export interface FilePart {
+  hash: string;
+  here: boolean;
+  reach?: FileReach;
+  received: number;
+  size: number;
+  state: FileState;
+}
+
+export interface FileGone {}
+
+export interface FileSummary {
+  bytes_here: number;
+  count: number;
+  emptied: number;
+  fetching: number;
+  here: number;
+  no_room: number;
+  only_here: number;
+  only_here_bytes: number;
+  rivals: number;
+  sent_bytes: number;
+}
+
+export interface FileTrash {
+  files: TrashedFile[];
+}
+
+export interface TrashedFile {
+  at: number;
+  by: string;
+  hash: string;
+  here: boolean;
+  id: string;
+  path: string;
+  replaced: boolean;
+  size: number;
+}
+
 export interface Filed {
   identity: string;
   name: string;
+}
+
+export interface Files {
+  complete: boolean;
+  files: File[];
+  max_size: number;
+  version: string;
 }
 
 export interface Fleet {
@@ -579,6 +653,7 @@ export interface Progress {
 
 export interface Refiled {
   docs: Filed[];
+  files?: number;
 }
 
 export interface Removal {
@@ -589,6 +664,11 @@ export interface Removal {
 
 export interface Rename {
   id: string | null;
+  to: string;
+}
+
+export interface RenameFile {
+  hash?: string;
   to: string;
 }
 
@@ -629,6 +709,10 @@ export interface RestoreAll {
   apply?: boolean;
   before: string;
   plans?: string[];
+}
+
+export interface RestoreFile {
+  to?: string;
 }
 
 export interface RestoreOne {
@@ -735,6 +819,7 @@ export interface Status {
   documents: number;
   dropped: number;
   epoch: number;
+  files?: FileSummary;
   folders: string[] | null;
   folders_arriving: boolean;
   heap_bytes: number;
@@ -804,6 +889,11 @@ export interface Warning {
 }
 
 export interface Stopping {}
+
+export interface Stored {
+  hash: string;
+  size: number;
+}
 
 export interface TakeBack {
   id: string | null;

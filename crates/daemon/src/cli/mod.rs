@@ -1,6 +1,7 @@
 //! The command line. `init`, `join`, `run`, `start`, `service` and `doctor` work on a peer's folder; the rest are clients of its API.
 
 mod append;
+mod attachments;
 mod conflicts;
 mod doctor;
 mod documents;
@@ -90,15 +91,19 @@ enum Command {
         #[command(flatten)]
         decoding: crate::files::decoding::Decoding,
     },
+    /// Add pictures, PDFs or other files to the fleet, with links at the end of a document; creates the document if need be
+    Attach(attachments::Attach),
+    /// List the attachments, fetch some, or print one
+    Files(attachments::Files),
     /// List a document's earlier versions, with who changed it and when
     History(history::History),
     /// Show who wrote and deleted what between two versions
     Diff(history::Diff),
     /// Bring back an earlier version or one deletion, or take every document back to a moment
     Restore(restore::Restore),
-    /// Rename a document or a folder, or move it to another folder
+    /// Rename a document, an attachment or a folder, or move it to another folder
     Mv(names::Move),
-    /// Move documents to the trash
+    /// Move documents or attachments to the trash
     Rm(names::Remove),
     /// List the trash, restore from it, or empty it
     Trash(names::Trash),
@@ -243,6 +248,8 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
         Command::Append { doc, decoding } => append::append(&folder, peer.await?, &doc, decoding).await,
+        Command::Attach(attach) => attach.run(&peer.await?).await,
+        Command::Files(files) => files.run(&peer.await?).await,
         Command::History(history) => history.run(&peer.await?).await,
         Command::Diff(diff) => diff.run(&peer.await?).await,
         Command::Restore(restore) => restore.run(&peer.await?).await,

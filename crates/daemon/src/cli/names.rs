@@ -2,13 +2,16 @@
 
 use super::words::{count, date, harmless, table};
 use super::{Format, say};
+use crate::attachments::{self, file_path};
 use crate::client::{Client, document_path, segment};
 use crate::http::documents::{Created, Listed};
-use crate::http::names::{Collision, Filed, Refiled, Rename, TakeBack, Trashed};
+use crate::http::files::{File, FileTrash, RenameFile, TrashedFile};
+use crate::http::names::{Collision, Refiled, Rename, TakeBack, Trashed};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_node::problem::{Code, Problem};
-use driftline_protocol::naming::pinned;
+use driftline_protocol::naming::{composed, pinned};
+use serde::de::IgnoredAny;
 use std::collections::HashMap;
 use unicode_normalization::UnicodeNormalization;
 
@@ -17,7 +20,7 @@ const LIST: &str = "/v1/trash?viewer=terminal";
 
 #[derive(Args)]
 pub struct Move {
-    /// A document, or a folder
+    /// A document, an attachment or a folder
     doc: String,
     /// Its new name. With a slash at the end, or if it is a folder already, the folder to move it into; `/` is the top
     new: String,
@@ -70,17 +73,49 @@ pub async fn create(peer: &Client, name: &str, was_exported: bool) -> Result<Cre
 
 async fn is_folder(peer: &Client, name: &str) -> Result<bool> {
     let prefix = format!("{}/", name.trim_end_matches('/').nfc());
-    Ok(peer.get::<Vec<Listed>>("/v1/docs").await?.iter().any(|doc| doc.name.nfc().to_string().starts_with(&prefix)))
+    Ok(peer.get::<Vec<Listed>>("/v1/docs").await?.iter().any(|doc| doc.name.nfc().to_string().starts_with(&prefix))
+        || attachments::list(peer, None).await?.files.iter().any(|file| file.path.starts_with(&prefix)))
+}
+
+fn is_missing(answer: &Result<Refiled>) -> bool {
+    answer.as_ref().is_err_and(|error| Problem::code_of(error) == Some(Code::NoSuchDocument))
+}
+
+/// Whether a request for a document has failed because that is an attachment.
+async fn has_met_a_file(peer: &Client, name: &str, answer: &Result<Refiled>) -> Result<bool> {
+    Ok(is_missing(answer) && attachments::list(peer, None).await?.files.iter().any(|file| file.path == composed(name)))
+}
+
+/// The attachments in the trash, the last first. With a `name`, only those that had it or whose identity it is.
+async fn trashed_files(peer: &Client, name: Option<&str>) -> Result<Vec<TrashedFile>> {
+    let FileTrash { mut files } = peer.get("/v1/file-trash").await?;
+    files.retain(|file| name.is_none_or(|name| file.path == composed(name) || file.id == name));
+    Ok(files)
+}
+
+async fn whole_trash(peer: &Client) -> Result<Vec<Trashed>> {
+    let mut all: Vec<Trashed> = peer.get(LIST).await?;
+    all.extend(trashed_files(peer, None).await?.into_iter().map(|TrashedFile { id, path, hash, by, at, .. }| {
+        Trashed { name: path, identity: id, by, at, arrived: None, edited: false, contents: Some(hash) }
+    }));
+    Ok(all)
 }
 
 /// Whether a request for a document has failed because that is a folder.
 async fn has_met_a_folder(peer: &Client, name: &str, answer: &Result<Refiled>) -> Result<bool> {
-    let is_missing = answer.as_ref().is_err_and(|error| Problem::code_of(error) == Some(Code::NoSuchDocument));
-    Ok(is_missing && is_folder(peer, name).await?)
+    Ok(is_missing(answer) && is_folder(peer, name).await?)
 }
 
-fn in_words(docs: &[Filed]) -> String {
-    if let [only] = docs { harmless(&only.name) } else { count(docs.len(), "document") }
+fn in_words(refiled: &Refiled) -> String {
+    if let ([only], None) = (&refiled.docs[..], refiled.files) { harmless(&only.name) } else { counted(refiled) }
+}
+
+fn counted(Refiled { docs, files }: &Refiled) -> String {
+    match files {
+        Some(files) if docs.is_empty() => count(*files, "attachment"),
+        Some(files) => format!("{} and {}", count(docs.len(), "document"), count(*files, "attachment")),
+        None => count(docs.len(), "document"),
+    }
 }
 
 pub async fn rename(peer: &Client, Move { doc, mut new }: Move) -> Result<()> {
@@ -92,9 +127,13 @@ pub async fn rename(peer: &Client, Move { doc, mut new }: Move) -> Result<()> {
     }
     let request = Rename { id: None, to: new.clone() };
     let (mut answer, mut what) = (peer.post(&format!("{}/rename", document_path(&doc)), &request).await, doc.clone());
-    if has_met_a_folder(peer, &doc, &answer).await? {
+    if has_met_a_file(peer, &doc, &answer).await? {
+        let renamed = peer.post(&format!("{}/rename", file_path(&doc)), &RenameFile { to: new, hash: None }).await;
+        let File { path, .. } = renamed.with_context(|| format!("cannot rename {doc}"))?;
+        return say(harmless(&format!("{doc} is now {path}. Links to it have not been changed.")));
+    } else if has_met_a_folder(peer, &doc, &answer).await? {
         answer = peer.post(&format!("/v1/folders/{}/rename", segment(&doc)), &request).await;
-        what = format!("The folder {bare}, with {},", count(answer.as_ref().map_or(0, |it| it.docs.len()), "document"));
+        what = format!("The folder {bare}, with {},", answer.as_ref().map(counted).unwrap_or_default());
     }
     answer.with_context(|| format!("cannot rename {doc}"))?;
     say(harmless(&format!("{what} is now {new}.")))
@@ -120,30 +159,33 @@ pub async fn remove(peer: &Client, Remove { docs, recursive }: Remove) -> Result
     let remove_one = async |doc: &str| {
         let identity = identities.get(doc).or_else(|| identities.get(&doc.nfc().to_string()));
         let mut answer = peer.delete(&document_path(identity.map_or(doc, |it| it))).await;
-        if has_met_a_folder(peer, doc, &answer).await? {
+        if has_met_a_file(peer, doc, &answer).await? {
+            peer.delete::<IgnoredAny>(&file_path(doc)).await?;
+            return Ok(format!("Moved {} to the trash. `driftline trash restore` undoes that.", harmless(doc)));
+        } else if has_met_a_folder(peer, doc, &answer).await? {
             ensure!(recursive, "it is a folder; `--recursive` takes all that is in it");
             answer = peer.delete(&format!("/v1/folders/{}", segment(doc))).await;
         }
-        Ok(format!("Moved {} to the trash. `driftline trash restore` undoes that.", in_words(&answer?.docs)))
+        Ok(format!("Moved {} to the trash. `driftline trash restore` undoes that.", in_words(&answer?)))
     };
     for_each(&docs, "remove", remove_one).await
 }
 
 pub async fn trash(peer: &Client, Trash { action, format }: Trash) -> Result<()> {
     match action {
-        None => format.print(&peer.get::<Vec<Trashed>>(LIST).await?, |all| list_of(all)),
+        None => format.print(&whole_trash(peer).await?, |all| list_of(all)),
         Some(Action::Restore { docs }) => for_each(&docs, "restore", async |doc| restore(peer, doc).await).await,
         Some(Action::Empty { yes: false, .. }) => {
             bail!("this deletes for good, on every peer; look at `driftline trash`, and then add `--yes`")
         }
         Some(Action::Empty { docs, .. }) if docs.is_empty() => {
-            say(empty(peer, "/v1/trash").await?)?;
+            say(empty(peer, "/v1/trash", None).await?)?;
             let left: Vec<Trashed> = peer.get(LIST).await?;
             if left.is_empty() { Ok(()) } else { say(format!("These stay, unless you name them:\n{}", list_of(&left))) }
         }
         Some(Action::Empty { docs, .. }) => {
             for_each(&docs, "delete", async |doc| {
-                empty(peer, &format!("/v1/trash/{}?viewer=terminal", segment(doc))).await
+                empty(peer, &format!("/v1/trash/{}?viewer=terminal", segment(doc)), Some(doc)).await
             })
             .await
         }
@@ -161,16 +203,28 @@ fn list_of(trash: &[Trashed]) -> String {
 async fn restore(peer: &Client, doc: &str) -> Result<String> {
     let ask =
         async |name: &str| peer.post(&format!("/v1/trash/{}/restore", segment(name)), &TakeBack { id: None }).await;
-    let Refiled { docs } = match ask(doc).await {
-        Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => ask(&format!("{doc}/")).await,
-        answer => answer,
-    }?;
-    Ok(format!("Restored {}.", in_words(&docs)))
+    let mut answer = ask(doc).await;
+    if is_missing(&answer) {
+        if let Some(last) = trashed_files(peer, Some(doc)).await?.first() {
+            let File { path, .. } =
+                peer.post(&format!("/v1/file-trash/{}/restore", last.id), &serde_json::json!({})).await?;
+            return Ok(format!("Restored {}.", harmless(&path)));
+        }
+        answer = ask(&format!("{doc}/")).await;
+    }
+    Ok(format!("Restored {}.", in_words(&answer?)))
 }
 
-async fn empty(peer: &Client, path: &str) -> Result<String> {
-    let Refiled { docs } = peer.delete(path).await?;
-    Ok(format!("Deleted {} for good. The space comes back once every member has heard.", in_words(&docs)))
+/// Empties the trash of the documents that `path` means. With no `name` all attachments go too, and else those of that name.
+async fn empty(peer: &Client, path: &str, name: Option<&str>) -> Result<String> {
+    let (mut files, answer) = (trashed_files(peer, name).await?, peer.delete(path).await);
+    let docs = if is_missing(&answer) && !files.is_empty() { Vec::new() } else { answer?.docs };
+    files.retain(|_| name.is_none() || docs.is_empty());
+    for file in &files {
+        peer.delete::<IgnoredAny>(&format!("/v1/file-trash/{}", file.id)).await?;
+    }
+    let gone = Refiled { docs, files: Some(files.len()).filter(|&count| count > 0) };
+    Ok(format!("Deleted {} for good. The space comes back once every member has heard.", in_words(&gone)))
 }
 
 pub async fn collisions(peer: &Client, format: Format) -> Result<()> {

@@ -4,6 +4,7 @@ use crate::http::{self, Guard, Limits};
 use crate::platform;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use driftline_attachments::driver::Attachments;
 use driftline_node::engine::Engine;
 use driftline_node::folder::{Folder, Lock, Running, Settings};
 use driftline_node::observation_log::Writer;
@@ -83,7 +84,8 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     let listener =
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
     let witness = run.witness.as_deref().map(Writer::open).transpose().context("cannot write the witness file")?;
-    let (engine, handle) = Engine::open(folder, &settings, run.clock_scale, witness)?;
+    let (mut engine, handle) = Engine::open(folder, &settings, run.clock_scale, witness)?;
+    let attachments = Attachments::start(&mut engine, handle.clone(), folder, run.clock_scale);
 
     let running = Running { pid: std::process::id(), http: listener.local_addr()?, listen: engine.address()? };
     tracing::info!(name = settings.name, listen = %running.listen, http = %running.http, "running; `driftline open` shows the page");
@@ -96,7 +98,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         tokio::spawn(announce_once_there_is_room(Folder::new(folder.path()), running))
     });
     let limits = Limits::USUAL.within(platform::allow_open_files);
-    let router = http::router(handle, folder.clone(), guard, page, limits, run.adjustable_clock);
+    let router = http::router(handle, attachments, folder.clone(), guard, page, limits, run.adjustable_clock);
     tokio::spawn(http::serve(listener, router, limits));
 
     // As a task it queues behind the requests that arrived together, and so commits them together.

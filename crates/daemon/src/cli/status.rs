@@ -36,6 +36,7 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
         lines.extend(attempts(&status));
         lines.push(("Documents", documents(&status)));
         lines.extend(super::folders::coverage(status.folders.as_deref()).map(|note| ("", note)));
+        lines.extend(status.files.as_ref().and_then(super::attachments::in_words).map(|text| ("Attachments", text)));
         lines.extend(cleanup(peer, &status, &fleet).await?);
     } else {
         lines.extend(attempts(&status));

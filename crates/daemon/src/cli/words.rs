@@ -83,6 +83,12 @@ pub fn progress(doing: &'static str, documents: usize) -> ProgressBar {
     ticking(ProgressBar::new(documents as u64).with_message(doing).with_style(style.expect("the template is right")))
 }
 
+/// The same for bytes.
+pub fn transfer(doing: &'static str, bytes: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left");
+    ticking(ProgressBar::new(bytes).with_message(doing).with_style(style.expect("the template is right")))
+}
+
 /// The same for work whose length is not known. It goes when it is dropped.
 pub fn busy(doing: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template("{spinner} {msg}, {elapsed}").expect("the template is right");

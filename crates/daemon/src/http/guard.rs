@@ -146,7 +146,7 @@ pub async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next
     let mut response = guard.pass(request, next).await.into_response();
     let headers = response.headers_mut();
     headers.insert(RUN, guard.run.name.clone());
-    headers.insert(header::CONTENT_SECURITY_POLICY, guard.page_policy.clone());
+    headers.entry(header::CONTENT_SECURITY_POLICY).or_insert_with(|| guard.page_policy.clone());
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     headers.insert(header::REFERRER_POLICY, HeaderValue::from_static("same-origin"));
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));

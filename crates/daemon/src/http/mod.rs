@@ -5,6 +5,7 @@ mod cleanup;
 pub mod conflict_preview;
 pub mod conflicts;
 pub mod documents;
+pub mod files;
 pub mod fleet;
 pub mod folders;
 pub mod forks;
@@ -46,6 +47,7 @@ use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, middleware};
+use driftline_attachments::driver::Attachments;
 use driftline_node::Folder;
 use driftline_node::engine::Handle;
 use driftline_node::live::FromPeer;
@@ -65,6 +67,7 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 #[derive(Clone)]
 struct App {
     engine: Handle,
+    attachments: Attachments,
     guard: Arc<Guard>,
     lan: Arc<lan::Service>,
     /// Of the page, on this machine.
@@ -87,6 +90,7 @@ struct Description;
 /// Also takes up the orders that the last run left undecided, and serves the site if that did.
 pub(crate) fn router(
     engine: Handle,
+    attachments: Attachments,
     folder: Folder,
     guard: Guard,
     mut address: SocketAddr,
@@ -102,6 +106,7 @@ pub(crate) fn router(
         lan: lan.clone(),
         own_address: format!("http://{address}"),
         engine,
+        attachments,
         orders: Arc::new(orders),
         guard: Arc::new(guard),
         shown_trash: Default::default(),
@@ -157,6 +162,16 @@ fn api() -> Routes {
         .operate(routes!(names::empty))
         .operate(routes!(names::empty_one))
         .write(routes!(names::take_back))
+        .read(routes!(files::list_files))
+        .read(routes!(files::bytes::get_file))
+        .write(routes!(files::bytes::put_file, files::trash::discard_file))
+        .write(routes!(files::bytes::upload_part))
+        .write(routes!(files::bytes::attach))
+        .write(routes!(files::fetch_file, files::stop_fetching))
+        .write(routes!(files::rename_file))
+        .read(routes!(files::trash::file_trash))
+        .write(routes!(files::trash::restore_file))
+        .operate(routes!(files::trash::empty_file))
         .read(routes!(names::collisions))
         .read(routes!(conflicts::conflicts))
         .read(routes!(conflicts::preview))
@@ -233,6 +248,7 @@ async fn as_problem(response: Response) -> Response {
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/problem+json");
     let code = match response.status() {
         status if is_problem || !status.is_client_error() => return response,
+        StatusCode::RANGE_NOT_SATISFIABLE => return response,
         StatusCode::METHOD_NOT_ALLOWED => Code::MethodNotAllowed,
         _ => Code::Malformed,
     };

@@ -2,7 +2,7 @@
 
 use super::documents::Named;
 use super::history::{in_history, time_in_words};
-use super::{Answer, App, Body};
+use super::{Answer, App, Body, files};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::problem::{Code, Problem};
@@ -31,6 +31,10 @@ pub struct Filed {
 pub struct Refiled {
     /// For a retry, only those that nobody has moved again.
     pub docs: Vec<Filed>,
+    /// How many attachments went with a folder, if any did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub files: Option<usize>,
 }
 
 pub(super) fn name_and_identity(Known { identity, name, is_trashed }: Known) -> (Option<String>, String) {
@@ -46,7 +50,11 @@ pub(super) async fn file(app: &App, request: Request) -> Result<Vec<Filed>, Prob
 }
 
 async fn refile(app: &App, id: Option<String>, filing: Filing) -> Answer<Refiled> {
-    Ok(Json(Refiled { docs: file(app, Request::File { id, filing }).await? }))
+    Ok(Json(Refiled { docs: file(app, Request::File { id, filing }).await?, files: None }))
+}
+
+fn with_files((docs, files): (Vec<Filed>, usize)) -> Json<Refiled> {
+    Json(Refiled { docs, files: (files > 0).then_some(files) })
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -91,7 +99,8 @@ pub(super) async fn rename_folder(
     Path(InFolder { folder }): Path<InFolder>,
     Body(Rename { id, to }): Body<Rename>,
 ) -> Answer<Refiled> {
-    refile(&app, id, Filing::MoveFolder { folder, to }).await
+    let docs = file(&app, Request::File { id, filing: Filing::MoveFolder { folder: folder.clone(), to: to.clone() } });
+    files::with_folder(&app, &folder, Some(&to), docs).await.map(with_files)
 }
 
 /// Move all that is in a folder to the trash
@@ -100,7 +109,8 @@ pub(super) async fn discard_folder(
     State(app): State<App>,
     Path(InFolder { folder }): Path<InFolder>,
 ) -> Answer<Refiled> {
-    refile(&app, None, Filing::TrashFolder { folder }).await
+    let docs = file(&app, Request::File { id: None, filing: Filing::TrashFolder { folder: folder.clone() } });
+    files::with_folder(&app, &folder, None, docs).await.map(with_files)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -200,7 +210,11 @@ pub(super) async fn take_back(
     Path(named): Path<Named>,
     Body(TakeBack { id }): Body<TakeBack>,
 ) -> Answer<Refiled> {
-    refile(&app, id, Filing::Restore { doc: named.name }).await
+    let filing = Filing::Restore { doc: named.name.clone() };
+    if !named.name.ends_with('/') {
+        return refile(&app, id, filing).await;
+    }
+    files::trash::restore_with_folder(&app, &named.name, file(&app, Request::File { id, filing })).await.map(with_files)
 }
 
 /// Delete what is in the trash for good, but for documents that were edited there

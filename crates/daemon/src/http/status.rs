@@ -114,6 +114,10 @@ pub struct Status {
     pub damaged: Vec<String>,
     pub heap_bytes: usize,
     pub disk_bytes: u64,
+    /// The attachments. Left out while their disk is slow to answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub files: Option<super::files::FileSummary>,
 }
 
 /// In documents.
@@ -155,6 +159,8 @@ pub(super) async fn status(
     Query(detail): Query<Detail>,
 ) -> Answer<Status> {
     let mut status = app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await?;
+    status.files = super::files::summary(&app).await;
+    status.warnings.extend(status.files.iter().flat_map(super::files::FileSummary::warnings));
     status.warnings.extend(app.orders.warnings(status.now).await);
     status.person = caller.person.map(|it| it.name.to_string());
     status.operator &= caller.role == Role::Operate;
@@ -224,6 +230,7 @@ impl Status {
             reorderings: count.newest_reordering,
             losses,
             collisions,
+            files: None,
             dropped,
             catch_up: (health.behind > 0).then(|| CatchUp {
                 left: health.behind,

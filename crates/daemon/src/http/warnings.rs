@@ -28,6 +28,7 @@ pub enum Topic {
     Orders,
     /// For operators: a revocation has taken out edits, which can be brought back.
     RevokedEdits,
+    Attachments,
 }
 
 impl Topic {
@@ -37,6 +38,7 @@ impl Topic {
             Topic::Losses => Some("driftline losses"),
             Topic::Collisions => Some("driftline collisions"),
             Topic::Conflicts => Some("driftline conflicts"),
+            Topic::Attachments => Some("driftline files"),
             Topic::Budget => Some("driftline usage"),
             Topic::Reports => Some("driftline reports"),
             Topic::RevokedEdits => Some("driftline revoked-edits"),

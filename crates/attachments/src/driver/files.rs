@@ -1,0 +1,79 @@
+//! The store's disk, as a folder of real files.
+
+use crate::store::Disk;
+use driftline_node::platform;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Attachments leave this much of the volume free. Text is refused only below a quarter of it.
+const KEPT_FOR_TEXT_BYTES: u64 = 64 << 20;
+
+/// The folder is made when the first file is.
+#[derive(Clone)]
+pub struct Files(Arc<Path>);
+
+impl Files {
+    /// Those of the peer that lives in this folder.
+    pub fn of(folder: &driftline_node::Folder) -> Files {
+        Files(folder.path().join("attachments").into())
+    }
+
+    pub(super) fn path(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    fn parent(&self) -> &Path {
+        self.0.parent().expect("it was joined to one")
+    }
+}
+
+fn or_if_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+impl Disk for Files {
+    type File = File;
+
+    fn open(&self, name: &str, to_write: bool) -> io::Result<File> {
+        let open = || File::options().read(true).write(to_write).create(to_write).truncate(false).open(self.path(name));
+        match open() {
+            Err(error) if to_write && error.kind() == ErrorKind::NotFound => {
+                platform::create_private_folder(&self.0).and_then(|()| platform::sync_path(self.parent()))?;
+                open()
+            }
+            opened => opened,
+        }
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        platform::sync_path(&self.path(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        platform::sync_path(&self.0)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path(from), self.path(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        or_if_missing(fs::remove_file(self.path(name)))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        or_if_missing(fs::read_dir(&self.0).and_then(|entries| entries.map(name).collect()))
+    }
+
+    fn size(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.path(name))?.len())
+    }
+
+    fn has_room(&self, bytes: u64) -> bool {
+        let free = platform::free_bytes(&self.0).or_else(|| platform::free_bytes(self.parent()));
+        free.is_none_or(|free| free >= bytes + KEPT_FOR_TEXT_BYTES)
+    }
+}

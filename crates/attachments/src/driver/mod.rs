@@ -1,0 +1,377 @@
+//! A [`Keeper`] on a running peer and real files.
+//!
+//! All that touches the disk runs on threads of its own, so the peer's text never waits for an attachment.
+
+mod background;
+mod files;
+mod pictures;
+mod tables;
+mod upload;
+
+pub use files::Files;
+pub use upload::{Upload, Uploaded};
+
+use crate::Blob;
+use crate::catalog::{Addition, Catalog, Changes, Contents, IfTaken, Refusal, Stamp, TABLE};
+use crate::keeper::Keeper;
+use crate::store::Opened;
+use driftline_node::Folder;
+use driftline_node::engine::{Engine, Handle};
+use driftline_node::problem::{Code, Problem};
+use driftline_protocol::api::{Request, Rewrite, Table};
+use driftline_protocol::identity::PeerId;
+use driftline_protocol::naming::composed;
+use driftline_protocol::selection::{Selection, folder_of};
+use driftline_protocol::{Folders, Tables};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Mutex, Notify, watch};
+
+/// The largest preview. Every site fetches it, whatever its link costs.
+pub const MAX_PREVIEW_BYTES: u64 = 64 << 10;
+/// How long an upload waits to be named as a preview or an original.
+const UPLOADS_WAIT: Duration = Duration::from_secs(3600);
+
+/// It is used only for its blocking threads, which start on demand and end when idle. The peer's own are for its text.
+static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    let pool = Builder::new_current_thread().max_blocking_threads(4).thread_name("attachments").build();
+    pool.expect("it needs nothing from the system")
+});
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    POOL.spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+fn disk_problem(error: io::Error) -> Problem {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            Code::DiskFull.because("the disk is too full for attachments; what is left is kept for text")
+        }
+        _ => Code::DiskFailed.because(format!("the attachment cannot be stored: {error}")),
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Problem {
+        match refusal {
+            Refusal::NoSuchFile(_) | Refusal::NotInTrash => Code::NoSuchFile.because(refusal),
+            Refusal::Taken(_) => Code::NameTaken.because(refusal),
+            Refusal::BadPath(rejection) => rejection.into(),
+        }
+    }
+}
+
+/// What a [look](Attachments::look) can see.
+pub struct State {
+    /// The files, and their bytes.
+    pub keeper: Keeper<Files>,
+    /// Of the fleet's peers.
+    pub names: BTreeMap<PeerId, String>,
+}
+
+/// How the peer stood when the catalog was last brought up to date.
+#[derive(Clone)]
+pub struct Standing {
+    /// The folders that its user has chosen. A gateway's catalog has its shipmates' too.
+    pub chosen: Selection,
+    /// It is new, or its disk is old, and the tables are still coming.
+    pub is_joining: bool,
+    /// No table is damaged or still to come. Otherwise a file that is not listed may exist all the same.
+    pub is_complete: bool,
+    /// For a change that is made now.
+    pub stamp: Stamp,
+}
+
+/// A file that a client is adding.
+pub struct Added {
+    /// Where it is to be.
+    pub path: String,
+    /// As [`Attachments::hold`] has returned it. Without one, a picture gets a preview that is made here.
+    pub preview: Option<blake3::Hash>,
+    /// The same, for what the file was before it was shrunk.
+    pub original: Option<blake3::Hash>,
+    /// If other bytes are at that path.
+    pub if_taken: IfTaken,
+    /// See [`Addition::is_linked`].
+    pub is_linked: bool,
+}
+
+struct Shared {
+    engine: Handle,
+    disk: Files,
+    state: Arc<Mutex<State>>,
+    /// Held while the tables are read, so that an older reading never follows a newer one.
+    bookmark: Mutex<(tables::Bookmark, bool)>,
+    /// Held from when a change is judged until it is in the catalog.
+    writing: Mutex<()>,
+    /// Held while a picture is decoded, which takes much memory.
+    decoding: Mutex<()>,
+    held_uploads: std::sync::Mutex<Vec<Arc<Uploaded>>>,
+    stirred: watch::Sender<()>,
+    /// The keeper is held up, and the background task is to try again later.
+    wake: Notify,
+}
+
+/// One peer's attachments. Clones share them.
+#[derive(Clone)]
+pub struct Attachments(Arc<Shared>);
+
+impl Attachments {
+    /// Call it inside a Tokio runtime, before the engine runs. Timers run `clock_scale` times as fast as real time.
+    pub fn start(engine: &mut Engine, handle: Handle, folder: &Folder, clock_scale: f64) -> Attachments {
+        let disk = Files::of(folder);
+        let attachments = Attachments(Arc::new(Shared {
+            engine: handle,
+            state: Arc::new(Mutex::new(State { keeper: Keeper::new(disk.clone()), names: BTreeMap::new() })),
+            disk,
+            bookmark: Default::default(),
+            writing: Default::default(),
+            decoding: Default::default(),
+            held_uploads: Default::default(),
+            stirred: Default::default(),
+            wake: Default::default(),
+        }));
+        tokio::spawn(background::run(attachments.clone(), engine.listen_in_background(), clock_scale));
+        attachments
+    }
+
+    /// Lends the state to `work` on another thread, and then sends whatever the keeper has to say.
+    async fn step<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
+        let this = self.clone();
+        to_the_end(async move {
+            let mut state = this.0.state.clone().lock_owned().await;
+            let run = move || {
+                state.keeper.load();
+                (work(&mut state), state.keeper.advance(), state)
+            };
+            // The state stays locked, so that messages leave in the order in which they were made.
+            let (outcome, messages, state) = blocking(run).await;
+            if !messages.is_empty() {
+                this.0.engine.send_in_background(messages).await;
+            }
+            if state.keeper.is_held_up() {
+                this.0.wake.notify_one();
+            }
+            this.0.stirred.send_replace(());
+            outcome
+        })
+        .await
+    }
+
+    /// Brings the catalog up to date with the tables.
+    async fn refresh(&self) -> Result<Standing, Problem> {
+        let this = self.clone();
+        to_the_end(async move {
+            let mut guard = this.0.bookmark.lock().await;
+            let (bookmark, was_complete) = &mut *guard;
+            let look = this.0.engine.glance(|node| {
+                let stamp = Stamp { by: node.peer.me().unwrap_or(PeerId(0)), at: node.clock.wall().unix_seconds };
+                let (chosen, is_complete) =
+                    (Folders(&node.peer).chosen().clone(), !Folders(&node.peer).awaits_chosen());
+                let mut tables = Tables(&mut node.peer);
+                Ok((tables.edition(), Standing { chosen, is_joining: tables.are_arriving(), is_complete, stamp }))
+            });
+            let (edition, mut standing) = look.await?;
+            let (before, mut news) = (bookmark.clone(), None);
+            if edition != before.edition {
+                let read = this.0.engine.inspect(move |node| Ok(tables::read(node, before))).await?;
+                (*bookmark, news) = (read.bookmark, Some((read.readings, read.names)));
+            }
+            standing.is_complete &= !standing.is_joining && bookmark.revisions.values().all(Option::is_some);
+            let is_complete = standing.is_complete;
+            let has_changed = std::mem::replace(was_complete, is_complete) != is_complete;
+            if edition != 0 && (has_changed || news.is_some()) {
+                let take_in = move |state: &mut State| {
+                    let readings = news.map(|(readings, names)| (readings, state.names = names).0);
+                    state.keeper.read_tables(readings.unwrap_or_default(), is_complete);
+                };
+                this.step(take_in).await;
+            }
+            Ok(standing)
+        })
+        .await
+    }
+
+    /// It sees all that this peer had heard of when it was called.
+    pub async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&State, &Standing) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let standing = self.refresh().await?;
+        if standing.is_joining {
+            return Err(Code::Joining.because("this peer is still joining or catching up"));
+        }
+        let state = self.0.state.clone().lock_owned().await;
+        blocking(move || look(&state, &standing)).await
+    }
+
+    /// The same for a quick `look`, which asks nothing of the peer and so may be a moment behind.
+    pub async fn glance<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&*self.0.state.lock().await)
+    }
+
+    /// It is marked as changed whenever a look might see something new.
+    pub fn follow(&self) -> watch::Receiver<()> {
+        self.0.stirred.subscribe()
+    }
+
+    /// Returns once what `plan` has asked for is on disk.
+    pub async fn change<T: Send + 'static>(
+        &self,
+        needs_operator: bool,
+        plan: impl FnOnce(&mut Changes, &Catalog) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let this = self.clone();
+        to_the_end(async move {
+            let _writing = this.0.writing.lock().await;
+            let planned = this.look(|State { keeper, .. }, standing| {
+                let mut changes = Changes::new(keeper.catalog(), standing.stamp);
+                Ok((plan(&mut changes, keeper.catalog())?, changes.rewrites()))
+            });
+            let (outcome, rewrites) = planned.await?;
+            this.rewrite(rewrites, needs_operator).await.map(|()| outcome)
+        })
+        .await
+    }
+
+    async fn rewrite(&self, rewrites: Vec<Rewrite>, needs_operator: bool) -> Result<(), Problem> {
+        if !rewrites.is_empty() {
+            self.0.engine.request(Request::RewriteTables { rewrites, needs_operator }).await?;
+        }
+        self.refresh().await.map(drop)
+    }
+
+    /// Fails if no file could be added at that path, whatever its bytes. Ask before an upload.
+    pub async fn require_writable(&self, path: &str) -> Result<(), Problem> {
+        let path = composed(path).into_owned();
+        driftline_protocol::check_name(&path)?;
+        let table = Table { name: TABLE, folder: Some(folder_of(&path).into()) };
+        let rewrites = vec![Rewrite { table, remove: Vec::new(), add: Vec::new() }];
+        self.0.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
+        let is_a_document = move |node: &mut driftline_node::engine::NodeView| match node.peer.known(&path) {
+            Some(doc) if !doc.is_trashed => Err(Code::NameTaken.because(format!("there is a document called {path}"))),
+            _ => Ok(()),
+        };
+        self.0.engine.glance(is_a_document).await
+    }
+
+    /// It fails at once if the `expected_bytes` are too many.
+    pub async fn upload(&self, expected_bytes: u64) -> Result<Upload, Problem> {
+        if !self.step(|state| state.keeper.store().is_loaded()).await {
+            return Err(Code::DiskFailed.because("the attachments on this disk cannot be listed"));
+        }
+        Upload::new(&self.0.disk, expected_bytes)
+    }
+
+    /// Keeps an upload for an hour, so that an [addition](Added) can name it.
+    pub fn hold(&self, upload: Uploaded) -> Blob {
+        let (this, blob, upload) = (self.clone(), upload.blob(), Arc::new(upload));
+        let timed = Arc::downgrade(&upload);
+        self.held_uploads().push(upload);
+        tokio::spawn(async move {
+            tokio::time::sleep(UPLOADS_WAIT).await;
+            this.held_uploads().retain(|it| Arc::as_ptr(it) != timed.as_ptr());
+        });
+        blob
+    }
+
+    fn held_uploads(&self) -> std::sync::MutexGuard<'_, Vec<Arc<Uploaded>>> {
+        self.0.held_uploads.lock().expect("nothing panics with it")
+    }
+
+    /// An upload that is held, or else a blob that is here, as after a first try whose answer was lost.
+    async fn find(&self, hash: blake3::Hash, uploads: &mut Vec<Arc<Uploaded>>) -> Result<Blob, Problem> {
+        let held = self.held_uploads().iter().find(|it| it.blob().hash() == hash).cloned();
+        let blob = held.as_ref().map(|it| it.blob());
+        uploads.extend(held);
+        let stored = self.glance(|state| state.keeper.store().blobs().iter().copied().find(|it| it.hash() == hash));
+        blob.or(stored.await)
+            .ok_or_else(|| Code::NoSuchFile.because(format!("no upload has the hash {hash}; send it again")))
+    }
+
+    async fn preview_of(&self, file: &Uploaded, uploads: &mut Vec<Arc<Uploaded>>) -> Result<Option<Blob>, Problem> {
+        if file.blob().size() <= pictures::SMALL_BYTES {
+            return Ok(Some(file.blob()));
+        }
+        let (_decoding, path) = (self.0.decoding.lock().await, file.path());
+        // A decoder's panic must not cost the upload.
+        let Ok(Some(jpeg)) = POOL.spawn_blocking(move || pictures::preview(&path)).await else { return Ok(None) };
+        if jpeg.len() as u64 >= file.blob().size() {
+            return Ok(Some(file.blob()));
+        }
+        let mut upload = self.upload(0).await?;
+        upload.write(&jpeg).await?;
+        uploads.push(Arc::new(upload.finish().await?));
+        Ok(uploads.last().map(|it| it.blob()))
+    }
+
+    /// Returns the path at which it is listed, once its bytes and its entry are on disk.
+    pub async fn add(&self, file: Uploaded, added: Added) -> Result<String, Problem> {
+        let this = self.clone();
+        to_the_end(async move { this.add_uninterrupted(file, added).await }).await
+    }
+
+    async fn add_uninterrupted(&self, file: Uploaded, added: Added) -> Result<String, Problem> {
+        let (Added { path, preview, original, if_taken, is_linked }, on_disk) = (added, file.path());
+        let (_writing, mut uploads) = (self.0.writing.lock().await, Vec::new());
+        let pixels = blocking(move || pictures::measure(&on_disk)).await;
+        let preview = match preview {
+            Some(hash) => Some(self.find(hash, &mut uploads).await?),
+            None if pixels.is_some() => self.preview_of(&file, &mut uploads).await?,
+            None => None,
+        };
+        if preview.is_some_and(|it| it.size() > MAX_PREVIEW_BYTES) {
+            return Err(Code::TooLarge.because(format!("a preview has {} KiB at most", MAX_PREVIEW_BYTES >> 10)));
+        }
+        let original = match original {
+            Some(hash) => Some(self.find(hash, &mut uploads).await?),
+            None => None,
+        };
+        let (contents, id) =
+            (Contents { file: file.blob(), preview, original, pixels }, u64::from_le_bytes(driftline_node::random()));
+        uploads.push(Arc::new(file));
+        let planned = self.look(move |State { keeper, .. }, standing| {
+            let mut changes = Changes::new(keeper.catalog(), standing.stamp);
+            Ok((changes.add(Addition { path, contents, if_taken, is_linked, id })?, changes.rewrites()))
+        });
+        let (entry, rewrites) = planned.await?;
+        self.held_uploads().retain(|held| !uploads.iter().any(|it| Arc::ptr_eq(it, held)));
+        let (path, drafts) = (entry.path.clone(), Vec::from_iter(uploads.iter().map(|it| it.draft.clone())));
+        self.step(move |state| state.keeper.take_in(&entry, &drafts)).await.map_err(disk_problem)?;
+        self.rewrite(rewrites, false).await.map(|()| path)
+    }
+
+    /// Has it fetched ahead of others, over any link, or withdraws that. It lasts through restarts.
+    pub async fn request(&self, blob: Blob, is_wanted: bool) -> Result<(), Problem> {
+        self.step(move |state| state.keeper.request(blob, is_wanted)).await.map_err(disk_problem)
+    }
+
+    /// The verified bytes of these [ranges](crate::RANGE_BYTES) of a blob that is here. If it is damaged, it is fetched again.
+    pub async fn read(&self, blob: Blob, ranges: Range<u32>) -> Result<Vec<u8>, Problem> {
+        let read = || {
+            let (disk, ranges) = (self.0.disk.clone(), ranges.clone());
+            blocking(move || {
+                let opened = Opened::whole(&disk, blob)?;
+                ranges.map(|range| opened.read(range)).collect::<io::Result<Vec<_>>>().map(|all| all.concat())
+            })
+        };
+        if let Ok(bytes) = read().await {
+            return Ok(bytes);
+        }
+        self.step(move |state| state.keeper.suspect(blob)).await;
+        read().await.map_err(|_| Code::Damaged.because("the file is damaged on this disk, and is being fetched again"))
+    }
+}
+
+/// Runs `work` as a task, so that a client which hangs up cannot stop it halfway.
+async fn to_the_end<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    match tokio::spawn(work).await {
+        Ok(outcome) => outcome,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_the_program_is_ending) => std::future::pending().await,
+    }
+}

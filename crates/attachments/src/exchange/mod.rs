@@ -1,0 +1,246 @@
+//! Finding blobs in the fleet, and moving them from neighbour to neighbour.
+//!
+//! A peer that lacks a blob asks its neighbours, and those that lack it too ask theirs. Questions and answers *stand* until they
+//! are changed, so nothing is polled or timed, and a link that is quiet costs nothing. The peer then fetches from the neighbour
+//! with the nearest copy. One that only knows the way fetches the blob itself, keeps it, and passes each range on as it comes.
+//! So a blob crosses a site's link once, however many peers there want it.
+
+mod link;
+mod message;
+
+pub use link::Outbox;
+pub use message::{Over, Reach, Urgency};
+
+use crate::blob::Tag;
+use crate::store::{Disk, Store};
+use crate::{Blob, RANGE_BYTES};
+use driftline_protocol::network::background::{Happening, Neighbour, Pipe};
+use link::{Heard, Link, Rank, Topic};
+use message::{Answer, Distance, Question};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How a peer wants a blob for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Want {
+    pub urgency: Urgency,
+    pub over: Over,
+}
+
+impl Want {
+    /// What satisfies both.
+    pub fn and(self, other: Want) -> Want {
+        Want { urgency: self.urgency.min(other.urgency), over: self.over.max(other.over) }
+    }
+}
+
+/// What the exchange is to do, by the keeper's word.
+#[derive(Default)]
+pub struct Aims {
+    /// Also those that are here, since damage may take them.
+    pub wants: BTreeMap<Blob, Want>,
+    /// Added here, and not known to be at another site.
+    pub undelivered: BTreeSet<Blob>,
+    /// They are to be deleted, so this peer does not count as a copy.
+    pub doomed: BTreeSet<Blob>,
+}
+
+#[derive(Default)]
+pub struct Exchange {
+    links: BTreeMap<Pipe, Link>,
+    aims: Aims,
+    /// The link by which each blob is coming.
+    sources: BTreeMap<Blob, Pipe>,
+    /// These could not be written. They are neither fetched nor relayed until [`Exchange::try_again`].
+    unwritable: BTreeSet<Tag>,
+    /// How much of each undelivered blob has set out for another site.
+    sent_bytes: BTreeMap<Blob, u64>,
+    /// Those whose questions, answers or source may have to change.
+    stale: BTreeSet<Tag>,
+}
+
+impl Exchange {
+    pub fn aims(&self) -> &Aims {
+        &self.aims
+    }
+
+    pub fn set_aims(&mut self, new: Aims) {
+        let old = std::mem::replace(&mut self.aims, new);
+        let Aims { wants, undelivered, doomed } = &self.aims;
+        let changed = wants.keys().chain(old.wants.keys()).filter(|blob| wants.get(blob) != old.wants.get(blob));
+        let changed = changed.chain(undelivered.symmetric_difference(&old.undelivered));
+        self.stale.extend(changed.chain(doomed.symmetric_difference(&old.doomed)).map(|blob| blob.tag));
+        self.sent_bytes.retain(|blob, _| undelivered.contains(blob));
+    }
+
+    /// The store has gained or lost some of it, by other ways than this.
+    pub fn note_change(&mut self, blob: Blob) {
+        self.stale.insert(blob.tag);
+    }
+
+    pub fn set_neighbours(&mut self, store: &Store<impl Disk>, neighbours: &[Neighbour], is_near_budget: bool) {
+        let gone = self.links.extract_if(.., |pipe, _| neighbours.iter().all(|it| it.pipe != *pipe));
+        gone.for_each(|(_, link)| self.stale.extend(link.tags()));
+        let mut has_more_to_ask = false;
+        for &neighbour in neighbours {
+            let (is_new, is_open) = (!self.links.contains_key(&neighbour.pipe), neighbour.is_local || !is_near_budget);
+            let link = self.links.entry(neighbour.pipe).or_insert_with(|| Link::new(neighbour));
+            let is_same_kind = Neighbour { is_alive: neighbour.is_alive, ..link.neighbour } == neighbour;
+            has_more_to_ask |= is_new || !is_same_kind || link.is_open != is_open;
+            self.stale.extend((link.neighbour != neighbour).then(|| link.tags()).into_iter().flatten());
+            (link.neighbour, link.is_open) = (neighbour, is_open);
+        }
+        if has_more_to_ask {
+            let lacked = self.aims.wants.keys().filter(|&&blob| !store.is_whole(blob));
+            self.stale.extend(lacked.chain(&self.aims.undelivered).map(|blob| blob.tag));
+            self.stale.extend(self.links.values().flat_map(Link::tags));
+        }
+    }
+
+    pub fn handle(&mut self, store: &mut Store<impl Disk>, happening: Happening) {
+        let (Happening::Heard(pipe, _) | Happening::Left(pipe, _)) = happening;
+        let Some(link) = self.links.get_mut(&pipe) else { return };
+        match happening {
+            Happening::Left(_, bytes) => link.queued_bytes = link.queued_bytes.saturating_sub(bytes),
+            Happening::Heard(_, bytes) => match link.hear(&bytes) {
+                Heard::Nothing => {}
+                Heard::Topics(tags) => self.stale.extend(tags),
+                Heard::Slice(blob, range, slice) => {
+                    match store.keep(blob, range, &slice) {
+                        Ok(true) if !store.is_whole(blob) => return,
+                        Ok(true) => {}
+                        Ok(false) => link.distrust(blob.tag),
+                        Err(_) => _ = self.unwritable.insert(blob.tag),
+                    }
+                    self.stale.insert(blob.tag);
+                }
+            },
+        }
+    }
+
+    /// Says all that there is to say, and sends as many slices as the links have room for.
+    pub fn advance(&mut self, store: &mut Store<impl Disk>, out: &mut Outbox) {
+        loop {
+            while let Some(tag) = self.stale.pop_first() {
+                self.review(store, tag);
+            }
+            for link in self.links.values_mut() {
+                link.speak(store, out);
+                while let Some((blob, range, is_sound)) = link.serve(store, out) {
+                    if !is_sound {
+                        // The store may still believe in the range, if a read fails only now and then.
+                        self.stale.extend((!store.has_range(blob, range)).then_some(blob.tag));
+                        break;
+                    } else if !link.neighbour.is_local && self.aims.undelivered.contains(&blob) {
+                        let sent = self.sent_bytes.entry(blob).or_default();
+                        *sent = blob.size().min(u64::from(range + 1) * RANGE_BYTES).max(*sent);
+                    }
+                }
+            }
+            if self.stale.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Works out anew all that this peer says and does about one blob.
+    fn review(&mut self, store: &Store<impl Disk>, tag: Tag) {
+        let whole = store.whole_with(tag);
+        let own = self.aims.wants.range(Blob::tagged(tag)).next().map(|(&blob, &want)| (blob, want));
+        let relayed = self.links.values().filter(|link| link.is_open).filter_map(|link| {
+            let ((blob, urgency), over) = (link.fetched(tag)?, link.topic(tag).their_question.supply?);
+            Some((blob, Want { urgency, over }))
+        });
+        let needed = own.into_iter().chain(relayed).reduce(|(blob, one), (_, other)| (blob, one.and(other)));
+        let needed = needed.filter(|_| whole.is_none() && !self.unwritable.contains(&tag));
+        self.choose_source(store, tag, needed);
+
+        let may_fetch = whole.is_none() && !self.unwritable.contains(&tag);
+        let is_undelivered = self.aims.undelivered.range(Blob::tagged(tag)).next().is_some();
+        let is_a_copy = whole.is_some_and(|blob| !self.aims.doomed.contains(&blob));
+        // What one neighbour is told rests only on the others, so nothing comes back to where it came from.
+        let relays = self.links.values().filter(|link| link.is_open && link.neighbour.is_in_tree);
+        let relays = relays.map(|link| (link, link.topic(tag)));
+        let relays =
+            Vec::from_iter(relays.filter(|(_, it)| (it.their_question, it.their_answer) != Default::default()));
+        let words = Vec::from_iter(self.links.values().map(|link| {
+            let Neighbour { pipe, is_local, is_metered, is_in_tree, .. } = link.neighbour;
+            let others = || relays.iter().filter(|(other, _)| is_in_tree && other.neighbour.pipe != pipe);
+            let Topic { their_question: asked, .. } = link.topic(tag);
+            let sought = others().map(|(_, it)| it.their_question.supply).fold(own.map(|(_, it)| it.over), Ord::max);
+            let may_cross = |over: &Over| *over == Over::Any || !is_metered;
+            let question = Question {
+                supply: sought.filter(|over| may_fetch && may_cross(over)),
+                copies: is_undelivered
+                    || others().any(|(other, it)| other.neighbour.is_local && it.their_question.copies),
+            };
+            let nearest = |over| others().filter(|_| may_fetch).filter_map(|(other, _)| other.offer(tag, over)).min();
+            let copies = match (asked.copies, is_local, is_a_copy) {
+                (false, ..) | (_, false, false) => Reach::ThisPeer,
+                (_, false, true) => Reach::AnotherSite,
+                (_, true, _) => {
+                    let here = if is_a_copy { Reach::ThisSite } else { Reach::ThisPeer };
+                    others().map(|(_, it)| it.their_answer.copies).fold(here, Ord::max)
+                }
+            };
+            let supply = asked
+                .supply
+                .filter(may_cross)
+                .and_then(|over| whole.map(|_| Distance::default()).or_else(|| nearest(over)));
+            if link.is_open { (question, Answer { supply, copies }) } else { Default::default() }
+        }));
+        self.links.values_mut().zip(words).for_each(|(link, (question, answer))| link.say(tag, question, answer));
+    }
+
+    /// Always the very nearest, or two neighbours could each wait for the other.
+    fn choose_source(&mut self, store: &Store<impl Disk>, tag: Tag, needed: Option<(Blob, Want)>) {
+        let old = self.sources.extract_if(Blob::tagged(tag), |_, _| true).next();
+        let mut new = needed.and_then(|(blob, Want { urgency, over })| {
+            let offers = self.links.iter().filter_map(|(&pipe, link)| Some((link.offer(tag, over)?, pipe)));
+            let (distance, pipe) = offers.min_by_key(|&(distance, pipe)| (distance, old != Some((blob, pipe))))?;
+            Some((blob, pipe, Rank { urgency, is_relayed: distance.all > 1 }))
+        });
+        if new.take_if(|(blob, ..)| old.is_none() && !store.has_room_for(*blob)).is_some() {
+            self.unwritable.insert(tag);
+        }
+        if let Some((blob, pipe)) = old.filter(|&old| new.is_none_or(|(blob, pipe, _)| (blob, pipe) != old)) {
+            self.links.get_mut(&pipe).into_iter().for_each(|link| link.fetch(blob, None));
+        }
+        if let Some((blob, pipe, rank)) = new {
+            self.links.get_mut(&pipe).expect("it has just made an offer").fetch(blob, Some(rank));
+            self.sources.insert(blob, pipe);
+        }
+    }
+
+    /// Whether [`Exchange::try_again`] has anything to do.
+    pub fn lacks_room(&self) -> bool {
+        !self.unwritable.is_empty()
+    }
+
+    pub fn try_again(&mut self) {
+        self.stale.append(&mut self.unwritable);
+    }
+
+    pub fn is_unwritable(&self, blob: Blob) -> bool {
+        self.unwritable.contains(&blob.tag)
+    }
+
+    /// Whether it is coming, or has a place in the queue of a link that could bring it now.
+    pub fn is_coming(&self, blob: Blob) -> bool {
+        let offer = self.sources.get(&blob).and_then(|pipe| self.links.get(pipe)?.offer(blob.tag, Over::Any));
+        offer.is_some_and(|distance| distance.silent == 0)
+    }
+
+    /// Whether a neighbour is asking for it, and so knows of a file that has it.
+    pub fn is_sought(&self, blob: Blob) -> bool {
+        self.links.values().any(|link| link.neighbour.is_alive && link.topic(blob.tag).their_question.supply.is_some())
+    }
+
+    /// Of an undelivered blob, by what the neighbours say now.
+    pub fn reach(&self, blob: Blob) -> Reach {
+        self.links.values().map(|link| link.topic(blob.tag).their_answer.copies).max().unwrap_or_default()
+    }
+
+    pub fn sent_bytes(&self, blob: Blob) -> u64 {
+        self.sent_bytes.get(&blob).copied().unwrap_or(0)
+    }
+}

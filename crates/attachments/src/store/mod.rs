@@ -1,0 +1,300 @@
+//! The blobs on one peer's disk. No byte is read or written without being verified against its blob's hash.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `HASH-SIZE` | A whole blob, as plain bytes. It gets this name only once it is synced. |
+//! | `HASH-SIZE.part` | Some of its ranges, each in its place: it is arriving, or was found damaged. |
+//! | `HASH-SIZE.tree` | The hashes by which a range is verified. |
+//! | `HASH-SIZE.NOTE` | Nothing. Its name is a [`Note`]. |
+//! | `new-…` | An upload, until it is adopted. A start deletes these. |
+//!
+//! Nothing records which ranges a part has. A start verifies it, so it needs no sync, and no crash can leave it wrong.
+
+mod slices;
+
+pub use bao_tree::io::sync::{ReadAt, WriteAt};
+pub use slices::Opened;
+pub(crate) use slices::data_bytes;
+
+use crate::blob::Tag;
+use crate::{Blob, RANGE_BYTES};
+use slices::tree_name;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+const DRAFT: &str = "new-";
+
+/// One flat folder.
+pub trait Disk {
+    /// An open file.
+    type File: ReadAt + WriteAt;
+
+    /// One that is opened `to_write` is created if it is missing.
+    fn open(&self, name: &str, to_write: bool) -> io::Result<Self::File>;
+    /// Makes the file's bytes durable.
+    fn sync(&self, name: &str) -> io::Result<()>;
+    /// Makes durable which files there are, and what they are called.
+    fn sync_names(&self) -> io::Result<()>;
+    /// It replaces any file called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// A missing file is no error.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// The name of each file.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Of one file, in bytes.
+    fn size(&self, name: &str) -> io::Result<u64>;
+    /// Whether so much more would still leave room for text.
+    fn has_room(&self, bytes: u64) -> bool;
+}
+
+/// What this peer remembers of a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Note {
+    /// It was added here, for the entry with this id.
+    Added(u64),
+    /// Another site has had all of it since.
+    Delivered,
+    /// Somebody here has asked for it, and it has yet to come.
+    Requested,
+}
+
+impl Note {
+    fn name(self, blob: Blob) -> String {
+        match self {
+            Note::Added(id) => format!("{blob}.added-{id:016x}"),
+            Note::Delivered => format!("{blob}.delivered"),
+            Note::Requested => format!("{blob}.requested"),
+        }
+    }
+
+    fn parse(ending: &str) -> Option<Note> {
+        match ending {
+            "delivered" => Some(Note::Delivered),
+            "requested" => Some(Note::Requested),
+            _ => u64::from_str_radix(ending.strip_prefix("added-")?, 16).ok().map(Note::Added),
+        }
+    }
+}
+
+/// An upload: a synced file and its tree, which are no blob until they are [adopted](Store::adopt).
+#[derive(Clone, Debug)]
+pub struct Draft {
+    name: String,
+    /// What it will be.
+    pub blob: Blob,
+}
+
+impl Draft {
+    /// What to call the file that an upload is written to.
+    pub fn name(unique: u64) -> String {
+        format!("{DRAFT}{unique:016x}")
+    }
+
+    /// Once all of its `size` has been written. It reads all that again, and needs no [`Store`], so any thread may do it.
+    pub fn finish(disk: &impl Disk, name: &str, size: u64) -> io::Result<Draft> {
+        Ok(Draft { blob: slices::hash(disk, name, &tree_name(name), size)?, name: name.into() })
+    }
+
+    /// Deletes whatever is left of an upload.
+    pub fn discard(disk: &impl Disk, name: &str) {
+        let _or_at_the_next_start = (disk.remove(name), disk.remove(&tree_name(name)));
+    }
+}
+
+/// The ranges of a blob that is not whole.
+struct Part {
+    has: Vec<bool>,
+    count: u32,
+}
+
+/// The blobs of one peer.
+pub struct Store<D> {
+    disk: D,
+    is_loaded: bool,
+    whole: BTreeSet<Blob>,
+    parts: BTreeMap<Blob, Part>,
+    notes: BTreeSet<(Blob, Note)>,
+}
+
+fn part_name(blob: Blob) -> String {
+    format!("{blob}.part")
+}
+
+impl<D: Disk> Store<D> {
+    pub(crate) fn new(disk: D) -> Store<D> {
+        Store { disk, is_loaded: false, whole: BTreeSet::new(), parts: BTreeMap::new(), notes: BTreeSet::new() }
+    }
+
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
+    /// It verifies each part, and no blob that is whole. It must come before the first upload.
+    pub(crate) fn load(&mut self) -> io::Result<()> {
+        let mut parts = BTreeSet::new();
+        for name in self.disk.list()? {
+            let (stem, ending) = name.split_once('.').unwrap_or((&name, ""));
+            match (Blob::parse(stem).filter(|blob| blob.size() > 0), ending) {
+                (None, _) if name.starts_with(DRAFT) => Draft::discard(&self.disk, stem),
+                (None, _) => {}
+                (Some(blob), "") => _ = self.whole.insert(blob),
+                (Some(blob), "part") => _ = parts.insert(blob),
+                (Some(blob), _) => self.notes.extend(Note::parse(ending).map(|note| (blob, note))),
+            }
+        }
+        parts.into_iter().for_each(|blob| self.examine(blob));
+        self.is_loaded = true;
+        Ok(())
+    }
+
+    /// Whether all of it is here, as far as is known.
+    pub fn is_whole(&self, blob: Blob) -> bool {
+        blob.size() == 0 || self.whole.contains(&blob)
+    }
+
+    /// How many of its bytes are here.
+    pub fn held_bytes(&self, blob: Blob) -> u64 {
+        let of_a_part = |part: &Part| (u64::from(part.count) * RANGE_BYTES).min(blob.size());
+        if self.is_whole(blob) { blob.size() } else { self.parts.get(&blob).map_or(0, of_a_part) }
+    }
+
+    /// Those that are whole.
+    pub fn blobs(&self) -> &BTreeSet<Blob> {
+        &self.whole
+    }
+
+    /// Whether any of it is here, or any note of it.
+    pub(crate) fn knows(&self, blob: Blob) -> bool {
+        self.whole.contains(&blob) || self.parts.contains_key(&blob) || self.notes(blob).next().is_some()
+    }
+
+    pub(crate) fn whole_with(&self, tag: Tag) -> Option<Blob> {
+        self.whole.range(Blob::tagged(tag)).next().copied()
+    }
+
+    pub(crate) fn has_range(&self, blob: Blob, range: u32) -> bool {
+        self.whole.contains(&blob) || self.parts.get(&blob).is_some_and(|part| part.has[range as usize])
+    }
+
+    /// Whether the rest of it would fit.
+    pub(crate) fn has_room_for(&self, blob: Blob) -> bool {
+        self.is_loaded && self.disk.has_room(blob.size() - self.held_bytes(blob))
+    }
+
+    fn data_name(&self, blob: Blob) -> String {
+        if self.whole.contains(&blob) { blob.to_string() } else { part_name(blob) }
+    }
+
+    /// None if the range turns out to be damaged. The blob has then been [examined](Store::examine).
+    pub(crate) fn slice(&mut self, blob: Blob, range: u32) -> Option<Vec<u8>> {
+        let read = |it: &Self| Opened::at(&it.disk, blob, &it.data_name(blob), false)?.slice(range);
+        read(self).ok().or_else(|| {
+            self.examine(blob);
+            read(self).ok()
+        })
+    }
+
+    /// Keeps a slice from a neighbour, and returns whether it was what the hash says.
+    pub(crate) fn keep(&mut self, blob: Blob, range: u32, slice: &[u8]) -> io::Result<bool> {
+        if self.has_range(blob, range) {
+            return Ok(true);
+        } else if !self.disk.has_room(RANGE_BYTES) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let part =
+            self.parts.entry(blob).or_insert_with(|| Part { has: vec![false; blob.ranges() as usize], count: 0 });
+        if !Opened::at(&self.disk, blob, &part_name(blob), true)?.write(range, slice)? {
+            return Ok(false);
+        }
+        (part.has[range as usize], part.count) = (true, part.count + 1);
+        if part.count == blob.ranges() {
+            // With the range missing again, the next try comes this way again.
+            (part.has[range as usize], part.count) = (false, part.count - 1);
+            self.complete(blob)?;
+        }
+        Ok(true)
+    }
+
+    fn complete(&mut self, blob: Blob) -> io::Result<()> {
+        self.disk.sync(&tree_name(blob)).and_then(|()| self.disk.sync(&part_name(blob)))?;
+        self.disk.rename(&part_name(blob), &blob.to_string())?;
+        self.parts.remove(&blob);
+        self.whole.insert(blob);
+        self.disk.sync_names()
+    }
+
+    /// Finds out which of a blob's ranges are sound. It deletes nothing: a damaged blob becomes a part, to be filled.
+    pub(crate) fn examine(&mut self, blob: Blob) {
+        let data = self.data_name(blob);
+        let size = self.disk.size(&data).unwrap_or(0);
+        let opened = Opened::at(&self.disk, blob, &data, false).ok();
+        let is_sound =
+            |range| u64::from(range) * RANGE_BYTES < size && opened.as_ref().is_some_and(|it| it.slice(range).is_ok());
+        let mut has = Vec::from_iter((0..blob.ranges()).map(is_sound));
+        drop(opened);
+        let is_whole = !has.contains(&false) || size >= blob.size() && self.rebuild_tree(blob, &data);
+        if is_whole && (self.whole.contains(&blob) || self.complete(blob).is_ok()) {
+            let _a_leftover = self.disk.remove(&part_name(blob));
+            return;
+        }
+        if self.whole.remove(&blob) {
+            tracing::warn!(%blob, "an attachment is damaged on this disk, and will be fetched again");
+            if self.disk.rename(&data, &part_name(blob)).is_err() {
+                has.fill(false);
+            }
+        }
+        has[0] &= !is_whole;
+        let count = has.iter().filter(|&&has| has).count() as u32;
+        self.parts.insert(blob, Part { has, count });
+    }
+
+    /// It succeeds if only the tree was damaged.
+    fn rebuild_tree(&self, blob: Blob, data: &str) -> bool {
+        let draft = format!("{DRAFT}tree");
+        let is_same = slices::hash(&self.disk, data, &draft, blob.size()).is_ok_and(|found| found == blob);
+        let is_rebuilt = is_same && self.disk.rename(&draft, &tree_name(blob)).is_ok();
+        Draft::discard(&self.disk, &draft);
+        is_rebuilt
+    }
+
+    /// Makes an upload a blob, durably. It takes the place of any copy that is here, which may be damaged.
+    pub(crate) fn adopt(&mut self, Draft { name, blob }: &Draft) -> io::Result<()> {
+        self.disk.rename(&tree_name(name), &tree_name(blob))?;
+        self.disk.rename(name, &blob.to_string())?;
+        self.whole.insert(*blob);
+        self.parts.remove(blob);
+        self.disk.sync_names().and_then(|()| self.disk.remove(&part_name(*blob)))
+    }
+
+    /// What is remembered of it.
+    pub fn notes(&self, blob: Blob) -> impl Iterator<Item = Note> {
+        self.notes.range((blob, Note::Added(0))..=(blob, Note::Requested)).map(|&(_, note)| note)
+    }
+
+    /// Whether that is among its notes.
+    pub fn has_note(&self, blob: Blob, note: Note) -> bool {
+        self.notes.contains(&(blob, note))
+    }
+
+    /// Durably.
+    pub(crate) fn note(&mut self, blob: Blob, note: Note) -> io::Result<()> {
+        if !self.has_note(blob, note) {
+            self.disk.open(&note.name(blob), true).and_then(|_| self.disk.sync_names())?;
+            self.notes.insert((blob, note));
+        }
+        Ok(())
+    }
+
+    /// A crash may bring it back.
+    pub(crate) fn forget(&mut self, blob: Blob, note: Note) -> io::Result<()> {
+        if self.notes.remove(&(blob, note)) { self.disk.remove(&note.name(blob)) } else { Ok(()) }
+    }
+
+    /// Only [`Keeper`](crate::keeper::Keeper) decides that.
+    pub(crate) fn delete(&mut self, blob: Blob) -> io::Result<()> {
+        [tree_name(blob), part_name(blob), blob.to_string()].iter().try_for_each(|name| self.disk.remove(name))?;
+        self.whole.remove(&blob);
+        self.parts.remove(&blob);
+        Vec::from_iter(self.notes(blob)).into_iter().try_for_each(|note| self.forget(blob, note))
+    }
+}

@@ -1,0 +1,299 @@
+//! Real keepers, on models of the two things that the core gives them: tables, and ordered links in a tree.
+
+use crate::disk::MemoryDisk;
+use driftline_attachments::Blob;
+use driftline_attachments::catalog::{Addition, Changes, Contents, Entry, IfTaken, Refusal, Stamp};
+use driftline_attachments::keeper::{Keeper, Tariff};
+use driftline_attachments::store::{Disk, Draft, WriteAt};
+use driftline_protocol::api::Rewrite;
+use driftline_protocol::identity::PeerId;
+use driftline_protocol::network::background::{Happening, MAX_MESSAGE_BYTES, Neighbour, Pipe};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub const FOLDERS: [&str; 2] = ["ice", "crew"];
+/// The only one.
+pub const OPERATOR: usize = 0;
+
+/// What one peer has of one table: numbers in [`Fleet::lines`].
+#[derive(Clone, Default, PartialEq)]
+pub struct Table {
+    added: BTreeSet<usize>,
+    removed: BTreeSet<usize>,
+}
+
+pub struct Peer {
+    pub keeper: Keeper<MemoryDisk>,
+    pub disk: MemoryDisk,
+    pub site: usize,
+    /// Only those of the folders that it holds.
+    pub tables: BTreeMap<&'static str, Table>,
+}
+
+pub struct Link {
+    pub pipe: Pipe,
+    pub ends: [usize; 2],
+    pub is_alive: bool,
+    /// From each end.
+    queues: [VecDeque<Vec<u8>>; 2],
+}
+
+pub struct Fleet {
+    pub rng: SmallRng,
+    pub peers: Vec<Peer>,
+    /// By site.
+    pub tariffs: Vec<Tariff>,
+    pub links: Vec<Link>,
+    /// Every line that was ever written, with its author.
+    pub lines: Vec<(String, usize)>,
+    /// Of all the messages that have reached each site from another.
+    pub site_bytes: Vec<u64>,
+    /// The bytes of every blob that was ever uploaded.
+    pub contents: BTreeMap<Blob, Vec<u8>>,
+    last_number: u64,
+}
+
+impl Fleet {
+    /// It has a peer for each of `sites`, which holds every folder, and no links.
+    pub fn new(seed: u64, sites: &[usize], tariffs: Vec<Tariff>) -> Fleet {
+        let peer = |&site| {
+            let (disk, tables) = (MemoryDisk::default(), FOLDERS.map(|it| (it, Table::default())).into());
+            Peer { keeper: Keeper::new(disk.clone()), disk, site, tables }
+        };
+        let (peers, site_bytes) = (sites.iter().map(peer).collect(), vec![0; tariffs.len()]);
+        let (rng, (links, lines, contents)) = (SmallRng::seed_from_u64(seed), Default::default());
+        let mut fleet = Fleet { rng, peers, tariffs, links, lines, site_bytes, contents, last_number: 0 };
+        (0..sites.len()).for_each(|peer| fleet.restart(peer, false));
+        fleet
+    }
+
+    fn number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    /// Sends what the peer has to say. If its disk has killed it meanwhile, it starts again instead.
+    pub fn advance(&mut self, peer: usize) {
+        let messages = self.peers[peer].keeper.advance();
+        if self.peers[peer].disk.0.borrow().is_dead() {
+            let is_a_power_cut = self.rng.random();
+            return self.restart(peer, is_a_power_cut);
+        }
+        for (pipe, message) in messages {
+            assert!(message.len() <= MAX_MESSAGE_BYTES);
+            if let Some(link) = self.links.iter_mut().find(|link| link.pipe == pipe) {
+                link.queues[usize::from(link.ends[1] == peer)].push_back(message);
+            }
+        }
+    }
+
+    /// Its links end, and others take their places.
+    pub fn restart(&mut self, peer: usize, is_a_power_cut: bool) {
+        let Peer { keeper, disk, .. } = &mut self.peers[peer];
+        disk.0.borrow_mut().dies_after = None;
+        if is_a_power_cut {
+            disk.0.borrow_mut().cut_the_power(&mut self.rng);
+        }
+        *keeper = Keeper::new(disk.clone());
+        keeper.load();
+        for at in 0..self.links.len() {
+            if self.links[at].ends.contains(&peer) {
+                (self.links[at].pipe, self.links[at].queues) = (Pipe(self.number()), Default::default());
+            }
+        }
+        self.read_tables(peer);
+        self.tell_neighbours();
+    }
+
+    pub fn is_metered(&self, ends: [usize; 2]) -> bool {
+        let [one, other] = ends.map(|peer| self.peers[peer].site);
+        one != other && (self.tariffs[one].is_metered || self.tariffs[other].is_metered)
+    }
+
+    pub fn tell_neighbours(&mut self) {
+        for peer in 0..self.peers.len() {
+            let neighbours =
+                Vec::from_iter(self.links.iter().filter(|link| link.ends.contains(&peer)).map(|link| Neighbour {
+                    pipe: link.pipe,
+                    is_local: self.peers[link.ends[0]].site == self.peers[link.ends[1]].site,
+                    is_metered: self.is_metered(link.ends),
+                    is_in_tree: true,
+                    is_alive: link.is_alive,
+                }));
+            let Peer { keeper, site, .. } = &mut self.peers[peer];
+            keeper.set_neighbours(&neighbours, self.tariffs[*site]);
+        }
+        (0..self.peers.len()).for_each(|peer| self.advance(peer));
+    }
+
+    /// Those that it has already go on as they are.
+    pub fn set_links(&mut self, all: &[[usize; 2]]) {
+        self.links.retain(|link| all.contains(&link.ends));
+        for &ends in all {
+            if self.links.iter().all(|link| link.ends != ends) {
+                let pipe = Pipe(self.number());
+                self.links.push(Link { pipe, ends, is_alive: true, queues: Default::default() });
+            }
+        }
+        self.tell_neighbours();
+    }
+
+    /// A tree in which each site has one gateway.
+    pub fn random_tree(&mut self) -> Vec<[usize; 2]> {
+        let (mut order, mut gateways, mut tree) =
+            (Vec::from_iter(0..self.peers.len()), Vec::<usize>::new(), Vec::new());
+        order.shuffle(&mut self.rng);
+        for peer in order {
+            let mate = gateways.iter().copied().find(|&it| self.peers[it].site == self.peers[peer].site);
+            let parent = mate.or_else(|| gateways.get(self.rng.random_range(0..gateways.len().max(1))).copied());
+            tree.extend(parent.map(|parent| [parent.min(peer), parent.max(peer)]));
+            gateways.extend(mate.is_none().then_some(peer));
+        }
+        tree
+    }
+
+    /// Delivers one message. Returns whether any could be.
+    pub fn deliver(&mut self) -> bool {
+        self.deliver_queued() || {
+            (0..self.peers.len()).for_each(|peer| self.advance(peer));
+            self.deliver_queued()
+        }
+    }
+
+    fn deliver_queued(&mut self) -> bool {
+        let ways = (0..self.links.len()).flat_map(|at| [(at, 0), (at, 1)]);
+        let ways =
+            Vec::from_iter(ways.filter(|&(at, end)| self.links[at].is_alive && !self.links[at].queues[end].is_empty()));
+        let Some(&(at, end)) = ways.get(self.rng.random_range(0..ways.len().max(1))) else { return false };
+        let link = &mut self.links[at];
+        let (pipe, from, to, message) =
+            (link.pipe, link.ends[end], link.ends[1 - end], link.queues[end].pop_front().unwrap());
+        if self.peers[from].site != self.peers[to].site {
+            self.site_bytes[self.peers[to].site] += message.len() as u64;
+        }
+        self.peers[from].keeper.handle(Happening::Left(pipe, message.len()));
+        self.peers[to].keeper.handle(Happening::Heard(pipe, message));
+        // A driver hands over all that has come before it advances, which may be several messages.
+        if self.rng.random_bool(0.7) {
+            self.advance(to);
+        }
+        self.advance(from);
+        true
+    }
+
+    /// Until no link that is alive has anything left to carry.
+    pub fn drain(&mut self) {
+        assert!((0..200_000).any(|_| !self.deliver()), "the peers never fall silent");
+    }
+
+    pub fn standing_lines(&self, table: &Table) -> impl Iterator<Item = (usize, &(String, usize))> {
+        Vec::from_iter(table.added.difference(&table.removed).map(|&number| (number, &self.lines[number]))).into_iter()
+    }
+
+    pub fn read_tables(&mut self, peer: usize) {
+        let lines_of =
+            |table| self.standing_lines(table).map(|(_, (text, by))| (text.clone(), *by == OPERATOR)).collect();
+        let readings = FOLDERS.map(|folder| (folder.to_string(), self.peers[peer].tables.get(folder).map(lines_of)));
+        self.peers[peer].keeper.read_tables(readings.into(), true);
+    }
+
+    /// One table's lines go one way, whatever the others do.
+    pub fn share_table(&mut self, from: usize, to: usize, folder: &str) {
+        let Some(theirs) = self.peers[from].tables.get(folder).cloned() else { return };
+        if let Some(ours) = self.peers[to].tables.get_mut(folder).filter(|ours| **ours != theirs) {
+            ours.added.extend(theirs.added);
+            ours.removed.extend(theirs.removed);
+            self.read_tables(to);
+            self.advance(to);
+        }
+    }
+
+    /// Every peer hears all, by way of the operator, which holds every folder.
+    pub fn share_all_tables(&mut self) {
+        let others = 1..self.peers.len();
+        for (from, to) in others.clone().map(|it| (it, OPERATOR)).chain(others.map(|it| (OPERATOR, it))) {
+            FOLDERS.iter().for_each(|folder| self.share_table(from, to, folder));
+        }
+    }
+
+    /// None if it is refused, as by the catalog or for a folder that is not held.
+    fn plan<T>(
+        &mut self,
+        peer: usize,
+        plan: impl FnOnce(&mut Changes) -> Result<T, Refusal>,
+    ) -> Option<(T, Vec<Rewrite>)> {
+        // Clocks are wrong, and many things happen in one second.
+        let stamp = Stamp { by: PeerId(peer as u16), at: self.number() / 8 + 3 * peer as u64 };
+        let Peer { keeper, tables, .. } = &self.peers[peer];
+        let mut changes = Changes::new(keeper.catalog(), stamp);
+        let (outcome, rewrites) = (plan(&mut changes).ok()?, changes.rewrites());
+        rewrites
+            .iter()
+            .all(|it| tables.contains_key(it.table.folder.as_deref().unwrap()))
+            .then_some((outcome, rewrites))
+    }
+
+    fn rewrite(&mut self, peer: usize, rewrites: Vec<Rewrite>) {
+        for Rewrite { table, remove, add } in rewrites {
+            let table = self.peers[peer].tables.get_mut(&*table.folder.unwrap()).unwrap();
+            table.removed.extend(table.added.iter().filter(|&&number| remove.contains(&self.lines[number].0)));
+            table.added.extend(self.lines.len()..self.lines.len() + add.len());
+            self.lines.extend(add.into_iter().map(|text| (text, peer)));
+        }
+        self.read_tables(peer);
+    }
+
+    /// As a faulty peer would, if it holds the folder.
+    pub fn write_line(&mut self, peer: usize, entry: &Entry) {
+        if let Some(table) = self.peers[peer].tables.get_mut(entry.path.split('/').next().unwrap()) {
+            table.added.insert(self.lines.len());
+            self.lines.push((entry.line(), peer));
+            self.read_tables(peer);
+        }
+    }
+
+    pub fn change<T>(&mut self, peer: usize, plan: impl FnOnce(&mut Changes) -> Result<T, Refusal>) -> Option<T> {
+        let (outcome, rewrites) = self.plan(peer, plan)?;
+        self.rewrite(peer, rewrites);
+        self.advance(peer);
+        Some(outcome)
+    }
+
+    fn upload(&mut self, peer: usize, bytes: &[u8]) -> Option<Draft> {
+        let (name, disk) = (Draft::name(self.number()), &self.peers[peer].disk);
+        disk.open(&name, true).and_then(|mut file| file.write_all_at(0, bytes)).ok()?;
+        let draft = Draft::finish(disk, &name, bytes.len() as u64).ok()?;
+        assert_eq!(draft.blob.hash(), blake3::hash(bytes));
+        self.contents.insert(draft.blob, bytes.into());
+        Some(draft)
+    }
+
+    /// Adds a file, with perhaps a preview and an original, in the driver's steps. Returns its entry if the client is told "saved".
+    pub fn add(
+        &mut self,
+        peer: usize,
+        path: &str,
+        parts: &[&[u8]],
+        if_taken: IfTaken,
+        is_linked: bool,
+    ) -> Option<Entry> {
+        let mut add = || {
+            let drafts = parts.iter().map(|bytes| self.upload(peer, bytes)).collect::<Option<Vec<_>>>()?;
+            let part = |at: usize| drafts.get(at).map(|it| it.blob);
+            let contents = Contents { file: drafts[0].blob, preview: part(1), original: part(2), pixels: None };
+            let addition = Addition { path: path.into(), contents, if_taken, is_linked, id: self.number() };
+            let (entry, rewrites) = self.plan(peer, |changes| changes.add(addition))?;
+            self.peers[peer].keeper.take_in(&entry, &drafts).ok()?;
+            // The driver advances here too, and the new bytes must outlive any old emptying.
+            let survives = self.peers[peer].disk.0.borrow().dies_after.is_none();
+            if survives {
+                self.advance(peer);
+            }
+            self.rewrite(peer, rewrites);
+            Some(entry)
+        };
+        let entry = add();
+        self.advance(peer);
+        entry
+    }
+}

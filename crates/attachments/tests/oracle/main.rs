@@ -1,0 +1,108 @@
+//! No file is lost but by an operator's emptying of the trash, and no wrong byte is ever read.
+//!
+//! `SEEDS=1000..4000 cargo test --release -p driftline-attachments --test oracle` plays other seeds.
+
+mod disk;
+mod fleet;
+mod play;
+
+use driftline_attachments::Reach;
+use driftline_attachments::catalog::IfTaken;
+use driftline_attachments::keeper::{Progress, Tariff};
+use fleet::Fleet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+const FREE: Tariff = Tariff { is_metered: false, is_near_budget: false };
+const METERED: Tariff = Tariff { is_metered: true, ..FREE };
+
+#[test]
+fn no_fault_loses_a_file_or_shows_wrong_bytes() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..200".into());
+    let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
+    let mut counts = play::Counts::new();
+    let failed = Vec::from_iter((first..end).filter(|&seed| {
+        catch_unwind(AssertUnwindSafe(|| play::play(seed, &mut counts)))
+            .inspect_err(|_| eprintln!("in seed {seed}"))
+            .is_err()
+    }));
+    println!("{counts:?}");
+    assert_eq!(failed, [0; 0]);
+    assert!(end - first < 200 || counts.len() == 8 && counts.values().all(|&count| count > 0), "a rare path never ran");
+}
+
+fn bytes(count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; count];
+    blake3::Hasher::new().update(&count.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+/// The shore, and a ship's gateway with two laptops behind it.
+fn shore_and_ship(tariff: Tariff) -> Fleet {
+    let mut fleet = Fleet::new(0, &[0, 1, 1, 1], vec![FREE, tariff]);
+    fleet.set_links(&[[0, 1], [1, 2], [1, 3]]);
+    fleet
+}
+
+#[test]
+fn a_file_crosses_a_sites_link_once_through_kills() {
+    let (mut fleet, file) = (shore_and_ship(FREE), bytes(4_000_000));
+    let blob = fleet.add(0, "ice/a", &[&file], IfTaken::Refuse, false).unwrap().contents.file;
+    fleet.share_all_tables();
+    for victim in [0, 1, 2, 1] {
+        (0..120).for_each(|_| assert!(fleet.deliver()));
+        fleet.restart(victim, false);
+    }
+    fleet.drain();
+    assert!(fleet.peers.iter().all(|peer| peer.keeper.progress(blob) == Progress::Here));
+    assert!((4_000_000..4_025_000).contains(&fleet.site_bytes[1]), "{}", fleet.site_bytes[1]);
+}
+
+#[test]
+fn a_metered_site_gets_the_preview_and_the_rest_on_request() {
+    let (mut fleet, parts) = (shore_and_ship(METERED), [100_000, 5_000, 900_000].map(bytes));
+    let contents = fleet.add(0, "ice/a", &parts.each_ref().map(|it| &it[..]), IfTaken::Refuse, false).unwrap().contents;
+    fleet.share_all_tables();
+    fleet.drain();
+    let progress =
+        |fleet: &Fleet, peer: usize| Vec::from_iter(contents.blobs().map(|it| fleet.peers[peer].keeper.progress(it)));
+    assert_eq!(progress(&fleet, 2), [Progress::OnRequest, Progress::Here, Progress::OnRequest]);
+    assert!(fleet.site_bytes[1] < 5_200);
+
+    fleet.peers[2].keeper.request(contents.file, true).unwrap();
+    fleet.restart(2, true);
+    fleet.drain();
+    assert_eq!(progress(&fleet, 3), [Progress::Here, Progress::Here, Progress::OnRequest]);
+    assert!(fleet.site_bytes[1] < 106_000);
+}
+
+#[test]
+fn an_original_waits_aboard_and_nothing_leaves_near_the_budget() {
+    let (mut fleet, parts) =
+        (shore_and_ship(Tariff { is_near_budget: true, ..METERED }), [100_000, 5_000, 900_000].map(bytes));
+    let contents = fleet.add(3, "ice/a", &parts.each_ref().map(|it| &it[..]), IfTaken::Refuse, false).unwrap().contents;
+    let reach = |fleet: &Fleet| Vec::from_iter(contents.blobs().map(|it| fleet.peers[3].keeper.reach(it).unwrap()));
+    assert_eq!(reach(&fleet), [Reach::ThisPeer; 3]);
+    fleet.share_all_tables();
+    fleet.drain();
+    assert_eq!((reach(&fleet), fleet.site_bytes[0]), (vec![Reach::ThisSite; 3], 0));
+
+    fleet.tariffs[1] = METERED;
+    fleet.tell_neighbours();
+    fleet.drain();
+    assert_eq!(reach(&fleet), [Reach::AnotherSite, Reach::AnotherSite, Reach::ThisSite]);
+}
+
+#[test]
+fn a_preview_overtakes_a_file_that_is_crossing() {
+    let mut fleet = Fleet::new(0, &[0, 1], vec![FREE; 2]);
+    fleet.set_links(&[[0, 1]]);
+    fleet.add(0, "ice/a", &[&bytes(4_000_000)], IfTaken::Refuse, false).unwrap();
+    fleet.share_all_tables();
+    (0..20).for_each(|_| assert!(fleet.deliver()));
+    let photo = fleet.add(0, "ice/b", &[&bytes(90_000), &bytes(5_000)], IfTaken::Refuse, false).unwrap().contents;
+    fleet.share_all_tables();
+    while fleet.peers[1].keeper.progress(photo.preview.unwrap()) != Progress::Here {
+        assert!(fleet.deliver());
+    }
+    assert!(fleet.site_bytes[1] < 600_000, "{}", fleet.site_bytes[1]);
+}

@@ -1,0 +1,337 @@
+//! One seed's story, and its judge.
+//!
+//! The judge knows only what clients were told, and the bytes that they gave. It trusts no keeper's word for what a disk has.
+
+use crate::fleet::{FOLDERS, Fleet, OPERATOR};
+use driftline_attachments::catalog::{Entry, IfTaken, State};
+use driftline_attachments::keeper::{Progress, Tariff};
+use driftline_attachments::store::{Note, Opened};
+use driftline_attachments::{Blob, RANGE_BYTES, Reach};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeMap, BTreeSet};
+
+const NAMES: [&str; 3] = ["a.png", "b.pdf", "deep/c"];
+
+pub type Counts = BTreeMap<&'static str, u64>;
+
+struct Play<'a> {
+    fleet: Fleet,
+    /// Few, so that the same bytes come again, at other paths and after an emptying.
+    pool: Vec<Vec<u8>>,
+    /// Each addition that was called saved, by id, with the blobs that its client gave.
+    saved: BTreeMap<u64, BTreeSet<Blob>>,
+    /// The ids that the operator has emptied the trash of.
+    emptied: BTreeSet<u64>,
+    /// The copies that the story has spoiled, and that nobody has looked at since.
+    damaged: BTreeSet<(usize, Blob)>,
+    counts: &'a mut Counts,
+}
+
+pub fn play(seed: u64, counts: &mut Counts) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let site_count = rng.random_range(2..=4);
+    let sites =
+        Vec::from_iter((0..site_count).chain((0..rng.random_range(0..=3)).map(|_| rng.random_range(0..site_count))));
+    let tariffs = (0..site_count).map(|_| Tariff { is_metered: rng.random_bool(0.3), is_near_budget: false }).collect();
+    let pool = Vec::from_iter((0..8).map(|_| {
+        let ranges = *[0, 0, 1, 1, 2, 3, 5, 9].choose(&mut rng).unwrap() + 70 * u64::from(rng.random_bool(0.01));
+        let mut bytes = vec![0; (ranges * RANGE_BYTES + [0, 1, 1024, 9999].choose(&mut rng).unwrap()) as usize];
+        rng.fill_bytes(&mut bytes);
+        bytes
+    }));
+    let (saved, emptied, damaged) = Default::default();
+    let mut play = Play { fleet: Fleet::new(rng.random(), &sites, tariffs), pool, saved, emptied, damaged, counts };
+    let tree = play.fleet.random_tree();
+    play.fleet.set_links(&tree);
+    for _ in 0..150 {
+        play.act();
+        play.check_nothing_is_lost();
+    }
+    play.heal();
+    play.check_the_end();
+}
+
+/// Whether the disk has the very bytes, under the name that a person would look for.
+fn has_copy(fleet: &Fleet, peer: usize, blob: Blob) -> bool {
+    let volume = fleet.peers[peer].disk.0.borrow();
+    blob.size() == 0
+        || volume.names.get(&blob.to_string()).is_some_and(|it| it.borrow().synced == fleet.contents[&blob])
+}
+
+impl Play<'_> {
+    fn count(&mut self, what: &'static str, has_happened: bool) {
+        *self.counts.entry(what).or_default() += u64::from(has_happened);
+    }
+
+    fn path(&mut self) -> String {
+        format!("{}/{}", FOLDERS.choose(&mut self.fleet.rng).unwrap(), NAMES.choose(&mut self.fleet.rng).unwrap())
+    }
+
+    fn listed(&mut self, peer: usize) -> Option<(String, Entry)> {
+        let live = self.fleet.peers[peer].keeper.catalog().live().iter();
+        live.choose(&mut self.fleet.rng).map(|(path, file)| (path.clone(), file.entry().clone()))
+    }
+
+    fn trashed(&mut self, peer: usize) -> Option<u64> {
+        self.fleet.peers[peer].keeper.catalog().trash().keys().copied().choose(&mut self.fleet.rng)
+    }
+
+    fn act(&mut self) {
+        let count = self.fleet.peers.len();
+        let (peer, other) = (self.fleet.rng.random_range(0..count), self.fleet.rng.random_range(0..count));
+        match self.fleet.rng.random_range(0..100) {
+            0..28 => (0..self.fleet.rng.random_range(1..40)).for_each(|_| _ = self.fleet.deliver()),
+            28..46 => self.fleet.share_table(peer, other, FOLDERS[(peer + self.fleet.lines.len()) % 2]),
+            46..50 => self.fleet.share_all_tables(),
+            50..60 => self.add(peer),
+            60..76 => self.refile(peer),
+            76..80 => self.empty(),
+            80..84 => self.read(peer),
+            84..87 => self.request(peer),
+            87..89 => self.damage(peer),
+            _ => self.fail(peer),
+        }
+    }
+
+    fn add(&mut self, peer: usize) {
+        let (path, rng) = (self.path(), &mut self.fleet.rng);
+        let count = *[1, 1, 2, 3].choose(rng).unwrap();
+        let parts = Vec::from_iter(self.pool.choose_multiple(rng, count).map(Vec::as_slice));
+        let there = self.fleet.peers[peer].keeper.catalog().live().get(&path).map(|it| it.entry().contents.file);
+        let if_taken =
+            there.filter(|_| rng.random_bool(0.7)).map_or(IfTaken::GoBeside, |it| IfTaken::Replace(it.hash()));
+        let is_linked = rng.random_bool(0.3);
+        let Some(entry) = self.fleet.add(peer, &path, &parts, if_taken, is_linked) else { return };
+        let listed = self.fleet.peers[peer].keeper.catalog().live()[&entry.path].entry().contents.file;
+        assert_eq!(self.fleet.contents[&listed], parts[0], "a path shows what was just put there");
+        let given = entry.contents.blobs().filter(|blob| parts.contains(&&*self.fleet.contents[blob]));
+        self.saved.entry(entry.id).or_default().extend(given);
+        self.count("replaced", matches!(if_taken, IfTaken::Replace(_)));
+    }
+
+    fn refile(&mut self, peer: usize) {
+        let (listed, trashed, to) = (self.listed(peer), self.trashed(peer), self.path());
+        let before = self.paths_of(peer);
+        match (self.fleet.rng.random_range(0..10), listed, trashed) {
+            (0..4, Some((path, _)), _) => {
+                self.fleet.change(peer, |changes| changes.trash(&path, None)).unwrap();
+                let rest = BTreeMap::from_iter(before.into_iter().filter(|(listed, _)| *listed != path));
+                assert_eq!(self.paths_of(peer), rest, "no other path changes when {path} goes to the trash");
+            }
+            (4..6, Some((path, _)), _) => _ = self.fleet.change(peer, |changes| changes.rename(&path, None, &to)),
+            (6, ..) => _ = self.fleet.change(peer, |changes| changes.refile_folder("ice/deep", Some("crew/deep"))),
+            (7.., _, Some(id)) => {
+                let is_restored = self.fleet.change(peer, |changes| changes.restore(id, None)).is_some();
+                self.count("restored", is_restored);
+            }
+            _ => {}
+        }
+    }
+
+    fn paths_of(&self, peer: usize) -> BTreeMap<String, Blob> {
+        self.fleet.peers[peer]
+            .keeper
+            .catalog()
+            .live()
+            .iter()
+            .map(|(path, it)| (path.clone(), it.entry().contents.file))
+            .collect()
+    }
+
+    /// Now and then a peer that is no operator writes such a line, and it must count for nothing.
+    fn empty(&mut self) {
+        let Some(id) = self.trashed(OPERATOR) else { return };
+        let entries = Vec::from_iter(self.fleet.peers[OPERATOR].keeper.catalog().trash()[&id].entries().cloned());
+        if self.fleet.rng.random_bool(0.2) {
+            return self.fleet.write_line(1, &Entry { state: State::Emptied, ..entries[0].clone() });
+        }
+        self.emptied.extend(entries.iter().map(|it| it.id));
+        self.fleet.change(OPERATOR, |changes| changes.empty(id)).unwrap();
+    }
+
+    fn request(&mut self, peer: usize) {
+        let Some((_, entry)) = self.listed(peer) else { return };
+        let blob = entry.contents.blobs().choose(&mut self.fleet.rng).unwrap();
+        let _the_disk_may_fail = self.fleet.peers[peer].keeper.request(blob, self.fleet.rng.random_bool(0.8));
+        self.fleet.advance(peer);
+    }
+
+    /// As a client does. It gets the right bytes or none, and none only from a copy that was spoiled.
+    fn read(&mut self, peer: usize) {
+        let Some(&blob) = self.fleet.peers[peer].keeper.store().blobs().iter().choose(&mut self.fleet.rng) else {
+            return;
+        };
+        let opened = Opened::whole(&self.fleet.peers[peer].disk, blob);
+        let read = |range: u32| opened.as_ref().ok()?.read(range).ok();
+        let ranges = Vec::from_iter((0..blob.ranges()).map(read));
+        for (found, right) in ranges.iter().zip(self.fleet.contents[&blob].chunks(RANGE_BYTES as usize)) {
+            assert!(found.as_ref().is_none_or(|found| found == right), "peer {peer} shows wrong bytes of {blob:?}");
+        }
+        if ranges.contains(&None) {
+            let may_be_half_deleted = self.emptied.iter().any(|id| self.saved[id].contains(&blob));
+            assert!(self.damaged.contains(&(peer, blob)) || may_be_half_deleted, "peer {peer} cannot read {blob:?}");
+            self.count("damage met by a read", true);
+            self.fleet.peers[peer].keeper.suspect(blob);
+            self.fleet.advance(peer);
+        }
+    }
+
+    /// The bytes themselves are spoiled only while a peer that is sure to keep them has a sound copy.
+    fn damage(&mut self, peer: usize) {
+        let Some(&blob) = self.fleet.peers[peer].keeper.store().blobs().iter().choose(&mut self.fleet.rng) else {
+            return;
+        };
+        let is_sound = |other| has_copy(&self.fleet, other, blob) && !self.damaged.contains(&(other, blob));
+        let is_kept = |other: usize, id| self.fleet.peers[other].keeper.store().has_note(blob, Note::Added(id));
+        let has_another = |id| (0..self.fleet.peers.len()).any(|it| it != peer && is_sound(it) && is_kept(it, id));
+        let is_spare = self.saved.iter().filter(|(_, blobs)| blobs.contains(&blob)).all(|(&id, _)| has_another(id));
+        let ending = if is_spare { "" } else { ".tree" };
+        let (mut volume, rng) = (self.fleet.peers[peer].disk.0.borrow_mut(), &mut self.fleet.rng);
+        let Some(inode) = volume.names.get(&format!("{blob}{ending}")).cloned() else { return };
+        let inode = &mut *inode.borrow_mut();
+        let at = rng.random_range(0..inode.now.len().max(1));
+        match rng.random_range(0..4) {
+            0 => inode.now.truncate(at),
+            1 => _ = volume.names.remove(&format!("{blob}{ending}")),
+            _ => inode.now.iter_mut().skip(at).take(3).for_each(|byte| *byte ^= 0x55),
+        }
+        inode.synced.clone_from(&inode.now);
+        drop(volume);
+        self.damaged.insert((peer, blob));
+        self.count(if is_spare { "bytes damaged" } else { "tree damaged" }, true);
+    }
+
+    fn fail(&mut self, peer: usize) {
+        let (site, fleet) = (self.fleet.peers[peer].site, &mut self.fleet);
+        let (volume, is_on) = (fleet.peers[peer].disk.0.clone(), fleet.rng.random_bool(0.4));
+        match fleet.rng.random_range(0..10) {
+            0 => fleet.restart(peer, is_on),
+            1 | 2 => volume.borrow_mut().dies_after = Some(fleet.rng.random_range(1..16)),
+            3 => volume.borrow_mut().is_full = is_on,
+            4 => volume.borrow_mut().fills_unseen = is_on,
+            5 => fleet.tariffs[site].is_near_budget = is_on,
+            6 | 7 => fleet.links.iter_mut().choose(&mut fleet.rng).into_iter().for_each(|link| link.is_alive = !is_on),
+            8 if peer != OPERATOR => {
+                // The core lets a folder go only once the fleet has its lines.
+                fleet.share_table(peer, OPERATOR, FOLDERS[1]);
+                if fleet.peers[peer].tables.remove(FOLDERS[1]).is_none() {
+                    fleet.peers[peer].tables.insert(FOLDERS[1], Default::default());
+                    fleet.share_table(OPERATOR, peer, FOLDERS[1]);
+                }
+                fleet.read_tables(peer);
+            }
+            _ => {
+                let mut tree = fleet.random_tree();
+                tree.truncate(tree.len() - usize::from(is_on));
+                fleet.set_links(&tree);
+            }
+        }
+        fleet.peers[peer].keeper.try_again();
+        fleet.tell_neighbours();
+    }
+
+    /// The blobs of every saved addition that no operator has emptied the trash of.
+    fn owed(&self) -> BTreeSet<Blob> {
+        self.saved.iter().filter(|(id, _)| !self.emptied.contains(id)).flat_map(|(_, blobs)| blobs).copied().collect()
+    }
+
+    fn check_nothing_is_lost(&self) {
+        for blob in self.owed() {
+            assert!((0..self.fleet.peers.len()).any(|peer| has_copy(&self.fleet, peer, blob)), "{blob:?} is lost");
+        }
+    }
+
+    fn heal(&mut self) {
+        let (tree, fleet) = (self.fleet.random_tree(), &mut self.fleet);
+        for peer in &fleet.peers {
+            let mut volume = peer.disk.0.borrow_mut();
+            (volume.is_full, volume.fills_unseen, volume.dies_after) = (false, false, None);
+        }
+        fleet.tariffs.iter_mut().for_each(|it| it.is_near_budget = false);
+        fleet.links.iter_mut().for_each(|link| link.is_alive = true);
+        // Links that have lived through the faults must recover too.
+        let is_whole = fleet.links.len() == tree.len();
+        let tree = if is_whole { fleet.links.iter().map(|link| link.ends).collect() } else { tree };
+        fleet.set_links(&tree);
+        fleet.share_all_tables();
+        for peer in &mut fleet.peers {
+            while peer.keeper.scrub(None, 64) {}
+            peer.keeper.try_again();
+        }
+        fleet.drain();
+    }
+
+    fn check_the_end(&mut self) {
+        let (owed, peers) = (self.owed(), 0..self.fleet.peers.len());
+        let catalog = self.fleet.peers[OPERATOR].keeper.catalog();
+        let entries = Vec::from_iter(
+            catalog.live().values().chain(catalog.trash().values()).flat_map(|it| it.entries()).cloned(),
+        );
+        for id in self.saved.keys().filter(|id| !self.emptied.contains(id)) {
+            assert!(entries.iter().any(|entry| entry.id == *id), "addition {id} is neither listed nor in the trash");
+        }
+        let has_rivals = catalog.live().iter().any(|(path, file)| file.entry().path != *path);
+        self.count("rivals kept", has_rivals);
+        self.count("restored after its emptying", entries.iter().any(|it| self.emptied.contains(&it.id)));
+
+        for peer in peers.clone() {
+            let is_held = |path: &str| self.fleet.peers[peer].tables.contains_key(path.split('/').next().unwrap());
+            let expected = BTreeMap::from_iter(self.paths_of(OPERATOR).into_iter().filter(|(path, _)| is_held(path)));
+            assert_eq!(self.paths_of(peer), expected, "peer {peer} lists other files");
+            for entry in entries.iter().filter(|it| it.state == State::Live && is_held(&it.path)) {
+                let is_unmetered = !self.fleet.tariffs[self.fleet.peers[peer].site].is_metered;
+                let unasked = entry.contents.preview.into_iter().chain(is_unmetered.then_some(entry.contents.file));
+                for blob in unasked.filter(|blob| owed.contains(blob)) {
+                    assert!(has_copy(&self.fleet, peer, blob), "{blob:?} has not come to peer {peer} by itself");
+                }
+            }
+        }
+
+        // Whatever is listed comes when it is asked for, or else it is known who has emptied the trash of it.
+        for peer in peers.clone() {
+            let keeper = &mut self.fleet.peers[peer].keeper;
+            let listed = Vec::from_iter(keeper.catalog().live().values().flat_map(|it| it.entry().contents.blobs()));
+            listed.into_iter().for_each(|blob| keeper.request(blob, true).unwrap());
+        }
+        self.fleet.drain();
+        for peer in peers.clone() {
+            let (keeper, site) = (&self.fleet.peers[peer].keeper, self.fleet.peers[peer].site);
+            for entry in keeper.catalog().live().values().map(|it| it.entry()) {
+                for blob in entry.contents.blobs() {
+                    if owed.contains(&blob) || peers.clone().any(|other| has_copy(&self.fleet, other, blob)) {
+                        assert!(has_copy(&self.fleet, peer, blob), "{blob:?} has not come to peer {peer} on request");
+                        assert_eq!(keeper.progress(blob), Progress::Here);
+                    } else {
+                        assert!(
+                            self.emptied.iter().any(|id| self.saved[id].contains(&blob)),
+                            "{blob:?} is missing unreported"
+                        );
+                    }
+                    let is_elsewhere = |it: usize| self.fleet.peers[it].site != site && has_copy(&self.fleet, it, blob);
+                    if peers.clone().filter(|&it| self.fleet.peers[it].site != site).all(is_elsewhere) {
+                        assert!(
+                            keeper.reach(blob).is_none_or(|it| it == Reach::AnotherSite),
+                            "peer {peer} has not heard of {blob:?}"
+                        );
+                    }
+                }
+            }
+        }
+
+        // An addition that died halfway has left a note, which keeps its bytes on that one disk.
+        let kept = BTreeSet::from_iter(entries.iter().flat_map(|it| it.contents.blobs()));
+        let freed = Vec::from_iter(
+            self.emptied.iter().flat_map(|id| &self.saved[id]).filter(|it| it.size() > 0 && !kept.contains(it)),
+        );
+        for (peer, &blob) in peers.flat_map(|peer| freed.iter().map(move |&blob| (peer, blob))) {
+            let crate::fleet::Peer { keeper, tables, .. } = &self.fleet.peers[peer];
+            let is_unfinished = |note| matches!(note, Note::Added(id) if !self.saved.contains_key(&id));
+            if tables.len() == FOLDERS.len() && !keeper.store().notes(blob).any(is_unfinished) {
+                assert!(!has_copy(&self.fleet, peer, blob), "peer {peer} keeps {blob:?} after its emptying");
+            }
+        }
+        let has_freed = !freed.is_empty();
+        self.count("bytes freed", has_freed);
+    }
+}

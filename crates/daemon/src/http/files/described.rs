@@ -1,0 +1,224 @@
+//! An attachment, as clients see it.
+
+use crate::cli::words::count;
+use crate::http::warnings::{Topic, Warning};
+use driftline_attachments::catalog::{self, Entry};
+use driftline_attachments::driver::State;
+use driftline_attachments::keeper::Progress;
+use driftline_attachments::{Blob, Reach};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum FileState {
+    Here,
+    /// A neighbour is sending it, or will when its turn comes.
+    Fetching,
+    /// It would cross a metered link, and nobody here has asked for it.
+    OnRequest,
+    /// No peer in reach has it, or the link is paused or near its budget.
+    Waiting,
+    /// The disk is too full for it.
+    NoRoom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum FileReach {
+    ThisPeer,
+    ThisSite,
+    AnotherSite,
+}
+
+/// A preview, or an original.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = FilePart)]
+pub struct Part {
+    pub size: u64,
+    pub hash: String,
+    pub here: bool,
+    pub received: u64,
+    pub state: FileState,
+    /// How far it has got, if it was added on this peer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub reach: Option<FileReach>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct File {
+    pub path: String,
+    pub size: u64,
+    /// BLAKE3, in hexadecimal.
+    pub hash: String,
+    /// All of it is on this peer.
+    pub here: bool,
+    /// How many of its bytes are.
+    pub received: u64,
+    pub state: FileState,
+    /// The peer that added or restored it.
+    pub by: String,
+    /// When, on that peer's clock.
+    pub at: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub preview: Option<Part>,
+    /// What it was before it was shrunk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub original: Option<Part>,
+    /// Of a picture, in pixels, by its header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub width: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub height: Option<u32>,
+    /// This and another were put at that path while their authors were apart, and the other has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub rival_of: Option<String>,
+    /// It is not here, and this operator emptied the trash of it before hearing that it was still wanted. It may never come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub emptied_by: Option<String>,
+    /// How far it has got, if it was added on this peer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub reach: Option<FileReach>,
+    /// With `reach`: how many of its bytes have left this peer for another site.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub sent: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Files {
+    /// Differs whenever the rest does.
+    pub version: String,
+    pub files: Vec<File>,
+    /// False while a folder's list is damaged or still arriving. A file that is not listed may then exist all the same.
+    pub complete: bool,
+    /// Of one attachment, in bytes.
+    pub max_size: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileSummary {
+    pub count: usize,
+    pub here: usize,
+    pub bytes_here: u64,
+    pub fetching: usize,
+    pub no_room: usize,
+    /// Added on this peer, and not known to be at another site. Originals count apart from their files.
+    pub only_here: usize,
+    pub only_here_bytes: u64,
+    /// How much of that has left for another site.
+    pub sent_bytes: u64,
+    /// Those that have a `rival_of`.
+    pub rivals: usize,
+    /// Those that have an `emptied_by`.
+    pub emptied: usize,
+}
+
+pub(super) fn name_of(state: &State, entry: &Entry) -> String {
+    state.names.get(&entry.stamp.by).cloned().unwrap_or_default()
+}
+
+fn emptying<'a>(State { keeper, .. }: &'a State, file: &catalog::File) -> Option<&'a Entry> {
+    let emptying = |entry: &Entry| keeper.catalog().emptying_of(entry.id);
+    let is_at_stake = matches!(keeper.progress(file.entry().contents.file), Progress::Waiting | Progress::OnRequest);
+    // An entry that was added since has an author with the bytes.
+    emptying(file.entry()).filter(|_| is_at_stake && file.entries().all(|it| emptying(it).is_some()))
+}
+
+impl Part {
+    fn of(State { keeper, .. }: &State, blob: Blob) -> Part {
+        let state = match keeper.progress(blob) {
+            Progress::Here => FileState::Here,
+            Progress::Fetching => FileState::Fetching,
+            Progress::OnRequest => FileState::OnRequest,
+            Progress::Waiting => FileState::Waiting,
+            Progress::NoRoom => FileState::NoRoom,
+        };
+        let reach = keeper.reach(blob).map(|reach| match reach {
+            Reach::ThisPeer => FileReach::ThisPeer,
+            Reach::ThisSite => FileReach::ThisSite,
+            Reach::AnotherSite => FileReach::AnotherSite,
+        });
+        let (hash, received) = (blob.hash().to_string(), keeper.store().held_bytes(blob));
+        Part { size: blob.size(), hash, here: state == FileState::Here, received, state, reach }
+    }
+}
+
+impl File {
+    pub(super) fn of(all: &State, path: &str, file: &catalog::File) -> File {
+        let entry @ Entry { contents, .. } = file.entry();
+        let Part { size, hash, here, received, state, reach } = Part::of(all, contents.file);
+        let sent = |reach| if reach == FileReach::AnotherSite { size } else { all.keeper.sent_bytes(contents.file) };
+        File {
+            path: path.into(),
+            size,
+            hash,
+            here,
+            received,
+            state,
+            by: name_of(all, entry),
+            at: entry.stamp.at,
+            preview: contents.preview.map(|blob| Part::of(all, blob)),
+            original: contents.original.map(|blob| Part::of(all, blob)),
+            width: contents.pixels.map(|(width, _)| width),
+            height: contents.pixels.map(|(_, height)| height),
+            rival_of: (entry.path != path).then(|| entry.path.clone()),
+            emptied_by: emptying(all, file).map(|it| name_of(all, it)),
+            reach,
+            sent: reach.map(sent),
+        }
+    }
+}
+
+impl FileSummary {
+    pub(in crate::http) fn warnings(&self) -> impl Iterator<Item = Warning> + use<> {
+        let all = [
+            (self.no_room, "The disk has no room for", "Text goes on as usual."),
+            (
+                self.rivals,
+                "People who were apart put different files at the same path, so a new name is given to",
+                "Rename or remove one of each pair.",
+            ),
+            (
+                self.emptied,
+                "An operator emptied the trash of files that others still wanted, and no peer in reach has",
+                "Add each again, or remove it.",
+            ),
+        ];
+        all.into_iter().filter(|&(files, ..)| files > 0).map(|(files, what, advice)| Warning {
+            topic: Topic::Attachments,
+            text: format!("{what} {}. {advice}", count(files, "attachment")),
+        })
+    }
+
+    pub(super) fn of(state @ State { keeper, .. }: &State) -> FileSummary {
+        let mut sum = FileSummary::default();
+        for (path, file) in keeper.catalog().live() {
+            let Entry { contents, path: wanted, .. } = file.entry();
+            let progress = keeper.progress(contents.file);
+            sum.count += 1;
+            sum.here += usize::from(progress == Progress::Here);
+            sum.bytes_here += keeper.store().held_bytes(contents.file);
+            sum.fetching += usize::from(progress == Progress::Fetching);
+            sum.no_room += usize::from(progress == Progress::NoRoom);
+            sum.rivals += usize::from(path != wanted);
+            sum.emptied += usize::from(progress != Progress::Here && emptying(state, file).is_some());
+            for blob in [contents.file].into_iter().chain(contents.original) {
+                if keeper.reach(blob).is_some_and(|reach| reach < Reach::AnotherSite) {
+                    sum.only_here += 1;
+                    sum.only_here_bytes += blob.size();
+                    sum.sent_bytes += keeper.sent_bytes(blob);
+                }
+            }
+        }
+        sum
+    }
+}

@@ -1,0 +1,212 @@
+//! Attachments, on real peers.
+
+use crate::fleet::join;
+use crate::hostile::http;
+use crate::station::{Station, code, fleet, found, until};
+use driftline::attachments::{self, IfTaken};
+use driftline::http::files::{File, FileReach, FileState};
+use driftline_node::problem::Code;
+use std::fs;
+use std::path::PathBuf;
+
+/// Writes a file of so many bytes, which differ with `name` and do not compress.
+fn make(station: &Station, name: &str, size: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
+    fs::write(station.path(name), &bytes).unwrap();
+    bytes
+}
+
+async fn put(station: &Station, path: &str, name: &str, if_taken: IfTaken<'_>) -> anyhow::Result<File> {
+    attachments::upload(&station.client(), path, fs::File::open(station.path(name)).unwrap(), if_taken).await
+}
+
+async fn files(station: &Station) -> Vec<File> {
+    until("the peer lists its files", async || attachments::list(&station.client(), None).await.ok()).await.files
+}
+
+async fn paths(station: &Station) -> Vec<String> {
+    files(station).await.into_iter().map(|file| file.path).collect()
+}
+
+async fn lists(station: &Station, path: &str, check: impl Fn(&File) -> bool) -> File {
+    let what = format!("{} lists {path} as it should", station.settings.name);
+    until(&what, async || files(station).await.into_iter().find(|file| file.path == path && check(file))).await
+}
+
+async fn bytes_of(station: &Station, file: &File) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    attachments::download(&station.client(), file, &mut bytes).await.map(|()| bytes)
+}
+
+async fn gets(station: &Station, path: &str, bytes: &[u8]) {
+    let file = lists(station, path, |file| file.here && file.hash == *blake3::hash(bytes).to_hex()).await;
+    assert!(bytes_of(station, &file).await.unwrap() == bytes);
+}
+
+fn on_disk(station: &Station, file: &File) -> PathBuf {
+    station.folder.path().join(format!("attachments/{}-{}", file.hash, file.size))
+}
+
+#[tokio::test]
+async fn attached_files_reach_every_peer_and_are_linked() {
+    let [ada, bo, cy] = fleet(["ada", "bo", "cy"], "").await;
+    let (plan, empty) = (make(&bo, "plan[1].pdf", 700_001), make(&bo, "none.png", 0));
+    bo.refuses("attach ice/core plan[1].pdf missing.pdf", "cannot read missing.pdf");
+    bo.says("attach ice/core plan[1].pdf none.png");
+    assert_eq!(bo.says("cat ice/core"), "[plan\\[1\\].pdf](plan%5B1%5D.pdf)\n\n![none.png](none.png)\n");
+    for station in [&ada, &cy] {
+        gets(station, "ice/plan[1].pdf", &plan).await;
+        gets(station, "ice/none.png", &empty).await;
+    }
+    lists(&bo, "ice/plan[1].pdf", |file| file.reach == Some(FileReach::AnotherSite)).await;
+    let listed: serde_json::Value = serde_json::from_str(&cy.says("files --json")).unwrap();
+    assert_eq!((&listed[1]["size"], &listed[1]["here"]), (&700_001.into(), &true.into()));
+    assert!(cy.says("status").contains("2 of 2 attachments here"));
+    assert!(cy.output("files cat ice/plan[1].pdf", "").stdout == plan);
+}
+
+#[tokio::test]
+async fn a_file_is_served_as_bytes_and_never_as_a_page() {
+    let [ada] = fleet(["ada"], "").await;
+    fs::write(ada.path("page"), "<script>alert(1)</script>").unwrap();
+    put(&ada, "a.svg", "page", IfTaken::Refuse).await.unwrap();
+    let ask = |more: &str| {
+        let headers = format!("host: localhost\r\nauthorization: Bearer {}\r\n{more}", ada.client().token);
+        http(&ada, "GET /v1/files/a.svg", &headers, b"")
+    };
+    let answer = ask("");
+    for header in ["content-type: application/octet-stream", "policy: sandbox", "disposition: attachment", "nosniff"] {
+        assert!(answer.contains(header), "{answer}");
+    }
+    let part = ask("range: bytes=8-12\r\n");
+    assert!(part.contains("bytes 8-12/25") && part.ends_with("\r\n\r\nalert"), "{part}");
+    assert!(ask("range: bytes=25-\r\n").starts_with("HTTP/1.1 416"));
+    for (path, why) in [("a/../b", Code::BadName), ("a\tb", Code::BadName), ("log", Code::NameTaken)] {
+        assert_eq!(code(put(&ada, path, "page", IfTaken::Refuse).await), why);
+    }
+}
+
+#[tokio::test]
+async fn two_replacements_made_apart_are_both_kept() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let (first, ours, theirs) = (make(&ada, "first", 50_000), make(&ada, "ours", 60_000), make(&bo, "theirs", 70_000));
+    let old = put(&ada, "a.pdf", "first", IfTaken::Refuse).await.unwrap();
+    assert_eq!(code(put(&ada, "a.pdf", "ours", IfTaken::Refuse).await), Code::NameTaken);
+    gets(&bo, "a.pdf", &first).await;
+    bo.stop();
+    bo.start_at_sea(["ada"]).await;
+    put(&ada, "a.pdf", "ours", IfTaken::Replace(&old.hash)).await.unwrap();
+    let aboard = put(&bo, "a.pdf", "theirs", IfTaken::Replace(&old.hash)).await.unwrap();
+    assert_eq!(aboard.reach, Some(FileReach::ThisPeer));
+    assert!(bo.says("status").contains("No other site has 1 file of yours yet"));
+    bo.kill();
+    bo.start().await;
+
+    for station in [&ada, &bo] {
+        let both = until("both are here", async || {
+            Some(files(station).await).filter(|it| it.len() == 2 && it.iter().all(|it| it.here))
+        })
+        .await;
+        let mut found = [bytes_of(station, &both[0]).await.unwrap(), bytes_of(station, &both[1]).await.unwrap()];
+        found.sort_by_key(Vec::len);
+        assert!(found == [&*ours, &*theirs]);
+        assert_eq!((both[0].rival_of.as_deref(), &*both[1].path), (Some("a.pdf"), "a.pdf"));
+        assert!(bytes_of(station, &old).await.unwrap() == first);
+    }
+}
+
+#[tokio::test]
+async fn bytes_go_only_when_an_operator_empties_the_trash_and_a_new_link_brings_them_back() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let chart = make(&bo, "chart.png", 40_000);
+    bo.says("attach ice/core chart.png");
+    bo.says("mv ice crew");
+    bo.says("mv crew/chart.png crew/img/");
+    bo.says("rm -r crew");
+    assert_eq!(paths(&bo).await, [""; 0]);
+    assert!(bo.says("trash restore crew").contains("1 document and 1 attachment"));
+    gets(&ada, "crew/img/chart.png", &chart).await;
+    let file = lists(&ada, "crew/img/chart.png", |_| true).await;
+    ada.says("rm crew/img/chart.png");
+    ada.refuses("files cat crew/img/chart.png", "ada has put crew/img/chart.png in the trash");
+    until("bo has heard", async || bo.says("trash").contains("chart.png").then_some(())).await;
+    bo.refuses("trash empty crew/img/chart.png --yes", "only an operator");
+
+    bo.stop();
+    ada.says("trash empty --yes");
+    until("the bytes have gone", async || (!on_disk(&ada, &file).exists()).then_some(())).await;
+    ada.refuses("files cat crew/img/chart.png", "ada has emptied the trash");
+    bo.start_at_sea(["ada"]).await;
+    bo.says("trash restore crew/img/chart.png");
+    bo.stop();
+    bo.start().await;
+    gets(&ada, "crew/img/chart.png", &chart).await;
+}
+
+#[tokio::test]
+async fn a_metered_site_fetches_on_request_and_goes_on_after_a_kill() {
+    let [mut ada, mut bo] = found(["ada", "bo"], Vec::new());
+    // At this rate the file takes ten seconds of real time, if nothing stops it.
+    (bo.settings.metered, bo.settings.down_kbit, bo.clock_scale, ada.clock_scale) = (true, 2_400, 1, 1);
+    bo.folder.save_settings(&bo.settings).unwrap();
+    ada.start().await;
+    bo.start().await;
+    let manual = make(&ada, "manual", 3_000_000);
+    put(&ada, "manual.pdf", "manual", IfTaken::Refuse).await.unwrap();
+    let listed = lists(&bo, "manual.pdf", |_| true).await;
+    assert_eq!((listed.state, listed.received), (FileState::OnRequest, 0));
+    assert_eq!(code(bytes_of(&bo, &listed).await), Code::NotHere);
+
+    assert!(bo.says("files fetch manual.pdf --no-wait").contains("3.00 MB to come"));
+    let before = lists(&bo, "manual.pdf", |file| file.received > 0).await.received;
+    bo.kill();
+    ada.kill();
+    bo.start().await;
+    lists(&bo, "manual.pdf", |file| file.received >= before).await;
+    ada.start().await;
+    gets(&bo, "manual.pdf", &manual).await;
+    assert!(bo.says("files fetch manual.pdf").contains("manual.pdf is here"));
+}
+
+#[tokio::test]
+async fn damage_is_never_read_and_is_mended_from_a_neighbour() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let (read, unread) = (make(&ada, "read", 100_000), make(&ada, "unread", 100_000));
+    let mut spoiled = Vec::new();
+    for (name, bytes) in [("read", &read), ("unread", &unread)] {
+        spoiled.push(put(&ada, name, name, IfTaken::Refuse).await.unwrap());
+        gets(&bo, name, bytes).await;
+    }
+    for file in &spoiled {
+        std::os::unix::fs::FileExt::write_all_at(
+            &fs::File::options().write(true).open(on_disk(&bo, file)).unwrap(),
+            b"rot",
+            50_000,
+        )
+        .unwrap();
+    }
+    assert!(until("it can be read", async || bytes_of(&bo, &spoiled[0]).await.ok()).await == read);
+
+    // A start is followed by a scrub.
+    bo.stop();
+    bo.start().await;
+    until("the scrub has mended it", async || fs::read(on_disk(&bo, &spoiled[1])).ok().filter(|it| *it == unread))
+        .await;
+}
+
+#[tokio::test]
+async fn a_peer_has_only_the_attachments_of_its_folders() {
+    let [ada] = fleet(["ada"], "").await;
+    let (ice, crew) = (make(&ada, "ice", 30_000), make(&ada, "crew", 30_000));
+    put(&ada, "ice/a.png", "ice", IfTaken::Refuse).await.unwrap();
+    let other = put(&ada, "crew/a.png", "crew", IfTaken::Refuse).await.unwrap();
+    let camp = join("camp", &ada.says("invite"), "--folders ice").await;
+    gets(&camp, "ice/a.png", &ice).await;
+    assert_eq!(paths(&camp).await, ["ice/a.png"]);
+    assert!(!on_disk(&camp, &other).exists());
+    make(&camp, "b", 10);
+    assert_eq!(code(put(&camp, "crew/b", "b", IfTaken::Refuse).await), Code::NotHeld);
+    camp.says("folders add crew");
+    gets(&camp, "crew/a.png", &crew).await;
+}

@@ -1,0 +1,43 @@
+# Attachments
+
+`import` refused 443 of a real manual's 495 files, so a fleet had to keep Syncthing beside us. On a thin link that is a second program
+which knows nothing of text's priority, the site's budget or its folders.
+
+**The invariant:** no file is lost but by an operator's emptying of the trash, and no wrong byte is ever read. `crates/attachments/tests/oracle` checks it.
+
+## Where things live
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What a link names | A path, which a line of the folder's table maps to a hash | A hash in the link: a manual's relative links would have to be rewritten, and export would not be byte for byte. |
+| What the core knows | Tables of lines, and an opaque channel | A module inside it, as names and seals are. Every cut and acknowledgement would have had to be shown not to wait for a file. |
+| The channel | Pieces in the bulk stream, added only when it has run dry | A third stream. The packet's four bits of kind are used up, and each acknowledgement would grow. Text's own bulk now waits for one piece, a fifth of a second. |
+| Where the bytes are | Plain files, named by hash and size | The store: a backup or a rescue by hand would need our program, and a large file would pass through the logs twice. |
+| Which ranges have come | Found by verifying the part at a start | A bitmap on disk. It needs a sync and an order of writes, and can be wrong. |
+| What is remembered of a blob | Empty files, whose names are the notes | A state file, which needs a format, and can be torn. |
+
+## Proofs that cross once
+
+A Bao slice for one 16 KiB range has every pair of hashes from the root down: 13 pairs for 100 MB, which is 5% more. Larger ranges lose more at
+each kill. Bao's streaming decoder sends each pair once, but it pulls from a reader, and we have messages. So each range is a whole slice, which
+`bao-tree` verifies by itself, and the sender leaves out the prefix that it shares with the last one. That costs 0.4%, and needs no state but that last proof.
+
+## Finding a copy
+
+Questions and answers stand until they change, as routes do, so nothing is polled and an outage needs no timer. A question floods the tree until it meets a copy,
+at 10 bytes a link. Asking only towards the author would save some of that, and would need a timeout and the flood all the same, for an author who is away.
+
+Three designs failed on paper:
+
+- *Staying with a source until another is much nearer.* Two neighbours can then each wait for the other. The very nearest is always chosen, and a silent link counts in the distance that is passed on.
+- *One window for each link.* Two files that a hub is still fetching from a slow ship fill it, and block those that the hub has. Relayed transfers have places of their own.
+- *Dropping the answer silently when its question is withdrawn.* An answer that is in flight then stands for ever. Both are always said.
+
+## Deleting
+
+The absence of a line proves nothing: a table may be damaged, late, or of a folder that is not held. So an emptying is a line too, which counts only from an operator.
+That is not enough by itself. The same bytes can be added again after an emptying, in a folder that their author later drops, and the old line would then delete the only copy.
+So an emptying names the additions that it is about, and a peer keeps what it has added until that very addition is named.
+
+Waiting until the emptying is stable would let an absent ship's restore always find the bytes ashore. It would also keep a full disk full for as long as any ship is away.
+We delete at once. The ship's copy brings the file back, and if it has none, `status` says so.

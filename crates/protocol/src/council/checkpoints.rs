@@ -17,6 +17,7 @@ use crate::time::Time;
 use driftline_rules::Rule;
 use driftline_text::{Id, Span, Version};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_secs(30);
@@ -31,6 +32,9 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
 /// keystroke. Were those in a cut, every link would have to carry them too. So with more new gaps than this it votes for
 /// nothing new, until it has caught up or [`LONGEST_INTERVAL`] has passed. The gaps that lost edits leave never close.
 const MOST_NEW_HOLES: usize = 500;
+/// Fewer are too many if they would hold the thinnest voter's link for longer than this.
+const LONGEST_TIME_FOR_HOLES: Duration = Duration::from_secs(1);
+const BYTES_PER_HOLE: usize = 3;
 
 /// The first edits after a pause wait this long, so that others can share their checkpoint.
 const GATHER: Duration = Duration::from_secs(10);
@@ -40,6 +44,14 @@ const TABLE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Between any two, so that a wave of joiners shares them.
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A rush has so many ids in two checkpoints. It is over once edits pause, and then cleanup need not wait out the interval:
+/// a further checkpoint costs little beside those.
+const RUSH_IDS: u64 = 20_000;
+const RUSH_LULL: Duration = Duration::from_secs(2);
+
+/// Seals that have paused for so long are taken to have ended.
+const SEALS_LULL: Duration = Duration::from_secs(4);
 
 /// How long a majority of votes waits for the rest, and how long a poll waits before it is repeated.
 const STRAGGLERS: Duration = Duration::from_secs(2);
@@ -63,7 +75,9 @@ impl Poll {
         }
         let mut have = turn.cx.have.clone();
         have.merge(&newest.cut);
-        let is_ragged = have.holes() > newest.cut.holes() + MOST_NEW_HOLES;
+        let new_holes = have.holes().saturating_sub(newest.cut.holes());
+        let is_ragged =
+            new_holes > MOST_NEW_HOLES || turn.time_to_spread(new_holes * BYTES_PER_HOLE) > LONGEST_TIME_FOR_HOLES;
         if is_ragged && turn.cx.awaits_backlog && turn.age.since(turn.ledger.age()) < LONGEST_INTERVAL {
             turn.counts.bump("ragged vote held back");
             have = Version::clone(&newest.cut);
@@ -93,6 +107,10 @@ pub(super) struct Checkpoints {
     round: Option<PollRound>,
     /// When the last poll ended.
     polled: Option<Time>,
+    /// How many ids it added to the cut.
+    last_growth: u64,
+    /// It was the first poll since the last change to anything but seals.
+    has_new_edits: bool,
 }
 
 impl Checkpoints {
@@ -140,37 +158,65 @@ impl Checkpoints {
                 self.expect_news(turn.now);
             }
         }
-        let last = self.last;
-        let after_last = |interval| last.map_or(Time::default(), |last| last + interval);
         let Some(uncut_since) = self.uncut_since else {
             let ledger = &turn.ledger;
             let all_are_in = ledger.silence().stable_limit(&self.table(ledger, &cut)) >= ledger.news();
             let interval = if all_are_in || ledger.epoch_is_new() { LEAST_INTERVAL } else { TABLE_INTERVAL };
-            let record = turn.is_due(after_last(interval)).then(|| self.record(turn, waiting, &cut, None))??;
+            let record = turn.is_due(self.after_last(interval)).then(|| self.record(turn, waiting, &cut, None))??;
             self.last = Some(turn.now);
             return Some(record);
         };
 
         if self.round.is_none() {
-            let urgent = turn.ledger.epoch_is_new();
-            let due = if urgent {
-                after_last(LEAST_INTERVAL)
-            } else if last.is_some_and(|last| turn.cx.only_seals.contains(&last)) {
-                // Seals trail the last edits, and nothing becomes stable until a checkpoint has them too.
-                after_last(spaced(LEAST_INTERVAL, turn)).max(uncut_since + LEAST_INTERVAL)
-            } else {
-                after_last(spaced(INTERVAL, turn)).max(uncut_since + GATHER)
-            };
+            let due = self.next_poll(turn, uncut_since);
             if !turn.is_due(due) {
                 // The holes may close sooner.
                 turn.wake(turn.now + INTERVAL);
                 return None;
             }
+            self.has_new_edits = self.last.is_none_or(|last| last < turn.cx.only_seals.start);
             self.last = Some(turn.now);
         }
         let (cut, read) = self.poll(turn)?;
         (self.round, self.uncut_since, self.polled) = (None, None, Some(turn.now));
+        self.last_growth = uncut_ids(&cut, turn.ledger);
         self.record(turn, waiting, &cut, Some(read))
+    }
+
+    fn after_last(&self, interval: Duration) -> Time {
+        self.last.map_or(Time::default(), |last| last + interval)
+    }
+
+    /// When the voters are to be asked about the edits that have been uncut since then.
+    fn next_poll(&self, turn: &mut Turn, uncut_since: Time) -> Time {
+        if turn.ledger.epoch_is_new() {
+            return self.after_last(LEAST_INTERVAL);
+        }
+        let usual = self.after_last(spaced(INTERVAL, turn)).max(uncut_since + GATHER);
+        let soonest = self.after_last(spaced(LEAST_INTERVAL, turn));
+        let Range { start: last_edit, end: last_seal } = turn.cx.only_seals;
+        if turn.cx.awaits_backlog {
+            usual
+        } else if self.last.is_some_and(|last| turn.cx.only_seals.contains(&last)) {
+            // Seals trail the last edits, and their markers stay until a checkpoint has them too. They can trickle in for
+            // a minute, and one checkpoint at their end does as much as a dozen along the way.
+            // But the edits' own markers do not wait for that, and the rows that free them may owe seals.
+            let frees_edits = self.has_new_edits && self.have_all_acknowledged(turn.ledger);
+            usual.min(if frees_edits { soonest } else { soonest.max(uncut_since.max(last_seal) + SEALS_LULL) })
+        } else if turn.is_due(last_edit + RUSH_LULL)
+            && self.last_growth.saturating_add(uncut_ids(turn.cx.have, turn.ledger)) >= RUSH_IDS
+        {
+            usual.min(soonest)
+        } else {
+            usual
+        }
+    }
+
+    /// Whether the newest cut will be stable once the rows that have come are counted.
+    fn have_all_acknowledged(&self, ledger: &Ledger) -> bool {
+        let mut table = ledger.rows();
+        self.rows.iter().for_each(|(member, [_, newest])| table[usize::from(member.0)] = newest.row.acknowledged);
+        ledger.silence().stable_limit(&table) >= ledger.news()
     }
 
     /// Once enough votes are in: the next cut, and the least that any of their voters had read of the ledger.
@@ -260,6 +306,10 @@ impl Checkpoints {
             ledger.lacks(&newest.row)
         });
     }
+}
+
+fn uncut_ids(ids: &Version, ledger: &Ledger) -> u64 {
+    ids.spans_not_in(&ledger.newest().cut).fold(0, |sum, span| sum.saturating_add(span.len))
 }
 
 fn spaced(least: Duration, turn: &Turn) -> Duration {

@@ -31,6 +31,8 @@ pub struct Fleet {
     pub lag: Duration,
     /// Peers that are down still seem to be in contact.
     pub unobservant: bool,
+    /// See [`Context::only_seals`].
+    pub only_seals: std::ops::Range<Time>,
     pub wall_error_seconds: i64,
     /// What peers are told at their next start.
     pub clock_scale: u32,
@@ -67,6 +69,7 @@ impl Fleet {
             loss: 0.02,
             lag: Duration::ZERO,
             unobservant: false,
+            only_seals: Default::default(),
             wall_error_seconds: 0,
             clock_scale: 1,
             refused_updates: Vec::new(),
@@ -340,7 +343,7 @@ impl Fleet {
                 contact: &contact,
                 lag,
                 thinnest_kbit: 352,
-                only_seals: Default::default(),
+                only_seals: self.only_seals.clone(),
             },
         );
         store.commit().unwrap();

@@ -7,6 +7,7 @@ mod habits;
 pub(crate) mod liars;
 mod membership;
 mod oracle;
+mod pace;
 mod peer;
 mod voters;
 

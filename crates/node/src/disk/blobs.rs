@@ -54,6 +54,9 @@ pub enum Check {
     WholeTree,
 }
 
+/// What the thread of a write must do before it touches the table.
+pub type Prelude = Box<dyn FnOnce() -> Result<(), DiskError> + Send>;
+
 type Batch = BTreeMap<u64, Option<Blob>>;
 
 /// A commit that another thread is making.
@@ -160,11 +163,11 @@ impl Blobs {
     }
 
     pub fn write(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        self.begin_write(blobs).and_then(|()| self.sync())
+        self.begin_write(blobs, None).and_then(|()| self.sync())
     }
 
     /// A commit of megabytes can take seconds on a busy disk, in which a peer that waited would be taken for dead.
-    pub fn begin_write(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
+    pub fn begin_write(&mut self, blobs: Vec<(u64, Option<Blob>)>, first: Option<Prelude>) -> Result<(), DiskError> {
         self.sync()?;
         for (key, blob) in &blobs {
             if blob.is_some() {
@@ -177,7 +180,10 @@ impl Blobs {
         let owned = Arc::new(Batch::from_iter(blobs));
         let (batch, written_bytes) = (Arc::downgrade(&owned), owned.values().flatten().map(|blob| blob.len()).sum());
         let work = move || {
-            let attempt = || whole_or_not_at_all(&file, || commit(&database, &file, &owned));
+            let attempt = || {
+                first.map_or(Ok(()), |first| first())?;
+                whole_or_not_at_all(&file, || commit(&database, &file, &owned))
+            };
             catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|_| Err(damaged())).map_err(|error| (error, owned))
         };
         self.writing =

@@ -44,7 +44,7 @@ pub use scratch::ScratchDisk;
 pub use synced::SyncedEnds;
 
 use crate::platform;
-use blobs::Blobs;
+use blobs::{Blobs, Prelude};
 use driftline_protocol::store::{
     Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore, is_amid_a_flush,
 };
@@ -67,6 +67,8 @@ pub struct FileDisk {
     format: u32,
     writer: Writer,
     chosen: usize,
+    /// Finishes a change of logs, for the flush that follows it.
+    log_change: Option<Prelude>,
     /// They are set aside before either is emptied.
     are_logs_given_up: bool,
     /// Before the table, which it may be reading.
@@ -96,7 +98,16 @@ impl FileDisk {
             format::write(data, format)?;
         }
         let writer = Writer::start(Logs::open(data, lost)?)?;
-        Ok(FileDisk { format, writer, chosen: 0, are_logs_given_up: false, renewal: Renewal::of(data), blobs, _lock })
+        Ok(FileDisk {
+            format,
+            writer,
+            chosen: 0,
+            log_change: None,
+            are_logs_given_up: false,
+            renewal: Renewal::of(data),
+            blobs,
+            _lock,
+        })
     }
 
     /// A number that is the same at every start, unless the data has been copied, swapped or put back.
@@ -268,6 +279,12 @@ impl Disk for FileDisk {
         self.writer.with_logs(|logs| logs.empty(self.chosen, generation)).map_err(failure)
     }
 
+    fn change_log(&mut self, to: usize, generation: u32) -> Result<(), DiskError> {
+        self.chosen = to;
+        self.log_change = Some(Box::new(self.writer.change_log(to, generation)));
+        Ok(())
+    }
+
     fn give_up_logs(&mut self) {
         self.are_logs_given_up = self.writer.with_logs(|logs| logs.had_frames());
     }
@@ -295,7 +312,7 @@ impl Disk for FileDisk {
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
         self.renewal.advance(&mut self.blobs)?;
         self.renewal.note_written(blobs.iter().map(|(key, _)| *key));
-        self.blobs.begin_write(blobs)
+        self.blobs.begin_write(blobs, self.log_change.take())
     }
 
     fn is_writing_blobs(&self) -> bool {

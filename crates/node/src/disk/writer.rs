@@ -3,6 +3,7 @@
 use super::failure;
 use super::logs::Logs;
 use driftline_protocol::store::{DiskError, LogProgress};
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -25,7 +26,9 @@ struct Shared {
 
 #[derive(Default)]
 struct Queue {
-    /// For this log. The store changes to the other only when all is durable.
+    /// It comes before the frames.
+    change: Option<Change>,
+    /// The one that the frames are for.
     log: usize,
     frames: Vec<u8>,
     begun: u64,
@@ -36,6 +39,26 @@ struct Queue {
     is_closed: bool,
 }
 
+/// The last commit to one log, and the emptying of the other.
+struct Change {
+    last: Commit,
+    to: usize,
+    generation: u32,
+}
+
+struct Commit {
+    log: usize,
+    frames: Vec<u8>,
+    /// How many syncs will have ended with it.
+    begun: u64,
+}
+
+impl Queue {
+    fn take_commit(&mut self) -> Commit {
+        Commit { log: self.log, frames: std::mem::take(&mut self.frames), begun: self.begun }
+    }
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -43,18 +66,50 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Shared {
     /// Waits for any sync that is under way, and then commits whatever is queued.
     fn sync(&self) -> Result<(), DiskError> {
-        let (mut logs, mut queue) = (lock(&self.logs), lock(&self.queue));
-        queue.failure.clone().map_or(Ok(()), Err)?;
-        let (log, frames, begun) = (queue.log, std::mem::take(&mut queue.frames), queue.begun);
-        drop(queue);
-        logs.append(log, &frames);
-        let result = logs.commit(log).map_err(failure);
+        let mut logs = lock(&self.logs);
         let mut queue = lock(&self.queue);
+        queue.failure.clone().map_or(Ok(()), Err)?;
+        let (change, commit) = (queue.change.take(), queue.take_commit());
+        drop(queue);
+        change.map_or(Ok(()), |change| self.change(&mut logs, change))?;
+        self.commit(&mut logs, commit)
+    }
+
+    /// Returns once no change of logs is left to do, whichever thread has done it.
+    fn finish_change(&self) -> Result<(), DiskError> {
+        let mut logs = lock(&self.logs);
+        let mut queue = lock(&self.queue);
+        queue.failure.clone().map_or(Ok(()), Err)?;
+        let Some(change) = queue.change.take() else { return Ok(()) };
+        drop(queue);
+        let result = self.change(&mut logs, change);
+        self.tell_of_a_sync();
+        result
+    }
+
+    fn change(&self, logs: &mut Logs, Change { last, to, generation }: Change) -> Result<(), DiskError> {
+        self.commit(logs, last)?;
+        let result = logs.empty(to, generation);
+        self.note(logs, result, None)
+    }
+
+    fn commit(&self, logs: &mut Logs, Commit { log, frames, begun }: Commit) -> Result<(), DiskError> {
+        logs.append(log, &frames);
+        let result = logs.commit(log);
+        self.note(logs, result, Some(begun))
+    }
+
+    fn note(&self, logs: &Logs, result: io::Result<()>, ended: Option<u64>) -> Result<(), DiskError> {
+        let (result, mut queue) = (result.map_err(failure), lock(&self.queue));
         match &result {
-            Ok(()) => (queue.ended, queue.used_bytes) = (begun, logs.used_bytes()),
+            Ok(()) => (queue.ended, queue.used_bytes) = (ended.unwrap_or(queue.ended), logs.used_bytes()),
             Err(error) => queue.failure = Some(error.clone()),
         }
         result
+    }
+
+    fn tell_of_a_sync(&self) {
+        self.on_synced.get().inspect(|notify| notify.notify_one());
     }
 
     /// Closes the tally if the last commit is still the one that was `seen` a while ago.
@@ -81,7 +136,7 @@ impl Shared {
                 thread::park_timeout(QUIET);
             } else {
                 let _which_the_progress_shows = self.sync();
-                self.on_synced.get().inspect(|notify| notify.notify_one());
+                self.tell_of_a_sync();
             }
         }
     }
@@ -113,6 +168,17 @@ impl Writer {
         assert!(queue.log == log || queue.frames.is_empty(), "one log is synced before the other is used");
         queue.log = log;
         queue.frames.extend_from_slice(frame);
+    }
+
+    /// Has the frames so far committed, and then log `to` emptied, before any later ones. Whoever next syncs does that,
+    /// or else whoever calls the result, which returns once it is done.
+    pub fn change_log(&self, to: usize, generation: u32) -> impl FnOnce() -> Result<(), DiskError> + use<> {
+        let mut queue = lock(&self.shared.queue);
+        assert!(queue.change.is_none(), "a flush waits for the one before");
+        queue.change = Some(Change { last: queue.take_commit(), to, generation });
+        queue.log = to;
+        let shared = self.shared.clone();
+        move || shared.finish_change()
     }
 
     /// On the caller's thread.

@@ -7,7 +7,7 @@
 use super::contents::HEAD;
 use super::disk::{DiskError, Room};
 use super::layers::Settle;
-use super::{Flush, Store};
+use super::{Flush, Store, Urgency};
 use crate::time::Time;
 
 /// So much may wait for a later flush, however little room there is.
@@ -21,17 +21,17 @@ impl Store {
     /// Returns once every write so far is durable.
     pub fn commit(&mut self) -> Result<(), DiskError> {
         self.check()?;
-        let result = if self.must_flush() { self.flush_and_wait() } else { self.log_and_flush_if_due() };
+        let result = if self.must_flush() { self.flush_and_wait() } else { self.log_and_wait() };
         result.inspect_err(|failure| self.contents.fail(failure.clone()))
     }
 
-    /// Begins a sync if one is due, and notes which have ended. It waits only if a flush is due.
+    /// Begins a sync or a flush if one is due, and notes which syncs have ended. It waits only for a flush that was asked for.
     pub(crate) fn commit_in_time(&mut self, now: Time) -> Result<(), DiskError> {
-        if self.must_flush() || self.is_flush_due() {
+        if self.must_flush() {
             return self.commit();
         }
         self.check()?;
-        let result = self.syncs.begin_if_due(now, &mut self.wal, &mut *self.contents.disk);
+        let result = self.log_in_time(now);
         result.inspect_err(|failure| self.contents.fail(failure.clone()))
     }
 
@@ -78,18 +78,33 @@ impl Store {
         Ok(())
     }
 
-    /// Leaves the blobs to be written in the disk's own time. Until then, the log that they replace is kept.
-    fn log_and_flush_if_due(&mut self) -> Result<(), DiskError> {
+    fn log_and_wait(&mut self) -> Result<(), DiskError> {
         self.syncs.sync_all(&mut self.wal, &mut *self.contents.disk)?;
-        if !self.is_flush_due() {
-            return Ok(());
+        if self.is_flush_due() { self.begin_flush() } else { Ok(()) }
+    }
+
+    fn log_in_time(&mut self, now: Time) -> Result<(), DiskError> {
+        let is_flush_due = self.is_flush_due();
+        if is_flush_due {
+            self.syncs.hurry(Urgency::Now);
         }
+        self.syncs.begin_if_due(now, &mut self.wal, &mut *self.contents.disk)?;
+        if is_flush_due {
+            self.begin_flush()?;
+            self.syncs.note_progress(&mut *self.contents.disk)?;
+        }
+        Ok(())
+    }
+
+    /// Leaves the logs to be changed, and the blobs to be written, in the disk's own time. Until then, the log that they
+    /// replace is kept. The disk must have been given every frame.
+    fn begin_flush(&mut self) -> Result<(), DiskError> {
         self.read_back_last_flush()?;
         if !matches!(self.contents.try_read(HEAD), Ok(Some(_))) {
             // No layer can be read without a head, so the other log must stay until there is a new one.
             return self.flush_and_wait();
         }
-        self.wal.empty_log(&mut *self.contents.disk, 1 - self.wal.log, self.wal.generation.wrapping_add(1))?;
+        self.wal.change_log(&mut *self.contents.disk)?;
         self.keeps_older_log = true;
         self.write_blobs()
     }

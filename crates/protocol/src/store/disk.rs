@@ -102,6 +102,14 @@ pub trait Disk: Send {
     /// Empties the log, durably, for frames of this generation.
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError>;
 
+    /// Syncs the chosen log, then empties the other for this generation, and chooses that. It may return at once, if all that
+    /// is written later, to a log or to the blobs, reaches the disk only afterwards. A failure then shows as one of theirs.
+    fn change_log(&mut self, to: usize, generation: u32) -> Result<(), DiskError> {
+        self.sync_log()?;
+        self.choose_log(to);
+        self.empty_log(generation)
+    }
+
     /// A start has found a loss, and its first flush will empty both logs.
     fn give_up_logs(&mut self) {}
 

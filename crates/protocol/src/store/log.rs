@@ -57,6 +57,12 @@ impl Wal {
         disk.choose_log(log);
         disk.empty_log(generation)
     }
+
+    /// The same with the other log and the next generation, in the disk's own time.
+    pub fn change_log(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        (self.log, self.bytes_before) = (1 - self.log, std::mem::take(&mut self.bytes));
+        disk.change_log(self.log, self.generation.wrapping_add(1))
+    }
 }
 
 /// The frame being filled.

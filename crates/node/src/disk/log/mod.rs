@@ -29,6 +29,10 @@ use twins::{Twins, write_page};
 
 /// The files grow by up to so many pages of zeros at a time, which spares most syncs the writing of a new length and blocks.
 const STRETCH_PAGES: usize = 64;
+/// Zeros double the bytes that a log writes. Once commits usually have so many, a new length with each costs less.
+const LARGE_COMMIT_BYTES: usize = 3 * PAGE_BYTES;
+/// What is usual follows about so many commits.
+const COMMITS_REMEMBERED: usize = 4;
 
 /// What marks one commit's pages.
 #[derive(Clone, Copy, Default)]
@@ -53,6 +57,7 @@ pub struct Log {
     tail: Vec<u8>,
     /// The length of the files, in pages.
     room: usize,
+    usual_commit_bytes: usize,
     /// The page at which the scrub goes on.
     scrubbed: usize,
 }
@@ -79,7 +84,7 @@ impl Log {
         let (twins, (slot, last)) = (Twins::open(log)?, found.tail.unwrap_or_default());
         let tail = found.sound(slot).unwrap_or(&ZEROS)[HEADER_BYTES..][..last.len as usize % BODY_BYTES].to_vec();
         let room = found.files[0].len().min(found.files[1].len());
-        let mut log = Log { twins, last, slot, tail, room, scrubbed: 0 };
+        let mut log = Log { twins, last, slot, tail, room, usual_commit_bytes: 0, scrubbed: 0 };
         let is_as_it_should_be = |at| match found.both(at) {
             pages if at >= last.pages() => pages == [&ZEROS; 2],
             [first, second] => first == second,
@@ -117,13 +122,16 @@ impl Log {
 
     /// Returns once all that was appended is durable. If it fails, call [`Log::repeat_last`].
     pub fn commit(&mut self, Stamp { commit, storage_id }: Stamp) -> io::Result<()> {
-        let len = self.last.len + (self.tail.len() - self.committed_tail_bytes()) as u64;
-        let mut header = Header { commit, len, storage_id, ..self.last };
+        let added_bytes = self.tail.len() - self.committed_tail_bytes();
+        self.usual_commit_bytes =
+            (self.usual_commit_bytes * (COMMITS_REMEMBERED - 1) + added_bytes) / COMMITS_REMEMBERED;
+        let mut header = Header { commit, len: self.last.len + added_bytes as u64, storage_id, ..self.last };
         let ((full, tail), slot) = (self.tail.as_chunks::<BODY_BYTES>(), 1 - self.slot);
         (self.last.pages()..).zip(full).try_for_each(|(at, body)| self.twins.write(at, &header.page(at, body)))?;
         if header.pages() > self.room.max(SLOTS) {
             // All peers log the same edits, and those that share a disk should not all write their zeros at once.
-            self.room = header.pages() + STRETCH_PAGES / 2 + storage_id as usize % (STRETCH_PAGES / 2);
+            let stretch = STRETCH_PAGES / 2 + storage_id as usize % (STRETCH_PAGES / 2);
+            self.room = header.pages() + if self.usual_commit_bytes < LARGE_COMMIT_BYTES { stretch } else { 0 };
             (header.pages()..self.room).try_for_each(|at| self.twins.write(at, &ZEROS))?;
         }
         // Only the file system knows which time it gives a write: on NFS, that is another machine's.

@@ -4,6 +4,7 @@ mod copies;
 mod damage;
 pub mod drive;
 mod failing;
+mod pace;
 mod starts;
 
 use super::*;

@@ -1,7 +1,8 @@
 //! The one file to which every record is appended, until there are enough to be worth [shelving](super::shelves).
 
 use super::frames::{self, Place};
-use super::record::{DocKey, Progress, Record};
+use super::record::{DocKey, Progress, Record, Stamp};
+use super::stamp_rows::StampRow;
 use super::timeline::{Timeline, era_of};
 use crate::files::{File, Folder};
 use crate::random;
@@ -18,6 +19,9 @@ const DRAFT: &str = "intake.new";
 const HEAD: DocKey = 0;
 /// Room for more than this is given back after a write.
 const USUAL_WRITE_BYTES: usize = 64 << 10;
+/// Damage to a row takes all its stamps.
+const MOST_STAMPS_IN_A_ROW: usize = 128;
+const USUAL_STAMP_BYTES: usize = 16;
 
 pub struct Intake {
     folder: Rc<dyn Folder>,
@@ -27,6 +31,9 @@ pub struct Intake {
     written: u64,
     /// The frames that follow those in the file.
     unwritten: Vec<u8>,
+    /// The stamps that follow those, to share a frame for each document, and how many they are.
+    rows: FxHashMap<DocKey, Vec<Stamp>>,
+    stamps_in_rows: usize,
     places: FxHashMap<DocKey, Vec<Place>>,
     /// Differs each time that it is begun anew. A crash can have one batch shelved twice, and this shows it.
     /// Its top bit is set, so that the length of the head does not depend on chance.
@@ -115,6 +122,8 @@ impl Intake {
             has_durable_name: false,
             written,
             unwritten,
+            rows: FxHashMap::default(),
+            stamps_in_rows: 0,
             places,
             batch,
             begun_ms,
@@ -141,6 +150,8 @@ impl Intake {
     }
 
     fn push_head_with(&mut self, timeline: Timeline) {
+        // A head says that every earlier note is in the file.
+        self.end_rows();
         let start = self.unwritten.len();
         let head = encode(&(self.batch, self.begun_ms, self.damaged_ms, self.complete_ms, timeline));
         frames::push(&mut self.unwritten, HEAD, &head);
@@ -148,6 +159,30 @@ impl Intake {
     }
 
     pub fn push(&mut self, key: DocKey, record: &Record) {
+        let Record::Stamp(stamp) = record else {
+            self.end_row(key);
+            return self.push_frame(key, record);
+        };
+        let row = self.rows.entry(key).or_default();
+        row.push(*stamp);
+        self.stamps_in_rows += 1;
+        if row.len() == MOST_STAMPS_IN_A_ROW {
+            self.end_row(key);
+        }
+    }
+
+    fn end_row(&mut self, key: DocKey) {
+        if let Some(row) = self.rows.remove(&key) {
+            self.stamps_in_rows -= row.len();
+            self.push_frame(key, &Record::Stamps(StampRow::of(&row)));
+        }
+    }
+
+    fn end_rows(&mut self) {
+        Vec::from_iter(self.rows.keys().copied()).into_iter().for_each(|key| self.end_row(key));
+    }
+
+    fn push_frame(&mut self, key: DocKey, record: &Record) {
         let start = self.unwritten.len();
         frames::push_with(&mut self.unwritten, key, |out| pack_onto(out, record));
         let place = Place { offset: self.written + start as u64, len: (self.unwritten.len() - start) as u32 };
@@ -157,8 +192,9 @@ impl Intake {
         self.new_bytes += u64::from(place.len);
     }
 
+    /// Roughly.
     pub fn unwritten_bytes(&self) -> usize {
-        self.unwritten.len()
+        self.unwritten.len() + self.stamps_in_rows * USUAL_STAMP_BYTES
     }
 
     /// The documents that have a record here.
@@ -200,6 +236,7 @@ impl Intake {
 
     /// After a failure, the next call writes the same bytes to the same place.
     pub fn write(&mut self) -> io::Result<()> {
+        self.end_rows();
         let file = match &mut self.file {
             Some(file) => file,
             None if self.folder.open(NAME)?.is_some() => return Err(io::ErrorKind::AlreadyExists.into()),
@@ -246,16 +283,17 @@ impl Intake {
 
 /// The others are most of the records, and only add up to a document's progress.
 fn is_read_back(record: &Record) -> bool {
-    matches!(
-        record,
-        Record::Chapter(..)
-            | Record::Spilled(_)
-            | Record::OldChapter(..)
-            | Record::Undone(_)
-            | Record::Erased(..)
-            | Record::Expired(..)
-            | Record::Together(_)
-    )
+    record.parts().iter().any(|part| {
+        matches!(
+            part,
+            Record::Chapter(..)
+                | Record::Spilled(_)
+                | Record::OldChapter(..)
+                | Record::Undone(_)
+                | Record::Erased(..)
+                | Record::Expired(..)
+        )
+    })
 }
 
 /// The first chapter of a document has its whole text, so a cleanup brings as many bytes as there are in the bases.
@@ -268,7 +306,10 @@ fn pack_onto(out: &mut Vec<u8>, record: &Record) {
 }
 
 pub fn decode(contents: &[u8]) -> Option<Record> {
-    postcard::from_bytes(&unpack(contents.into()).ok()?).ok()
+    match postcard::from_bytes(&unpack(contents.into()).ok()?).ok()? {
+        Record::Stamps(row) => Some(Record::Together(row.stamps()?.into_iter().map(Record::Stamp).collect())),
+        record => Some(record),
+    }
 }
 
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
@@ -304,5 +345,37 @@ impl postcard::ser_flavors::Flavor for Onto<'_> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::record::Moment;
+    use super::*;
+    use crate::files::OnDisk;
+    use driftline_text::{Id, StreamId};
+
+    #[test]
+    fn a_stamp_takes_under_16_bytes_and_comes_back_in_its_place_among_the_records() {
+        const NOW_MS: u64 = 1_800_000_000_000;
+        let home = tempfile::tempdir().unwrap();
+        let open = |visit: &mut dyn FnMut(DocKey, &Record)| {
+            Intake::open(Rc::new(OnDisk(home.path().join("history"))), NOW_MS, |_| Ok(()), visit).unwrap()
+        };
+        let (mut intake, mut pushed) = (open(&mut |_, _| {}), Vec::new());
+        for number in 0..3_000 {
+            let id = Id { stream: StreamId(u64::MAX - number % 7), counter: 50_000 + number % 1_000 };
+            let (change, moment) = ((number % 500 > 0).then_some(id), Moment::at_serial(NOW_MS + 50 * number));
+            let stamp = Record::Stamp(Stamp { change, count: Some(1), moment });
+            let (key, record) = (1 + number % 5, if number % 701 == 0 { Record::Seen(number) } else { stamp });
+            intake.push(key, &record);
+            pushed.push((key, encode(&record)));
+        }
+        intake.write().unwrap();
+        assert!(intake.written < 16 * 3_000, "{}", intake.written);
+        let mut found = Vec::new();
+        assert_eq!(open(&mut |key, record| found.push((key, encode(record)))).keys().count(), 0);
+        [&mut pushed, &mut found].into_iter().for_each(|all| all.sort_by_key(|(key, _)| *key));
+        assert!(pushed == found);
     }
 }

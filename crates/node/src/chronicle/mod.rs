@@ -9,7 +9,7 @@
 //!
 //! | File | Has |
 //! |---|---|
-//! | `record`, `frames` | What is written, and how it is told from damage |
+//! | `record`, `stamp_rows`, `frames` | What is written, and how it is told from damage |
 //! | `progress` | What stays in memory about one document |
 //! | `timeline` | A time that never goes back, and what the clock showed |
 //! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
@@ -34,6 +34,7 @@ mod put_back;
 mod record;
 mod recorder;
 mod shelves;
+mod stamp_rows;
 mod stamping;
 #[cfg(test)]
 mod tests;

@@ -77,6 +77,7 @@ impl Progress {
             Record::Compacted(from, to) if *from <= self.told.level => self.told.level = self.told.level.max(*to),
             // A chapter before it is lost.
             Record::Compacted(..) => {}
+            Record::Stamps(_) => {}
             Record::MayBeCompacted(level) => self.excused = *level,
         }
         self.last_serial = self.last_serial.max(self.recorded.serial);

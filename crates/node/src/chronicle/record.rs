@@ -3,6 +3,7 @@
 //! Every time is one of the [timeline](super::timeline).
 
 use super::format_9;
+use super::stamp_rows::StampRow;
 use compact_str::CompactString;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::Checksum;
@@ -205,6 +206,8 @@ pub enum Record {
     Expired(u64, Vec<Record>),
     /// No crash parts these.
     Together(Vec<Record>),
+    /// Only the intake's file has these. Each is read as its stamps, `Together`.
+    Stamps(StampRow),
 }
 
 impl Record {

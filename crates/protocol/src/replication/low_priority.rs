@@ -10,15 +10,22 @@ use driftline_text::coding::{put_varint, take_varint};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
+/// A hub has a queue for each child. One buffer would take up to four times what waits in it.
+const BLOCK_BYTES: usize = 8 << 10;
+/// An entry takes no more than this beside its edits.
+const MOST_HEADER_BYTES: usize = 40;
+
 /// A place in the queue: how many entries there have been up to it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u64);
 
 #[derive(Default)]
 pub struct LowPriorityQueue {
-    /// Each change after its document's number.
-    entries: Vec<u8>,
+    /// Each change after its document's number, and all within one block.
+    blocks: VecDeque<Vec<u8>>,
+    /// Of the first block.
     taken_bytes: usize,
+    waiting_bytes: usize,
     writer: JournalWriter,
     reader: JournalReader,
     edits: Vec<u8>,
@@ -34,8 +41,20 @@ pub struct LowPriorityQueue {
 
 impl LowPriorityQueue {
     pub fn push(&mut self, doc: DocId, change: &Change) {
-        put_varint(&mut self.entries, doc.0.into());
-        self.writer.write(&mut self.entries, &EncodedChange::of(change, &mut self.edits));
+        let record = EncodedChange::of(change, &mut self.edits);
+        let most_bytes = record.weight() as usize + MOST_HEADER_BYTES;
+        match self.blocks.back() {
+            None => self.blocks.push_back(Vec::new()),
+            Some(last) if last.len() + most_bytes > BLOCK_BYTES => {
+                self.blocks.push_back(Vec::with_capacity(most_bytes.max(BLOCK_BYTES)))
+            }
+            Some(_) => {}
+        }
+        let block = self.blocks.back_mut().expect("there is one by now");
+        let before = block.len();
+        put_varint(block, doc.0.into());
+        self.writer.write(block, &record);
+        self.waiting_bytes += block.len() - before;
         self.enter(doc);
     }
 
@@ -53,16 +72,21 @@ impl LowPriorityQueue {
 
     /// The oldest change. None if there is none, or if a member has sent garbage that cannot be read back.
     pub fn take(&mut self) -> Option<(DocId, Change)> {
-        let mut rest = &self.entries[self.taken_bytes..];
+        let block = &self.blocks.front()?[self.taken_bytes..];
+        let mut rest = block;
         let doc = DocId(take_varint(&mut rest)? as u32);
         let record = self.reader.take(&mut rest).ok().flatten();
-        let (change, left_bytes) = record.map_or((None, 0), |record| (record.read().ok(), rest.len()));
-        self.taken_bytes = self.entries.len() - left_bytes;
-        self.taken = if left_bytes == 0 { self.end } else { Place(self.taken.0 + 1) };
-        if self.taken_bytes > left_bytes {
-            self.entries = self.entries.split_off(std::mem::take(&mut self.taken_bytes));
-            self.edits = Vec::new();
+        let (change, len) = (record.and_then(|record| record.read().ok()), block.len() - rest.len());
+        self.waiting_bytes = if record.is_some() { self.waiting_bytes - len } else { 0 };
+        if self.waiting_bytes == 0 {
+            (self.blocks, self.taken_bytes, self.edits) = Default::default();
+        } else if rest.is_empty() {
+            self.blocks.pop_front();
+            (self.taken_bytes, self.edits) = Default::default();
+        } else {
+            self.taken_bytes += len;
         }
+        self.taken = if self.waiting_bytes == 0 { self.end } else { Place(self.taken.0 + 1) };
         Some((doc, change?))
     }
 
@@ -92,7 +116,7 @@ impl LowPriorityQueue {
 
     /// Of the changes that have yet to be taken.
     pub fn bytes(&self) -> usize {
-        self.entries.len() - self.taken_bytes
+        self.waiting_bytes
     }
 
     pub fn end(&self) -> Place {
@@ -113,5 +137,33 @@ impl LowPriorityQueue {
 
     pub fn in_transit(&self) -> impl ExactSizeIterator<Item = DocId> {
         self.in_transit.keys().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::change::Index;
+    use driftline_text::{Edit, Id, StreamId};
+
+    #[test]
+    fn a_long_queue_takes_little_more_than_waits_in_it_and_keeps_its_order() {
+        let entry = |number: u64| {
+            let id = Id { stream: StreamId(number % 7), counter: 20_000 * number };
+            let text = "x".repeat(if number % 9_000 == 1 { 10_000 } else { 1 }).into();
+            let edits = [Edit::Insert { id, anchor: None, clock: number, text }].into();
+            (DocId(number as u32 % 300), Change { basis: Index(1), edits })
+        };
+        let (mut queue, mut next) = (LowPriorityQueue::default(), 0);
+        for (doc, change) in (0..30_000).map(entry) {
+            queue.push(doc, &change);
+            if queue.bytes() > 200_000 {
+                assert_eq!(queue.take(), Some(entry(next)));
+                next += 1;
+                assert!(queue.blocks.iter().map(Vec::capacity).sum::<usize>() < queue.bytes() + 5 * BLOCK_BYTES);
+            }
+        }
+        assert!(next > 0 && std::iter::from_fn(|| queue.take()).eq((next..30_000).map(entry)));
+        assert!(queue.blocks.is_empty() && queue.bytes() == 0 && queue.taken() == queue.end());
     }
 }

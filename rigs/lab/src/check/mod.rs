@@ -33,7 +33,7 @@ use crate::report::Report;
 use crate::timeline::Timeline;
 use driftline_protocol::time::Time;
 use rayon::prelude::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,7 +113,9 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     let figures = &mut report.figures;
     let sum = |count: fn(&Findings) -> u64| parts.iter().map(count).sum();
     figures.saved = saved;
-    figures.rejected = records.iter().map(Record::never_saved).sum();
+    let mut rejected = BTreeMap::<_, u64>::new();
+    records.iter().flat_map(Record::never_saved).for_each(|(why, count)| *rejected.entry(why).or_default() += count);
+    figures.rejected = rejected.values().sum();
     figures.reanchored = sum(|part| part.reanchored);
     figures.reanchored_in_good_standing = Some(sum(|part| part.reanchored_in_good_standing));
     figures.refused = sum(|part| part.refused);
@@ -121,6 +123,7 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     let lags: cleanup::Lags = parts.iter().flat_map(|part| part.cleanup_lags.0.clone()).collect();
     figures.cleanup_lag = lags.0.values().copied().reduce(f64::max);
     report.note("cleanup_lag_series", lags.series());
+    report.note("rejected_because", rejected);
     failures.into_iter().chain(parts.into_iter().flat_map(|part| part.failures)).for_each(|why| report.fail(why));
     fates.excused()
 }

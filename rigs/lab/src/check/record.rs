@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+const BASE_TOO_OLD: &str = "base_too_old";
+
 const MAX_FAILURES: usize = 5;
 
 /// What a client's edit is meant to do, wherever in the text that is.
@@ -93,7 +95,8 @@ pub struct Record {
     pub(super) unclaimed: BTreeMap<Id, (Arc<str>, Time, Change)>,
     next_number: u64,
     pub(super) saved_count: u64,
-    rejected_count: u64,
+    /// How many edits were not saved, by the reason.
+    rejected: BTreeMap<&'static str, u64>,
     /// All the ids that it has called saved.
     pub(super) saved: Version,
     /// The ids that its present disk is known to have had at some time, so that it answers for them.
@@ -163,7 +166,7 @@ impl Record {
             unclaimed: BTreeMap::new(),
             next_number: 0,
             saved_count: 0,
-            rejected_count: 0,
+            rejected: BTreeMap::new(),
             saved: Version::default(),
             entrusted: Version::default(),
             in_old_copies: Version::default(),
@@ -251,8 +254,8 @@ impl Record {
     pub fn rejected(&mut self, at: Time, number: u64, why: &Rejection) {
         use Rejection::*;
         let ask = self.asked.remove(&number);
-        self.rejected_count += 1;
         let too_old = matches!(why, BaseTooOld | InDoubt(_)) && ask.as_ref().is_some_and(|ask| ask.has_base);
+        *self.rejected.entry(if too_old { BASE_TOO_OLD } else { "refused" }).or_default() += 1;
         if !too_old && !matches!(self.ground_of(why), Joining | NoSuchDocument | Revoked | Damaged) {
             self.fail(at, format!("rejected the valid edit {ask:?}: {why}"));
         }
@@ -270,12 +273,12 @@ impl Record {
 
     /// A retry was turned down because the text has moved on, so the first try must not have taken effect either.
     pub fn outdated(&mut self, number: u64) {
-        self.rejected_count += u64::from(self.asked.remove(&number).is_some());
+        *self.rejected.entry(BASE_TOO_OLD).or_default() += u64::from(self.asked.remove(&number).is_some());
     }
 
     /// Edits that a client would have made, had the peer held their document.
     pub fn turned_away(&mut self, edits: usize) {
-        self.rejected_count += edits as u64;
+        *self.rejected.entry("turned_away").or_default() += edits as u64;
     }
 
     pub fn observe(&mut self, fleet_record: &FleetRecord, at: Time, observation: &Observation) {
@@ -618,8 +621,8 @@ impl Record {
         self.histories.keys().chain(unclaimed).chain(self.audits.iter().map(|audit| &audit.doc))
     }
 
-    pub(super) fn never_saved(&self) -> u64 {
-        self.rejected_count + self.asked.len() as u64
+    pub(super) fn never_saved(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.rejected.clone().into_iter().chain([("unanswered", self.asked.len() as u64)])
     }
 
     fn write(&mut self, doc: &Arc<str>, at: Time, origin: Origin, change: &Change) {

@@ -17,5 +17,3 @@ No edit was lost in any of these. [Performance](../../docs/performance.md) and [
 
 **Causes.** In the first, [600 peers share one disk](../where-a-peers-time-goes.md). In the second, each site costs its hub about 1 MB at the peak.
 In the third, newcomers wait for a leader that is not the root: [a cure](../a-leader-at-the-root.md) was built, and taken out again. The fourth is not traced, and 1fe25108 made it the baseline.
-
-The scenario of `a_link_too_thin_for_the_load…` gives a `stability_bytes_per_s` of 25.8, 33.4 and 28.3 with seeds 1 to 3, against its gate of 30. A seed replays exactly, but a change to the protocol can take the test past that.

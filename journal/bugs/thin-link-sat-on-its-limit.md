@@ -9,3 +9,5 @@
 **Cause.** The figure had no slack: at df0ec23d it was 27.7 to 31.2 over four seeds, and any change to the protocol draws it anew.
 
 **Fix.** An update of the ledger leaves out the fleet's id, and what it repeats of the last one on that link. The first alone gave 30.02.
+
+**It came back with the seals**, at 29 to 43 over four seeds. [Checkpoints came too often, and with too many gaps](../checkpoints-that-come-early.md). It is now about 19.

@@ -41,6 +41,17 @@ fn slow_peers_still_replace_a_dead_parent() {
 }
 
 #[test]
+fn a_dead_parent_is_given_its_lag_and_its_childs_only_once() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.set_slow(0..50, 0.01, secs(3));
+    fleet.run(secs(600));
+    fleet.set_slow(0..50, 0.0, Duration::ZERO);
+    fleet.run(secs(30));
+    let (lags, time) = (fleet.node(5).network.lag(), time_to_replace_a_hub(fleet));
+    assert!(lags >= secs(7) && time < lags + secs(4), "{time:?} with lags of {lags:?}");
+}
+
+#[test]
 fn a_hub_that_comes_back_to_a_slow_fleet_gets_its_children_back() {
     let mut fleet = overloaded();
     let children = children_of(&fleet, 1);

@@ -52,6 +52,8 @@ const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
 /// If the parent is silent while others answer, neither a transfer nor its old round trip is worth a longer wait than this,
 /// which covers a stall.
 const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(90);
+/// From the loss of a parent until its spare has been asked.
+const TIME_TO_SOLICIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct HeardOffer {
@@ -195,8 +197,11 @@ impl Offers {
         // gets as long as its probes from then on would take. The join's own round trip counts towards that, because a
         // welcome is turned down if the parent has answered by then.
         let grace = match (self.orphaned_since, place.parent) {
-            (Some(_), Some(parent)) => {
-                parent.session.patience(now).saturating_sub(2 * heard.rtt).min(LONGEST_WAIT_FOR_SILENT)
+            (Some(orphaned_since), Some(Parent { session, .. })) => {
+                // A parent becomes suspect only after both lags. If our link worked by then, it has had those already.
+                let was_answered_at_once = heard.first_at <= orphaned_since + heard.rtt + TIME_TO_SOLICIT;
+                let served = if was_answered_at_once && session.is_suspect() { session.lag() } else { Duration::ZERO };
+                session.patience(now).saturating_sub(2 * heard.rtt + served).min(LONGEST_WAIT_FOR_SILENT)
             }
             _ => Duration::ZERO,
         };

@@ -66,6 +66,8 @@ pub enum Code {
     TooLarge,
     /// A patch reaches past the end of the text.
     OutOfRange,
+    /// The parcel is damaged, or is not for this peer, or its sender may not write to it.
+    BadParcel,
     /// This peer has yet to get that from the fleet.
     Joining,
     /// The document is damaged on this disk, and is being fetched again.
@@ -96,7 +98,7 @@ impl Code {
                 StatusCode::CONFLICT
             }
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
+            OutOfRange | BadParcel => StatusCode::UNPROCESSABLE_ENTITY,
             Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,
             Undecided => StatusCode::GATEWAY_TIMEOUT,
             DiskFull => StatusCode::INSUFFICIENT_STORAGE,

@@ -8,12 +8,14 @@
 
 mod filing;
 mod forks;
+mod parcels;
 mod revoked;
 mod saved;
 mod tables;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 pub use forks::{AbandonedCopy, Brought};
+pub use parcels::{BadParcel, Correspondence, MAX_PARCEL_BYTES, Packed, Unpacked};
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
 pub use tables::{Rewrite, Table, TableLine};
@@ -201,6 +203,15 @@ pub enum Request {
     ChooseFolders(crate::selection::Selection),
     /// Has the sizes of the fleet's folders fetched anew, and answers `Done` at once.
     AskForFolders,
+    /// Writes parcels with all that a site has not acknowledged, and answers `Packed`.
+    Pack {
+        /// Its name.
+        site: String,
+        /// For each parcel.
+        max_bytes: usize,
+    },
+    /// Reads one parcel, and answers `Unpacked`.
+    Unpack(Arc<[u8]>),
     /// Drops the reports of losses up to this number, and answers `Done`.
     Dismiss {
         /// A [`Loss::number`].
@@ -249,6 +260,10 @@ pub enum Reply {
     Begun(Box<Motion>),
     /// These edits to that document are on disk. They go from left to right.
     BroughtHome(Known, Vec<Brought>),
+    /// All that they say is on disk.
+    Packed(Result<Packed, BadParcel>),
+    /// All that it has brought is on disk.
+    Unpacked(Result<Box<Unpacked>, BadParcel>),
     /// A document as it stands.
     Text {
         /// Which one.

@@ -23,6 +23,8 @@ pub enum Rule {
     LedgerFirst,
     /// A claim kills every older version of the edits that it names, however late it is read.
     ClaimsRemembered,
+    /// The reader of a parcel drops the edits that have been claimed since it was written.
+    MissedClaims,
     /// A vote counts towards a cut only if the voter had read the newest claim and the newest advance of stable.
     FreshVotes,
     /// A claim never reaches into a cut, and is acted on only while it is the newest on its edits.

@@ -1,6 +1,6 @@
 //! A small fleet with a past, whose disks and ledgers the targets start from.
 
-use driftline_protocol::api::{Output, Request, RequestId};
+use driftline_protocol::api::{Output, Reply, Request, RequestId};
 use driftline_protocol::config::{Config, Limits, Thresholds};
 use driftline_protocol::identity::{Invitation, Key, PeerId, Profile, Secret};
 use driftline_protocol::ledger::Rights;
@@ -96,6 +96,19 @@ impl Running {
         let patches = vec![Splice { position: 1, deleted: self.edits as usize % 2, inserted: "ice ".into() }];
         let id = format!("{} {}", self.now.micros, self.edits);
         self.peer.handle_request(self.now, RequestId(self.edits), Request::Edit { doc, id, base: None, patches });
+    }
+
+    /// For a request that is never rejected.
+    pub fn ask(&mut self, request: Request) -> Reply {
+        let (asked, mut outputs) = (RequestId(u64::MAX), Vec::new());
+        self.peer.handle_request(self.now, asked, request);
+        self.peer.gate.empty_in_next_poll();
+        self.peer.poll(self.now, WALL, &mut outputs).expect("the disk is sound");
+        let reply = |output| match output {
+            Output::Reply { id, result } if id == asked => result.ok(),
+            _ => None,
+        };
+        outputs.into_iter().find_map(reply).expect("it is answered")
     }
 
     fn ledger(&mut self) -> Ledger {

@@ -12,6 +12,7 @@ mod folder;
 mod history;
 mod ledger;
 mod network;
+mod parcels;
 mod parts;
 mod text;
 
@@ -23,7 +24,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     network::PACKETS,
     network::MESSAGES,
     codec::BATCHES,
@@ -32,6 +33,7 @@ pub const TARGETS: [Target; 11] = [
     text::SNAPSHOTS,
     text::NET_CHANGES,
     ledger::UPDATES,
+    parcels::PARCELS,
     disk::STORE,
     disk::DATA_FILES,
     folder::SMALL_FILES,

@@ -84,6 +84,11 @@ pub struct Fuzz {
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "readers", "folders", "bad_disks", "shrink"])]
     // Off, since it takes the place of the usual faults. Run it after a change to `seals`. See journal/log-entries.md.
     logs: bool,
+    /// Has camps with no link sync by parcels, which are lost, repeated, reordered and spoilt.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "logs", "readers", "folders", "bad_disks", "shrink"])]
+    // The only seeds with parcels. Off, since it takes the place of the usual faults. Run it after a change to `replication/parcels` or
+    // `recovery`. See journal/parcels.md.
+    parcels: bool,
     /// Has some members only read, while they carry the edits of others.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections"])]
     // The only seeds with readers. Off, since it takes the place of the usual faults. Run it too after a change to `recovery`
@@ -171,6 +176,7 @@ impl Fuzz {
             _ if self.deletions => fuzz::run_deletions,
             _ if self.crossings => fuzz::run_crossings,
             _ if self.logs => fuzz::run_logs,
+            _ if self.parcels => fuzz::run_parcels,
             _ if self.readers => fuzz::run_readers,
             _ => fuzz::run_seed,
         };

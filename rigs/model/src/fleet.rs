@@ -19,6 +19,8 @@ pub enum Action {
     Claim { peer: usize },
     Reissue { peer: usize },
     OldDisk { peer: usize },
+    Pack { peer: usize },
+    Unpack { peer: usize, left_out: Set },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +33,9 @@ pub struct Fleet {
     intents: [Edit; IDS],
     edits: u8,
     old_disks: u8,
+    /// The writer of the last parcel, as it was then.
+    parcel: Option<Peer>,
+    parcels: u8,
     hasty: bool,
 }
 
@@ -38,7 +43,17 @@ impl Fleet {
     pub fn found(world: &World) -> Fleet {
         let ledger = Ledger::found((1 << world.bounds.peers) - 1);
         let (peers, intents) = (std::array::from_fn(Peer::first), [Edit::default(); IDS]);
-        Fleet { ledger, peers, rows: [0; PEERS], intents, edits: 0, old_disks: 0, hasty: false }
+        Fleet {
+            ledger,
+            peers,
+            rows: [0; PEERS],
+            intents,
+            edits: 0,
+            old_disks: 0,
+            parcel: None,
+            parcels: 0,
+            hasty: false,
+        }
     }
 
     pub fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -68,6 +83,12 @@ impl Fleet {
                 }
                 actions.push(Action::Claim { peer });
             }
+            if self.parcels < world.bounds.parcels && state.have != 1 {
+                actions.push(Action::Pack { peer });
+            }
+            // The writer may have taken its reader to hold anything, and every peer holds edit zero.
+            let subsets = self.parcel.iter().flat_map(|it| (0..it.have).filter(|&set| includes(it.have & !1, set)));
+            actions.extend(subsets.map(|left_out| Action::Unpack { peer, left_out }));
             if self.old_disks < world.bounds.old_disks {
                 actions.push(Action::OldDisk { peer });
             }
@@ -97,6 +118,13 @@ impl Fleet {
             }
             Action::Claim { peer } => self.claim(world, peer)?,
             Action::Reissue { peer } => self.peers[peer].reissue(world, &self.ledger, &self.intents)?,
+            Action::Pack { peer } => {
+                let Peer { number, read, have, edits, .. } = self.peers[peer];
+                require(has(self.ledger.at(read).members, number))?;
+                (self.parcel, self.parcels) =
+                    (Some(Peer { number, read, have, edits, ..Peer::default() }), self.parcels + 1);
+            }
+            Action::Unpack { peer, left_out } => self.unpack(world, peer, left_out)?,
             Action::OldDisk { peer } => {
                 (self.peers[peer], self.old_disks) = (Peer::first(peer), self.old_disks + 1);
                 require(self.holds_the_cut())?;
@@ -142,6 +170,26 @@ impl Fleet {
             (page.newest_claim..=receiver.read).contains(&sender.read) && !receiver.is_late(world, page, id, edit);
         require(is_in_order || !world.holds(Rule::LedgerFirst))?;
         receiver.apply(world, &self.ledger, id, edit);
+        Some(())
+    }
+
+    /// The reader takes the writer's ledger, and may have read further. It is told which edits were left out.
+    fn unpack(&mut self, world: &World, peer: usize, left_out: Set) -> Option<()> {
+        let (writer, reader) = (self.parcel?, &mut self.peers[peer]);
+        reader.learn(world, &self.ledger, reader.read.max(writer.read));
+        let page = self.ledger.at(reader.read);
+        require(has(page.members, writer.number) && has(page.members, reader.number))?;
+        require(page.revoked == self.ledger.at(writer.read).revoked)?;
+        let claimed = if world.holds(Rule::MissedClaims) { self.ledger.claimed(writer.read, reader.read) } else { 0 };
+        let mut dropped = claimed | left_out & !reader.have;
+        for id in members_of(writer.have & !left_out & !reader.have & !claimed) {
+            let edit = writer.edit(id);
+            if edit.names.is_some_and(|item| has(dropped, item)) || reader.is_late(world, page, id, edit) {
+                dropped |= 1 << id;
+            } else {
+                reader.apply(world, &self.ledger, id, edit);
+            }
+        }
         Some(())
     }
 

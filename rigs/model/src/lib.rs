@@ -40,10 +40,12 @@ pub enum Rule {
     DeferPurge,
     /// It takes a copy only from a crewmate that goes by the same one.
     CrewAgrees,
+    /// The reader of a parcel drops the edits that have been claimed since it was written.
+    MissedClaims,
 }
 
 impl Rule {
-    pub const ALL: [Rule; 14] = [
+    pub const ALL: [Rule; 15] = [
         Rule::AllAcknowledge,
         Rule::CurrentEpoch,
         Rule::LateEditsDie,
@@ -58,6 +60,7 @@ impl Rule {
         Rule::RevokedEditsDie,
         Rule::DeferPurge,
         Rule::CrewAgrees,
+        Rule::MissedClaims,
     ];
 }
 
@@ -73,11 +76,20 @@ pub struct Bounds {
     /// How often a peer may be put back on its first disk.
     pub old_disks: u8,
     pub revocations: u8,
+    /// How often a peer may write a parcel. Any peer may read the last one, at any time and again and again.
+    pub parcels: u8,
 }
 
 impl Bounds {
-    pub const MOST: Bounds =
-        Bounds { peers: 3, edits: 3, records: 7, epochs: u8::MAX, old_disks: u8::MAX, revocations: 2 };
+    pub const MOST: Bounds = Bounds {
+        peers: 3,
+        edits: 3,
+        records: 7,
+        epochs: u8::MAX,
+        old_disks: u8::MAX,
+        revocations: 2,
+        parcels: u8::MAX,
+    };
 }
 
 #[derive(Clone, Copy)]

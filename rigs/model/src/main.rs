@@ -1,11 +1,11 @@
-//! `driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS [THREADS]` checks every history within those bounds.
+//! `driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS [THREADS [PARCELS]]` checks every history within those bounds.
 
 use driftline_model::{Bounds, World};
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
     let Some((bounds, threads)) = arguments() else {
-        eprintln!("usage: driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS [THREADS]");
+        eprintln!("usage: driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS [THREADS [PARCELS]]");
         let Bounds { peers, edits, records, .. } = Bounds::MOST;
         eprintln!("with at most {peers} peers, {edits} edits and {records} records");
         return ExitCode::FAILURE;
@@ -28,5 +28,6 @@ fn arguments() -> Option<(Bounds, usize)> {
     let fits = (1..=most.peers).contains(&peers) && edits <= most.edits && records <= most.records;
     let threads =
         rest.first().map_or(std::thread::available_parallelism().map_or(1, usize::from), |&n| n.max(1).into());
-    fits.then_some((Bounds { peers, edits, records, epochs, old_disks, revocations }, threads))
+    let parcels = rest.get(1).copied().unwrap_or(0);
+    fits.then_some((Bounds { peers, edits, records, epochs, old_disks, revocations, parcels }, threads))
 }

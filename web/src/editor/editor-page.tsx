@@ -8,6 +8,7 @@ import { number, splitName } from "../format";
 import { Unseen } from "../history/unseen";
 import { useFiling } from "../names/filing";
 import { NameTools, useName } from "../names/open-document";
+import { download } from "../parts/download";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
 import { contact, isCutOff, mayWrite, writer } from "../peer/status";
@@ -176,10 +177,4 @@ function Legend({ view, session }: { view: EditorView; session: Session }) {
       {names.length > AUTHORS_NAMED && <li class="faint">and {number(names.length - AUTHORS_NAMED)} more</li>}
     </ul>
   );
-}
-
-function download(file: string, text: string): void {
-  const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
-  Object.assign(document.createElement("a"), { href, download: file }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -11,6 +11,8 @@ import { pollAgain, usePolled } from "../peer/polling";
 import type { Period, Usage } from "../peer/types";
 import { NoAnswer } from "../status/no-answer";
 import { saidByPage } from "../status/waits";
+import { Failure } from "./failure";
+import { Parcels } from "./parcels";
 import "./link.css";
 
 const MEGABYTE = 1e6;
@@ -74,6 +76,7 @@ export function LinkPage() {
         <BudgetForm usage={usage} />
         <ScheduleForm usage={usage} />
       </div>
+      <Parcels />
       <div class="pair">
         <Bars title="By day" periods={usage.days.slice(-DAYS_SHOWN)} />
         <Bars title="By month" periods={usage.months} />
@@ -167,15 +170,6 @@ function Rule({ title, inForce, save, children }: RuleProps) {
       <button>Save the {title.toLowerCase()}</button>
       <small role="status">{isSaved && `The ${title.toLowerCase()} is saved.`}</small>
     </form>
-  );
-}
-
-function Failure({ error }: { error?: string }) {
-  if (!error) return null;
-  return (
-    <p class="error" role="alert">
-      {error}
-    </p>
   );
 }
 

@@ -44,7 +44,7 @@ export async function askAt<T>({ url, token }: Address, method: string, path: st
   const response = await fetch(`${url}/v1${path}`, {
     method,
     headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-    body: JSON.stringify(body),
+    body: body instanceof Blob ? body : JSON.stringify(body),
   });
   const reply = await response.json();
   if (!response.ok) throw new Problem(reply.code, reply.detail, reply.instead);

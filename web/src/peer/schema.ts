@@ -37,6 +37,7 @@ export type Code =
   | "denied"
   | "too-large"
   | "out-of-range"
+  | "bad-parcel"
   | "joining"
   | "damaged"
   | "busy"
@@ -614,6 +615,24 @@ export interface Move {
   by: string | null;
 }
 
+export interface Pack {
+  documents: number;
+  files: ParcelFile[];
+  left_out: number;
+  summary: string;
+}
+
+export interface ParcelFile {
+  base64: string;
+  name: string;
+}
+
+export interface PackOrder {
+  max_bytes: number | null;
+  site: string;
+  text?: boolean;
+}
+
 export interface Pairing {
   address: string;
   digits: string;
@@ -623,6 +642,21 @@ export interface Pairing {
   name: string;
   qr: string[];
   role: Role;
+}
+
+export interface ParcelSite {
+  acknowledged: boolean;
+  arriving: PieceProgress;
+  heard: number | null;
+  leaving: PieceProgress;
+  packed: number | null;
+  site: string;
+  waiting: number;
+}
+
+export interface PieceProgress {
+  bytes: number;
+  of: number;
 }
 
 export interface Period {
@@ -927,6 +961,16 @@ export interface Trashed {
   edited: boolean;
   identity: string;
   name: string;
+}
+
+export interface Unpacked {
+  documents: string[];
+  from: string;
+  part: number;
+  parts: number;
+  site: string;
+  summary: string;
+  waits: boolean;
 }
 
 export interface Usage {

@@ -14,6 +14,7 @@ mod losses;
 mod manuals;
 mod names;
 mod open;
+mod parcels;
 mod people;
 mod reports;
 mod restore;
@@ -146,6 +147,10 @@ enum Command {
     Pause,
     /// End a pause, or near the budget catch up once more today
     Resume,
+    /// Write parcels with all that a site has not acknowledged, for a stick or a mail
+    Pack(parcels::Pack),
+    /// Read parcels from another site, and say what came
+    Unpack(parcels::Unpack),
     /// List the roster and its history, and who holds up cleanup
     Members(Format),
     /// Print a ticket with which another peer can join
@@ -280,6 +285,8 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Schedule(schedule) => usage::schedule(&peer.await?, schedule).await,
         Command::Pause => usage::switch(&peer.await?, "pause").await,
         Command::Resume => usage::switch(&peer.await?, "resume").await,
+        Command::Pack(pack) => parcels::pack(&peer.await?, pack).await,
+        Command::Unpack(unpack) => parcels::unpack(&peer.await?, unpack).await,
         Command::Members(format) => fleet::members(&peer.await?, format).await,
         Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
         Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,

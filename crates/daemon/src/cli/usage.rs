@@ -87,7 +87,7 @@ fn schedule_in_words(usage: &Usage) -> String {
 }
 
 /// The unit must be there: "200" is surely not meant in bytes, and would silence the site.
-fn parse_size(text: &str) -> Result<u64> {
+pub(super) fn parse_size(text: &str) -> Result<u64> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let unit: Option<u64> = match &*unit.to_ascii_lowercase() {
         "b" => Some(1),

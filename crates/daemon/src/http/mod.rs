@@ -20,6 +20,8 @@ pub mod names;
 pub mod operate;
 mod orders;
 pub mod page;
+mod parcel_text;
+pub mod parcels;
 pub mod people;
 mod previews;
 pub(crate) mod proof;
@@ -195,6 +197,9 @@ fn api() -> Routes {
         .operate(routes!(usage::set_schedule))
         .operate(routes!(usage::pause))
         .operate(routes!(usage::resume))
+        .read(routes!(parcels::parcel_sites))
+        .operate(routes!(parcels::pack))
+        .operate(routes!(parcels::unpack))
         .read(routes!(metrics::metrics))
         .read(routes!(fleet::fleet))
         .operate(routes!(operate::invite))

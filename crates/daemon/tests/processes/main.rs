@@ -32,6 +32,7 @@ mod mirror_logs;
 mod mistakes;
 mod names;
 mod orders;
+mod parcels;
 mod paths;
 mod people;
 mod privacy;

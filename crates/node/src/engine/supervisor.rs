@@ -341,11 +341,14 @@ pub fn needs_room(request: &Request) -> bool {
         | AppendLines { .. }
         | BeginAnew { .. }
         | BringHome(_)
+        | Unpack(_)
         | DecideRevoked { .. }
         | Reopen { .. }
         | Settle { .. } => true,
         // An operator's may be the way to free space.
         RewriteTables { needs_operator, .. } => !needs_operator,
+        // A pack may be the only way to get the edits off a full disk.
+        Pack { .. } => false,
         // A filing is a short line, and the way to empty the trash.
         File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) | EndBringingHome => false,
         Read { .. } | Recall { .. } | Watch { .. } | Unwatch { .. } | AskForFolders => false,

@@ -153,6 +153,16 @@ pub fn of_segments(env: &mut Env, documents: &mut Documents, doc: DocId, recipie
     thin_out_segments(env, documents, doc, recipient, lacked_bytes).or(Some(change))
 }
 
+/// A delta for a copy that holds `level`, with no job and no preview. None if the base is damaged.
+pub fn delta_at_once(env: &mut Env, documents: &mut Documents, doc: DocId, level: &Checkpoint) -> Option<NetChange> {
+    let base = settled_copy(env, documents, doc)?;
+    let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
+    let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
+    let since = if passes_write_off { Checkpoint::default() } else { level.clone() };
+    let bytes = base.into_delta(&since.cut, &at.cut, &purged.cut, &Version::default()).into();
+    Some(NetChange { since, at, purged, form: Form::Delta, bytes })
+}
+
 /// What a newcomer is sent of a damaged document, which must not hold it up. None if it is not damaged.
 pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
     let (meta, at, (since, purged, bytes)) =

@@ -10,7 +10,7 @@ use crate::time::Time;
 use std::time::Duration;
 
 /// It says so at least this often, since a message may be lost and a contact may be short.
-const REPEAT: Duration = Duration::from_secs(30);
+pub(super) const REPEAT: Duration = Duration::from_secs(30);
 
 /// The leader keeps an answer to itself for no longer than this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);

@@ -63,6 +63,9 @@ pub(super) enum Message {
     /// From the leader to one voter. See `seconding`.
     AskToSecond(Box<(Record, Evidence)>),
     Seconded(Signer),
+    /// To the leader, for peers that answer by parcel: the batch of one, and that some are catching up. See `proxies`.
+    CarriedBatch(MotionBatch),
+    AnswerFor(Vec<PeerId>),
 }
 
 /// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.

@@ -8,7 +8,7 @@ use super::message::Message;
 use super::quorum_probe::QuorumProbe;
 use super::turn::Turn;
 use crate::change::Index;
-use crate::identity::{PeerId, PeerSet};
+use crate::identity::{PeerId, PeerSet, Secret};
 use crate::ledger::{Denial, Ledger, Motion, MotionBatch, SignedMotion};
 use crate::store::encode;
 use crate::time::Time;
@@ -43,10 +43,14 @@ struct PendingMotion {
 
 impl PendingMotion {
     fn sign(&self, turn: &Turn) -> SignedMotion {
+        self.sign_as(turn.me, turn.secret, turn.ledger)
+    }
+
+    fn sign_as(&self, me: PeerId, secret: &Secret, ledger: &Ledger) -> SignedMotion {
         let &PendingMotion { token, on_behalf_of, .. } = self;
-        let (from, read, motion) = (turn.me, turn.ledger.index(), self.motion.clone());
+        let (from, read, motion) = (me, ledger.index(), self.motion.clone());
         let unsigned = SignedMotion { from, read, token, on_behalf_of, motion, signature: Default::default() };
-        unsigned.signed(turn.secret, turn.ledger)
+        unsigned.signed(secret, ledger)
     }
 
     /// If it would remove every member in contact: those who stay, one of whom must be there to take over the council.
@@ -118,6 +122,14 @@ impl Motions {
 
     pub fn retract(&mut self, id: MotionId) {
         self.pending.retain(|pending| pending.id != id);
+    }
+
+    /// For another peer to carry to the leader. An order to restore the council is for this peer alone to carry out.
+    pub fn hand_over(&mut self, now: Time, me: PeerId, secret: &Secret, ledger: &Ledger) -> MotionBatch {
+        let pending = self.pending.iter().filter(|it| !matches!(it.motion, Motion::Restore { .. }));
+        let motions = Vec::from_iter(pending.take(MOTIONS_PER_BATCH).map(|it| it.sign_as(me, secret, ledger)));
+        self.last_sent = Some(now);
+        MotionBatch { from: me, read: ledger.index(), motions }
     }
 
     pub fn check_invariants(&self) {

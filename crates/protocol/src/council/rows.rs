@@ -94,6 +94,11 @@ impl Rows {
         true
     }
 
+    /// All that the ledger does not show yet.
+    pub fn held(&self) -> Vec<SignedRow> {
+        self.held.values().map(|(signed, _)| signed.clone()).collect()
+    }
+
     fn row_of(&self, member: PeerId) -> Option<&Row> {
         self.held.get(&member).map(|(signed, _)| &signed.row)
     }

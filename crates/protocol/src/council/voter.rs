@@ -197,11 +197,13 @@ impl Voter {
             }
             (Message::MotionBatch(batch), _, Some(leader)) if batch.from == from => leader.hold(turn, batch),
             (Message::CatchingUp, _, Some(leader)) => _ = leader.catching_up.insert(from),
+            (Message::CarriedBatch(batch), _, Some(leader)) => leader.hold(turn, batch),
+            (Message::AnswerFor(peers), _, Some(leader)) => leader.catching_up.extend(peers),
             (Message::Vote(vote), _, Some(leader)) => {
                 self.consensus.witnesses.note_read(from, vote.read);
                 leader.checkpoints.count(turn, from, vote)
             }
-            (Message::MotionBatch(_), ..) => self.election.expect_work(turn.now),
+            (Message::MotionBatch(_) | Message::CarriedBatch(_), ..) => self.election.expect_work(turn.now),
             _ => {}
         }
     }

@@ -151,6 +151,8 @@ impl Traces {
         }
         let (is_first, cut) = (cut.is_none(), cut.unwrap_or(work.cut));
         let (Editor { env, documents, .. }, predates) = (&mut *editor, |seen| seen < cut);
+        // Which documents these have is not known here. What is still needed of them is sent again.
+        env.store.numbers(Kind::ParcelBytes).into_iter().for_each(|it| env.store.delete(Kind::ParcelBytes.slot(it)));
         reports.forget_deleted_text(env, documents, doc);
         reports.forget_dropped(&mut env.store, |of| *of == **documents.identity(doc));
         forget_deleted_excerpts(env, documents, doc);

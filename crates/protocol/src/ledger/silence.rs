@@ -76,6 +76,11 @@ impl<'a> Silence<'a> {
         blockers
     }
 
+    /// Whether `peer` is known to hold all of the newest cut.
+    pub fn has_acknowledged_all(self, peer: PeerId) -> bool {
+        self.ledger.row(peer) >= self.ledger.news()
+    }
+
     /// The members that have been warned, and that the policy has no room to remove.
     pub(crate) fn spared_by_policy_limit(self) -> Vec<PeerId> {
         let is_spared =
@@ -145,6 +150,11 @@ impl<'a> Silence<'a> {
     /// Whether the policy has warned this member. One that removes nobody may be changed at any moment.
     pub(crate) fn awaits_answer(self, peer: PeerId) -> bool {
         self.warning(peer).is_some()
+    }
+
+    /// When the ledger last recorded that this member, which has been warned, is catching up.
+    pub(crate) fn last_answer(self, peer: PeerId) -> Option<Age> {
+        self.warning(peer)?.answered
     }
 
     /// Says of each member in turn whether the policy may remove it too at `age`. When much of the fleet falls silent, the

@@ -1,7 +1,9 @@
 //! Listening in on the messages that the network hands to a peer, and handing it made-up ones.
 
 use super::Peer;
+use crate::identity::Secret;
 use crate::network::{Channel, Event};
+use crate::replication::parcels::{Sealer, compress, open};
 
 /// By which way a message came.
 #[derive(Clone, Copy, PartialEq)]
@@ -53,4 +55,16 @@ impl Peer {
             (Heard::FromCouncil, None) => {}
         }
     }
+}
+
+/// A parcel for the `reader` from the holder of that secret, with any bytes for its bundle.
+pub fn seal_parcel(reader: &Peer, secret: &Secret, bundle: &[u8]) -> Vec<u8> {
+    let (ledger, me) = reader.council.ledger().zip(reader.me()).expect("it has joined");
+    Sealer::new(ledger.fleet(), secret, &[me]).seal(&compress(bundle), [1, 1])
+}
+
+/// The bundle of a sound parcel for the `reader`.
+pub fn open_parcel(reader: &Peer, parcel: &[u8]) -> Vec<u8> {
+    let (ledger, me) = reader.council.ledger().zip(reader.me()).expect("it has joined");
+    open(parcel, ledger, me, &reader.config.secret).expect("it is sound").plain
 }

@@ -30,6 +30,7 @@ mod mail;
 mod overload;
 mod own_changes;
 mod own_tickets;
+mod parcels;
 mod poll;
 mod profile;
 mod readiness;
@@ -62,6 +63,7 @@ pub use holders::SoleCopy;
 pub use inspector::Inspector;
 pub use listed::Listed;
 pub use overload::{FleetLoad, review_load};
+pub use parcels::{are_seals_due, correspondence};
 pub use registry::Registry;
 pub use revoked::{revoked_edits, unconfirmed_docs};
 pub use space::Space;
@@ -124,6 +126,8 @@ pub struct Peer {
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
     recent_reads: recent_reads::RecentReads,
+    /// Since the start. It then goes by the ledger for which documents are fresh, while it has no neighbour.
+    has_read_a_parcel: bool,
     last_poll: LastPoll,
     links_deadline: Time,
     strain: strain::Strain,

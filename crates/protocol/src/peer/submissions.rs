@@ -16,6 +16,8 @@ pub enum Purpose {
     Client(RequestId),
     /// A neighbour that is not a member cannot reach the council itself.
     Guest(LinkId),
+    /// Nor can a removed peer that has asked to return by parcel.
+    Parcel(PeerId),
     Claim,
     /// A claim to put written-off text back.
     Homecoming,
@@ -124,7 +126,7 @@ impl Submissions {
             {
                 Some(Work::Join)
             }
-            Purpose::Guest(_) => Some(Work::Return),
+            Purpose::Guest(_) | Purpose::Parcel(_) => Some(Work::Return),
             Purpose::Claim | Purpose::Homecoming => None,
         };
         self.pending.iter().rev().filter_map(|(&number, purpose)| Some((work(purpose)?, number))).collect()

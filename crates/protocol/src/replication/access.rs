@@ -7,7 +7,7 @@
 use crate::archive;
 use crate::catch_up::{
     Brings, Chunks, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
-    Remnant, Shipment, Unfit, What, of_segments,
+    Remnant, Shipment, Unfit, What, delta_at_once, of_segments,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -21,7 +21,7 @@ use crate::ledger::Checkpoint;
 use crate::naming::{Identity, is_valid_identity};
 use crate::reports::Reports;
 use crate::selection::Selection;
-use crate::store::{Kind, Mark};
+use crate::store::{Kind, Mark, Store};
 use crate::stub::Stub;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
@@ -312,5 +312,19 @@ impl DocAccess<'_> {
         self.net_changes.kept.delete_if(&mut self.env.store, |kept| {
             kept.to == to && kept.what != What::Ids && !is_named(&kept.doc, kept.at)
         });
+    }
+}
+
+/// For [parcels](super::parcels). They leave only once all writes are durable, and keep slots of their own.
+impl DocAccess<'_> {
+    pub(super) fn store(&mut self) -> &mut Store {
+        &mut self.env.store
+    }
+
+    /// For a whole document. It is coded here and now, however large it is.
+    pub(super) fn net_change_at_once(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        let delta =
+            self.segments(doc, recipient).or_else(|| delta_at_once(self.env, self.documents, doc, recipient.level))?;
+        if delta.is_within(&self.env.thresholds.limits) { Some(delta) } else { self.image(doc) }
     }
 }

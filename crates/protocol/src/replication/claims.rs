@@ -44,7 +44,7 @@ impl NewClaims {
     }
 }
 
-fn is_a_barrier(claim: &Claim) -> bool {
+pub fn is_a_barrier(claim: &Claim) -> bool {
     claim.ids.is_empty() || !claim.renumbered.is_empty()
 }
 

@@ -69,6 +69,10 @@ pub enum Kind {
     Erased,
     /// The changes that were saved here since the council was restored.
     OwnChanges,
+    /// What is remembered of the parcels to and from one site.
+    Correspondence,
+    /// A bundle that crosses in several parcels, or waits for another.
+    ParcelBytes,
 }
 
 /// The name of one thing in the store.

@@ -21,7 +21,7 @@ const LAYERS: &[&[&str]] = &[
     &["documents"],
     &["env", "council", "network"],
     &["api", "chronicle", "wait"],
-    &["ledger", "disk_age"],
+    &["ledger", "disk_age", "base_protocol"],
     &["archive"],
     &["store", "codec"],
     &["common", "config", "lulls"],

@@ -16,6 +16,7 @@ mod modems;
 mod names;
 mod orders;
 mod outcomes;
+mod parcels;
 mod readers;
 mod settings;
 mod silence;

@@ -6,6 +6,7 @@ mod crossings;
 pub mod deletions;
 mod history;
 mod logs;
+mod parcels;
 mod places;
 mod readers;
 mod removal_races;
@@ -118,6 +119,11 @@ pub fn run_logs(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for fleets in which some members can only read.
 pub fn run_readers(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || readers::run(seed, trace))
+}
+
+/// Like [`run_seed`], for camps that sync by parcels.
+pub fn run_parcels(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || parcels::run(seed, trace))
 }
 
 /// Most fleets have none, and some have no other.

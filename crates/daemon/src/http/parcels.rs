@@ -1,0 +1,213 @@
+//! Parcels: the files by which a site with no link stays in step.
+
+use super::{Answer, App, Body, parcel_text, read_whole};
+use crate::cli::words::{bytes, count, list};
+use axum::Json;
+use axum::extract::State;
+use data_encoding::BASE64;
+use driftline_node::problem::{Code, Problem};
+use driftline_protocol::api::{self, BadParcel, MAX_PARCEL_BYTES, Reply, Request};
+use driftline_protocol::{are_seals_due, correspondence};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+use utoipa::ToSchema;
+
+/// Somebody may go on typing.
+const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_secs(5);
+
+/// The ends of a parcel's name: as it is, and as text.
+pub const SUFFIXES: [&str; 2] = [".parcel", ".parcel.txt"];
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PackOrder {
+    pub site: String,
+    /// For each file. No parcel has over 8 MiB in any case.
+    #[serde(default)]
+    pub max_bytes: Option<u64>,
+    /// For the body of a mail.
+    #[serde(default)]
+    pub text: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Pack {
+    /// In the best order to unpack them.
+    pub files: Vec<ParcelFile>,
+    /// How many documents they bring something of.
+    pub documents: usize,
+    /// How many more wait until the site has answered.
+    pub left_out: usize,
+    pub summary: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ParcelFile {
+    pub name: String,
+    pub base64: String,
+}
+
+/// What one parcel has brought.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Unpacked {
+    /// The laptop that wrote it.
+    pub from: String,
+    pub site: String,
+    pub part: u32,
+    pub parts: u32,
+    /// Those that have gained something.
+    pub documents: Vec<String>,
+    /// Some of it is kept until another parcel has come.
+    pub waits: bool,
+    pub summary: String,
+}
+
+/// Another site, and this laptop's exchange of parcels with it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ParcelSite {
+    pub site: String,
+    /// When this laptop last packed for it, in Unix seconds.
+    #[schema(required)]
+    pub packed: Option<u64>,
+    /// When it last read a new parcel from there.
+    #[schema(required)]
+    pub heard: Option<u64>,
+    /// A member there has acknowledged all that the fleet has confirmed, as far as this laptop knows.
+    pub acknowledged: bool,
+    /// How many of its parcels wait here for another.
+    pub waiting: usize,
+    pub arriving: PieceProgress,
+    /// As far as the site has acknowledged.
+    pub leaving: PieceProgress,
+}
+
+/// Of the documents that cross in several parcels.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PieceProgress {
+    pub bytes: u64,
+    pub of: u64,
+}
+
+fn problem(why: BadParcel) -> Problem {
+    let code = match why {
+        BadParcel::NotAParcel | BadParcel::OwnSite(_) | BadParcel::TooSmall(_) => Code::Malformed,
+        BadParcel::NoSuchSite(_) => Code::NoSuchMember,
+        BadParcel::NotJoined => Code::Denied,
+        _ => Code::BadParcel,
+    };
+    code.because(why)
+}
+
+/// The other sites, and how the exchange of parcels with each stands
+#[utoipa::path(get, path = "/v1/parcels", responses((status = OK, body = [ParcelSite])))]
+pub(super) async fn parcel_sites(State(app): State<App>) -> Answer<Vec<ParcelSite>> {
+    let sites = app.engine.glance(|node| {
+        let exchanges = correspondence(&mut node.peer);
+        let Some(ledger) = node.peer.ledger() else { return Ok(Vec::new()) };
+        let peers = ledger.roster().iter().filter(|it| !it.standing.is_final() && it.profile.site != node.profile.site);
+        let current = peers.clone().filter(|it| ledger.silence().has_acknowledged_all(it.id));
+        let current = BTreeSet::from_iter(current.map(|it| &it.profile.site));
+        let describe = |site: &String| {
+            let it = exchanges.iter().find(|it| it.site == *site).cloned().unwrap_or_default();
+            let [arriving, leaving] = [it.arriving, it.leaving].map(|[bytes, of]| PieceProgress { bytes, of });
+            let [packed, heard] = [it.packed, it.heard].map(|wall| wall.map(|it| it.unix_seconds));
+            let (acknowledged, waiting) = (current.contains(site), it.waiting);
+            ParcelSite { site: site.clone(), packed, heard, acknowledged, waiting, arriving, leaving }
+        };
+        Ok(BTreeSet::from_iter(peers.map(|it| &it.profile.site)).into_iter().map(describe).collect())
+    });
+    sites.await.map(Json)
+}
+
+/// Write parcels with all that a site has not acknowledged
+#[utoipa::path(post, path = "/v1/parcels/pack", request_body = PackOrder, responses((status = OK, body = Pack)))]
+pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -> Answer<Pack> {
+    let PackOrder { site, max_bytes, text } = order;
+    let most = max_bytes.and_then(|it| usize::try_from(it).ok()).unwrap_or(usize::MAX);
+    let max_bytes = MAX_PARCEL_BYTES.min(if text { parcel_text::parcel_bytes(most) } else { most });
+    let began = Instant::now();
+    while began.elapsed() < LONGEST_WAIT_FOR_SEALS && app.engine.glance(|node| Ok(are_seals_due(&node.peer))).await? {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let sender = app.engine.glance(|node| Ok(node.profile.name.clone())).await?;
+    let packed = match app.engine.request(Request::Pack { site: site.clone(), max_bytes }).await? {
+        Reply::Packed(Err(BadParcel::TooSmall(least))) if text => {
+            Err(BadParcel::TooSmall(parcel_text::text_bytes(least)))
+        }
+        Reply::Packed(packed) => packed,
+        other => unreachable!("a pack was answered with {other:?}"),
+    };
+    let api::Packed { number, parcels, documents, left_out, awaits_return } = packed.map_err(problem)?;
+    // A stick's file system and a mail's gateway both take these.
+    let plain =
+        |name: &str| String::from_iter(name.chars().take(40).map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }));
+    let (parts, mut total) = (parcels.len(), 0);
+    let (from, to, width, suffix) =
+        (plain(&sender), plain(&site), parts.to_string().len(), SUFFIXES[usize::from(text)]);
+    let files = Vec::from_iter(parcels.into_iter().zip(1..).map(|(parcel, part): (_, usize)| {
+        let contents = if text { parcel_text::encode(&parcel) } else { parcel };
+        total += contents.len() as u64;
+        let name = format!("{from}-to-{to}-{number:05}-{part:0width$}of{parts}{suffix}");
+        ParcelFile { name, base64: BASE64.encode(&contents) }
+    }));
+    let news = match documents {
+        _ if awaits_return => "One of the two sites is removed, so text goes only once this has been answered.".into(),
+        0 => "There is no new text, but send it all the same: it acknowledges what has come.".into(),
+        _ => format!(
+            "It has news of {}, which counts as delivered once an answer is unpacked here.",
+            count(documents, "document")
+        ),
+    };
+    let mut summary = format!("Packed {} for {site}, {} in all. {news}", count(parts, "parcel"), bytes(total));
+    if left_out > 0 {
+        summary += &format!(" {} must wait for an answer.", count(left_out, "more document"));
+    }
+    Ok(Json(Pack { files, documents, left_out, summary }))
+}
+
+/// Read a parcel, or those in a mail. One that is refused changes nothing, and the others of its mail are still read
+#[utoipa::path(
+    post, path = "/v1/parcels/unpack", request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = OK, body = [Unpacked]))
+)]
+pub(super) async fn unpack(State(app): State<App>, body: axum::body::Body) -> Answer<Vec<Unpacked>> {
+    let mut results = Vec::new();
+    for parcel in parcel_text::parcels_in(&read_whole(body).await?) {
+        results.push(match parcel {
+            Ok(parcel) => match app.engine.request(Request::Unpack(parcel.into())).await? {
+                Reply::Unpacked(unpacked) => unpacked.map(|it| describe(*it)),
+                other => unreachable!("a parcel was answered with {other:?}"),
+            },
+            Err(why) => Err(why),
+        });
+    }
+    results.into_iter().collect::<Result<_, _>>().map(Json).map_err(problem)
+}
+
+fn describe(it: api::Unpacked) -> Unpacked {
+    let ([part, parts], [come, all]) = (it.part, it.pieces);
+    let documents = Vec::from_iter(it.documents.iter().map(|name| name.to_string()));
+    let brought = [
+        (!documents.is_empty()).then(|| format!("edits to {}", list(&documents))),
+        (it.acknowledgements > 0).then(|| count(it.acknowledgements, "acknowledgement")),
+        it.has_ledger.then(|| "the fleet's latest decisions".into()),
+        (all > 0).then(|| format!("{} of {} that cross in several parcels", bytes(come), bytes(all))),
+    ];
+    let brought = Vec::from_iter(brought.into_iter().flatten());
+    let brought = if brought.is_empty() { "no new text".into() } else { brought.join("; ") };
+    let notes = [
+        it.waits.then(|| {
+            format!("Some of it is kept until the rest of this pack, or a newer one from {}, is unpacked.", it.site)
+        }),
+        it.is_outdated
+            .then(|| format!("Some of it cannot be taken until {} has had an answer, and sends it again.", it.site)),
+        it.is_removed.then(|| "This laptop has been removed. Its next parcel asks to return.".into()),
+        (!it.returning.is_empty()).then(|| format!("The council is asked to admit {} again.", list(&it.returning))),
+        it.carries.then(|| "This laptop brings the edits home that were made during a removal.".into()),
+        (it.carries || !it.returning.is_empty()).then(|| "Wait a minute before you pack the answer.".into()),
+    ];
+    let start = format!("Parcel {part} of {parts} from {} at {}: {brought}.", it.from, it.site);
+    let summary = Vec::from_iter([start].into_iter().chain(notes.into_iter().flatten())).join(" ");
+    Unpacked { from: it.from, site: it.site, part, parts, documents, waits: it.waits, summary }
+}

@@ -1,0 +1,165 @@
+//! A camp with no network, and the files that keep it in step.
+
+use crate::council::hears_of;
+use crate::station::{Station, fleet, until};
+use driftline::http::documents::Created;
+use driftline::http::parcels::ParcelSite;
+use serde_json::Value;
+use std::fs;
+use std::path::PathBuf;
+
+/// Two voters that are linked, and a camp that has lost them.
+async fn base_and_camp(text: &str) -> [Station; 3] {
+    let [ada, bo, mut camp] = fleet(["ada", "bo", "camp"], text).await;
+    ada.says("voters ada bo");
+    hears_of(&camp, &["ada", "bo"]).await;
+    camp.stop();
+    camp.start_at_sea(["ada", "bo"]).await;
+    [ada, bo, camp]
+}
+
+/// Returns the files, in their order.
+fn pack(from: &Station, to: &Station, options: &str) -> Vec<PathBuf> {
+    let folder = to.path("post");
+    let _none_yet = fs::remove_dir_all(&folder);
+    from.says(&format!("pack --for {} {options} {}", to.settings.site, folder.display()));
+    let mut files = Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+    files.sort();
+    files
+}
+
+/// Every third parcel of all is lost.
+struct Post(usize);
+
+impl Post {
+    fn exchange(&mut self, ada: &Station, camp: &Station) {
+        for (from, to) in [(camp, ada), (ada, camp)] {
+            let files = pack(from, to, "--max 4kB");
+            let numbers = self.0..;
+            self.0 += files.len();
+            let arrived = files.iter().zip(numbers).filter(|(_, number)| number % 3 != 0);
+            let arrived = Vec::from_iter(arrived.map(|(file, _)| file.display().to_string()));
+            if !arrived.is_empty() {
+                to.says(&format!("unpack {}", arrived.join(" ")));
+            }
+        }
+    }
+
+    async fn exchange_until(&mut self, what: &str, [ada, camp]: [&Station; 2], is_so: impl AsyncFn() -> bool) {
+        until(what, async || {
+            self.exchange(ada, camp);
+            // Otherwise the same direction could lose its parcel every time.
+            self.0 += usize::from(self.0.is_multiple_of(3));
+            is_so().await.then_some(())
+        })
+        .await;
+    }
+}
+
+async fn text(station: &Station) -> String {
+    station.read("log").await.unwrap().text
+}
+
+async fn markers(station: &Station) -> u64 {
+    station.read("log").await.unwrap().markers
+}
+
+async fn delete(station: &Station, words: &str) {
+    let now = station.read("log").await.unwrap();
+    let patches = [(now.text.find(words).unwrap(), words.len(), "")];
+    let edit = serde_json::json!({"id": words, "base": now.version, "patches": patches});
+    station.client().post::<Value>("/v1/docs/log/edits", &edit).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_camp_stays_in_step_for_a_month_by_parcels_of_which_a_third_are_lost() {
+    let [ada, bo, mut camp] = base_and_camp("").await;
+    let (mut post, mut expected) = (Post(0), Vec::new());
+    for day in 0..30 {
+        for station in [&bo, &camp] {
+            let line = format!("{} on day {day}\n", station.settings.name);
+            station.append(&line, &format!("{line}(draft {day} of {})\n", station.settings.name)).await.unwrap();
+            delete(station, &format!("(draft {day} of {})\n", station.settings.name)).await;
+            expected.push(line);
+        }
+        post.exchange(&ada, &camp);
+        if day % 10 == 9 {
+            camp.kill();
+            camp.start_at_sea(["ada", "bo"]).await;
+            post.exchange_until("cleanup has caught up", [&ada, &camp], async || {
+                let all = [text(&ada).await, text(&bo).await, text(&camp).await];
+                all.iter().all(|it| *it == all[0]) && markers(&ada).await + markers(&camp).await == 0
+            })
+            .await;
+        }
+    }
+    let mut lines = Vec::from_iter(text(&camp).await.split_inclusive('\n').map(String::from));
+    lines.sort();
+    expected.sort();
+    assert_eq!(lines, expected);
+    let usage: Value = camp.client().get("/v1/fleet").await.unwrap();
+    assert_eq!(usage["links"], serde_json::json!([]), "it has had no link");
+}
+
+async fn returns_from_a_removal_with(edits: usize) {
+    let [ada, _bo, mut camp] = base_and_camp("wind 40").await;
+    ada.says("remove camp");
+    delete(&ada, " 40").await;
+    until("cleanup has passed the camp", async || (markers(&ada).await == 0).then_some(())).await;
+    let (client, mut expected) = (camp.client(), "wind".to_string());
+    for number in 0..edits {
+        let edit = serde_json::json!({"id": number.to_string(), "text": format!(" {number}")});
+        client.post::<Value>("/v1/docs/log/append", &edit).await.unwrap();
+        expected += &format!(" {number}");
+    }
+    let mut post = Post(0);
+    post.exchange_until("it is admitted", [&ada, &camp], async || ada.says("members").contains("returned")).await;
+    camp.kill();
+    camp.start_at_sea(["ada", "bo"]).await;
+    post.exchange_until("its edits are home", [&ada, &camp], async || {
+        let reports: Vec<Value> = camp.client().get("/v1/reports").await.unwrap();
+        text(&ada).await == expected && text(&camp).await == expected && reports.len() == edits
+    })
+    .await;
+    assert!(camp.says("reports").contains("moved"));
+}
+
+#[tokio::test]
+async fn a_removed_camp_returns_by_parcel() {
+    returns_from_a_removal_with(200).await;
+}
+
+#[tokio::test]
+#[ignore = "it syncs the disk 10,000 times; run it after a change to parcels or to recovery"]
+async fn a_removed_camp_returns_by_parcel_with_ten_thousand_edits() {
+    returns_from_a_removal_with(10_000).await;
+}
+
+#[tokio::test]
+async fn unpack_reads_mails_and_folders_and_names_each_file_that_it_refuses() {
+    let [ada, bo, camp] = base_and_camp("calm").await;
+    ada.client().put::<Created>("/v1/docs/orders", &()).await.unwrap();
+    ada.says("mv orders plans");
+    let noise = String::from_iter((0..200u32).map(|it| blake3::hash(&it.to_le_bytes()).to_string()));
+    ada.append("noise", &noise).await.unwrap();
+    ada.refuses("pack --for nowhere out", "no site called nowhere");
+    ada.refuses("pack --for ada out", "own site");
+    ada.refuses("pack --for camp --max 100 --text out", "takes at least");
+
+    let files = pack(&ada, &camp, "--max 2000 --text");
+    let mails = Vec::from_iter(files.iter().map(|it| fs::read_to_string(it).unwrap()));
+    assert!(mails.len() > 4 && mails.iter().all(|it| it.len() <= 2000 && it.is_ascii()));
+    bo.refuses(&format!("unpack {}", files[0].display()), "is for camp");
+    fs::write(&files[0], &mails[0][..500]).unwrap();
+    fs::write(camp.path("post/notes.txt"), "no parcel").unwrap();
+    camp.refuses("unpack post/notes.txt", "not a parcel");
+    camp.refuses("unpack post", &format!("{}: the parcel is damaged", files[0].file_name().unwrap().display()));
+    let sites: Vec<ParcelSite> = camp.client().get("/v1/parcels").await.unwrap();
+    assert!(sites[0].heard.is_some() && (1..sites[0].arriving.of).contains(&sites[0].arriving.bytes), "{sites:?}");
+    assert_eq!(text(&camp).await, "calm");
+
+    fs::write(&files[0], format!("Dear camp,\n\n{}\nAda", mails[0].replace("\r\n", "\n"))).unwrap();
+    assert!(camp.says("unpack post").contains("edits to"));
+    assert_eq!(text(&camp).await, format!("calm{noise}"));
+    assert!(camp.read("plans").await.is_ok());
+}

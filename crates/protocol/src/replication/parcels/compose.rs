@@ -1,0 +1,255 @@
+//! Writing all that a site has not acknowledged.
+
+use super::super::DocAccess;
+use super::super::stubs::StubRun;
+use super::book::Book;
+use super::cuts::{Checkpoints, MOST_EARLIER, encode_ids};
+use super::envelope::Sealer;
+use super::holdings::{Holdings, name_of};
+use super::letter::FORMS;
+use super::split::{Item, LEAST_ROOM, Splitter};
+use crate::api::{BadParcel, MAX_PARCEL_BYTES, Packed};
+use crate::base_protocol::{self, Bundle, Head, Holds, LedgerUpdate, Levels, OldCopy, Presence};
+use crate::catch_up::{NetChange, Priority, Recipient, absent, cost};
+use crate::change::{Change, DocId, Index};
+use crate::codec::write_change;
+use crate::documents::journal;
+use crate::identity::{PeerId, Secret};
+use crate::ledger::{Checkpoint, Ledger, Member, Motion, MotionBatch, SignedRow};
+use crate::naming::is_hidden;
+use crate::selection::Selection;
+use crate::store::encode;
+use driftline_text::{Span, Version};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What a pack says for the council's sake.
+pub struct Greeting {
+    /// Who is running at this site.
+    pub present: Vec<PeerId>,
+    pub(crate) rows: Vec<SignedRow>,
+    pub(crate) motions: MotionBatch,
+    /// No quorum is in contact, so stranded changes go along for the site to carry.
+    pub is_cut_off: bool,
+}
+
+/// No parcel has more than `max_bytes`. There is always one, since it acknowledges what has come.
+pub fn pack(
+    docs: &mut DocAccess,
+    (ledger, me, secret): (&Ledger, &Member, &Secret),
+    (site, max_bytes): (&str, usize),
+    greeting: Greeting,
+) -> Result<Packed, BadParcel> {
+    let readers =
+        Vec::from_iter(ledger.roster().iter().filter(|it| it.profile.site == site && !it.standing.is_final()));
+    let reader = readers.first().ok_or_else(|| BadParcel::NoSuchSite(site.into()))?;
+    if site == me.profile.site {
+        return Err(BadParcel::OwnSite(site.into()));
+    }
+    let sealer = Sealer::new(ledger.fleet(), secret, &readers);
+    let room = max_bytes.min(MAX_PARCEL_BYTES).checked_sub(sealer.overhead()).filter(|&room| room >= LEAST_ROOM);
+    let room = room.ok_or_else(|| BadParcel::TooSmall(sealer.overhead() + LEAST_ROOM))?;
+
+    let mut book = Book::load(docs.store(), site);
+    let (mut theirs, mut known) = (book.holdings(ledger, &readers), Checkpoints::at_hand(ledger, docs));
+    book.add_cuts_to(docs.store(), &mut known);
+    let (floor, held) = (known.within(theirs.held), docs.progress.held().clone());
+    book.keep_cuts(docs.store(), &floor, [&held, ledger.newest()]);
+    book.review_leaving(docs.store(), &theirs, &floor.cut);
+    book.leaving.iter().for_each(|it| theirs.add(&it.brings));
+
+    let served = docs.holding.selection().intersection(&theirs.folders);
+    let (mentioned, carried, is_cut_off) = (Checkpoints::default(), Version::default(), greeting.is_cut_off);
+    let mut composer = Composer { docs, theirs: &theirs, known: &known, mentioned, carried, is_cut_off, left_out: 0 };
+    let awaits_return = !me.is_member() || !readers.iter().any(|it| it.is_member());
+    let news = if awaits_return { Vec::new() } else { composer.news(served) };
+    let Composer { mut mentioned, carried, left_out, .. } = composer;
+
+    let (number, read) = (book.begin_pack(docs.wall()), encode(&ledger.trail().bookmark()));
+    let mut frame = Bundle { head: Some(Head { stamp: number, read, under_way: Vec::new() }), ..Bundle::default() };
+    let update = (theirs.read < ledger.index()).then(|| ledger.update_for(&reader.profile.key, theirs.read)).flatten();
+    frame.ledger = update.map(|update| LedgerUpdate { stable: mentioned.add(&update.stable), state: update.rest });
+    if mentioned.len() > 0 {
+        // A site that has read further may have no cut as old as the newest here, but for the one that it holds.
+        let floor = known.within(if frame.ledger.is_some() { theirs.read } else { theirs.held });
+        frame.cuts = Some(mentioned.encode(ledger.newest(), &floor));
+    }
+    let greeting = greeting.items(docs, ledger, &book, &carried, room);
+    let documents = news.iter().filter(|it| it.is_shown).count();
+    let mut splitter = Splitter { store: docs.store(), book: &mut book, room, left_out: 0 };
+    let bundles = splitter.split(frame, ledger.index(), greeting, news);
+    let (documents, left_out) = (documents - splitter.left_out, left_out + splitter.left_out);
+    book.save(docs.store());
+    let parcels = bundles.iter().zip(1..).map(|(packed, part)| sealer.seal(packed, [part, bundles.len() as u32]));
+    Ok(Packed { number, parcels: parcels.collect(), documents, left_out, awaits_return })
+}
+
+impl Greeting {
+    /// A claim to ids that are being `carried` stays behind. The site will claim them, and the two would shut each other out.
+    fn items(mut self, docs: &DocAccess, ledger: &Ledger, book: &Book, carried: &Version, room: usize) -> Vec<Item> {
+        let peers = self.present.iter().map(|peer| peer.0.into()).collect();
+        self.motions.motions.retain(|it| !matches!(&it.motion, Motion::Claim(claim) if claim.ids.overlaps(carried)));
+        let motions = (!self.motions.motions.is_empty()).then(|| encode(&self.motions));
+        let mut items = vec![
+            Item::about("holdings", Bundle { holdings: Some(Holdings::tell(docs)), ..Bundle::default() }),
+            Item::about(
+                "presence",
+                Bundle { presence: Some(Presence { peers, epoch: ledger.epoch() }), ..Bundle::default() },
+            ),
+            Item::about("motions", Bundle { motions, ..Bundle::default() }),
+        ];
+        let rows = self.rows.iter().map(|row| Bundle { rows: vec![encode(row)], ..Bundle::default() });
+        items.extend(rows.map(|bundle| Item::about("rows", bundle)));
+        let receipts = book.receipts(room / 32).map(|it| Bundle { receipts: vec![it], ..Bundle::default() });
+        items.extend(receipts.map(|bundle| Item::about("receipts", bundle)));
+        items
+    }
+}
+
+struct Composer<'a, 'b> {
+    docs: &'a mut DocAccess<'b>,
+    theirs: &'a Holdings,
+    /// The cuts from which to work out what the site holds.
+    known: &'a Checkpoints,
+    mentioned: Checkpoints,
+    /// The ids of the stranded changes that go along.
+    carried: Version,
+    is_cut_off: bool,
+    left_out: usize,
+}
+
+impl Composer<'_, '_> {
+    /// Each document that the site lacks something of, and last the word that this makes up a checkpoint.
+    fn news(&mut self, served: Selection) -> Vec<Item> {
+        let (since, held) = (self.theirs.held, self.docs.progress.held().clone());
+        let mut docs = Vec::from_iter(self.docs.catalog.docs().filter(|&doc| served.covers(self.docs.identity(doc))));
+        docs.sort_by_key(|&doc| !is_hidden(self.docs.identity(doc)));
+        let floor = self.known.within(since);
+        let changed = docs.iter().filter(|&&doc| self.goes_beyond(doc, since, &floor));
+        let changed = Vec::from_iter(changed.map(|&doc| name_of(self.docs, doc)));
+        let mut items = Vec::from_iter(docs.into_iter().filter_map(|doc| self.document(doc)));
+        if held.index > since {
+            let changed = Some(Levels { index: self.mentioned.add(&held), documents: changed });
+            let holds = Some(Holds { since: since.0, changed, folders: encode(&served) });
+            let brings = Holdings { held: held.index, ..Holdings::default() };
+            items.push(Item::bringing(brings, Bundle { holds, ..Bundle::default() }));
+        }
+        items
+    }
+
+    /// Whether the document may have anything that checkpoint `level` lacks, of which `floor` is the known part.
+    fn goes_beyond(&self, doc: DocId, level: Index, floor: &Checkpoint) -> bool {
+        cost::needs_base(self.docs, doc, level)
+            || self.docs.catalog[doc].journal.goes_beyond(|id| floor.cut.contains(id))
+    }
+
+    fn document(&mut self, doc: DocId) -> Option<Item> {
+        let (name, theirs) = (name_of(self.docs, doc), self.theirs);
+        let (level, least) = (theirs.level(name), theirs.lost.get(&name).copied());
+        let floor = self.known.within(level);
+        let is_listed = self.docs.level(doc).index > level && self.goes_beyond(doc, level, &floor);
+        let is_lacked =
+            self.docs.catalog[doc].journal.goes_beyond(|id| floor.cut.contains(id) || theirs.beyond.contains(id));
+        let hands_over = self.hands_over(doc);
+        if !(is_listed || is_lacked || hands_over || least.is_some() || self.is_listed_in_vain(doc, level)) {
+            return None;
+        } else if self.mentioned.len() + 5 > MOST_EARLIER {
+            self.left_out += 1;
+            return None;
+        }
+        let copy = self.copy(doc, level, &floor, least);
+        let (own, is_whole) = (self.docs.level(doc).clone(), self.docs.is_whole(doc));
+        let ground = copy.as_ref().map_or(&floor, |copy| &copy.at).clone();
+        // Without the base that it needs, the site may still have got that from another.
+        let lacks_base = copy.is_none() && cost::needs_base(self.docs, doc, level);
+        let needs = if lacks_base { self.docs.shown(doc).index } else { level.min(own.index) }.max(ground.index);
+
+        let (mut changes, mut follows, mut brings) = (Vec::new(), BTreeMap::new(), Holdings::default());
+        let write = |change: Change| match change.span() {
+            ids if theirs.beyond.covers(ids) => _ = follows.insert(ids.start.stream, ids.start.plus(ids.len - 1)),
+            ids => {
+                write_change(&mut changes, &change);
+                brings.beyond.insert(ids);
+            }
+        };
+        journal::for_each(self.docs.store(), doc, |ids| !ground.cut.covers(ids), write);
+        let old_copy = hands_over.then(|| self.old_copy(doc)).flatten();
+        let rises = is_whole && !lacks_base && own.index > level;
+        if copy.is_none() && changes.is_empty() && old_copy.is_none() && !rises {
+            self.left_out += usize::from(lacks_base || least.is_some());
+            return None;
+        }
+
+        let is_new = |ids| least.is_some() || !floor.cut.covers(ids) && !theirs.beyond.covers(ids);
+        let mut stubs = self.docs.stubs_of(doc, is_new);
+        stubs.sort_by_key(|stub| stub.ids.0.start);
+        brings.ahead.extend(rises.then_some((name, own.index)));
+        brings.lost.extend(least.filter(|_| copy.is_some()).map(|least| (name, least)));
+        let has_text = copy.is_some() || !changes.is_empty() || old_copy.is_some();
+        let (identity, subject) = (self.docs.identity(doc).clone(), old_copy.is_some().then_some(name));
+        let document = base_protocol::Document {
+            identity: identity.to_string(),
+            copy: copy.map(|copy| self.mention(copy)),
+            needs: needs.0,
+            follows: encode_ids(&follows.into_values().map(Span::from).collect()),
+            changes,
+            level: if rises { self.mentioned.add(&own) } else { 0 },
+            old_copy,
+            stubs: if stubs.is_empty() { Vec::new() } else { encode(&StubRun::all_of(&stubs)) },
+            edited: self.docs.catalog[doc].edited.unix_seconds,
+        };
+        let item = Item::bringing(brings, Bundle { documents: vec![document], ..Bundle::default() });
+        Some(Item { subject, is_shown: has_text && !is_hidden(&identity), ..item })
+    }
+
+    /// A document that is ahead at the site may have changed since the site's held checkpoint, and not since its own.
+    /// [`Holds`] lists it all the same, so its level must be raised.
+    fn is_listed_in_vain(&self, doc: DocId, level: Index) -> bool {
+        level > self.theirs.held && self.docs.level(doc).index > level
+    }
+
+    /// The base, if the site needs it and this peer has it.
+    fn copy(&mut self, doc: DocId, level: Index, floor: &Checkpoint, least: Option<Index>) -> Option<NetChange> {
+        let own = self.docs.level(doc).index;
+        let mends = least.is_some_and(|least| own >= least.max(level));
+        if !self.docs.is_whole(doc) || !(mends || cost::needs_base(self.docs, doc, level)) {
+            return None;
+        }
+        let (nothing, have) = (Checkpoint::default(), Version::default());
+        let since = if mends { &nothing } else { floor };
+        // `mends` asks for all segments in one step.
+        let recipient = Recipient {
+            level: since,
+            shown: since,
+            row: level,
+            mends: true,
+            have: &have,
+            had: None,
+            priority: Priority::Low,
+        };
+        absent(self.docs, doc).filter(|_| mends).or_else(|| self.docs.net_change_at_once(doc, recipient))
+    }
+
+    fn mention(&mut self, NetChange { since, at, purged, form, bytes }: NetChange) -> base_protocol::Copy {
+        let [since, at, purged] = [since, at, purged].map(|it| self.mentioned.add(&it));
+        let (form, _) = *FORMS.iter().find(|(_, it)| *it == form).expect("a whole document gives no preview");
+        base_protocol::Copy { since, at, purged, form: form.into(), bytes: Arc::unwrap_or_clone(bytes) }
+    }
+
+    /// A claim gives its right only until the next start, and a parcel's answer may take a week. So the site claims instead.
+    fn hands_over(&self, doc: DocId) -> bool {
+        self.is_cut_off
+            && self.docs.shows_old_copy(doc)
+            && self.docs.can_merge_old_copy(doc)
+            && self.docs.stranded[doc].ids.spans().any(|ids| !self.docs.holds_all(doc, ids))
+    }
+
+    fn old_copy(&mut self, doc: DocId) -> Option<OldCopy> {
+        let (shared, mut changes) = (self.docs.shared_copy(doc), Vec::new());
+        let weight: u64 = shared.changes.iter().map(Change::nameless_bytes).sum();
+        (weight <= self.docs.thresholds().limits.unpacked_batch_bytes).then_some(())?;
+        shared.changes.iter().for_each(|change| write_change(&mut changes, change));
+        self.carried.extend(shared.changes.iter().map(Change::span));
+        Some(OldCopy { image: shared.copy.into_snapshot_fast(), changes, seen: encode_ids(&shared.seen) })
+    }
+}

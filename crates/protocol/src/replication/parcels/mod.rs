@@ -1,0 +1,30 @@
+//! A link made of files. `docs/parcels.md` is the manual, and `journal/parcels.md` has the reasons.
+//!
+//! **Parcels may be lost, repeated, reordered, cut short or crossed with a live link, and every edit still takes effect once.**
+//!
+//! That holds because a reader believes nothing about itself that a writer has assumed. The writer leaves out what the site
+//! last said that it holds, and says what each document's news rests on. The reader checks that against its own disk, and then
+//! takes the news by the same calls as a link does. All that either end remembers (`book`) only saves bytes.
+//!
+//! | File | Its job |
+//! |---|---|
+//! | `envelope` | Compressing, signing and encrypting one parcel |
+//! | `cuts`, `holdings`, `letter` | The [messages](crate::base_protocol) as checkpoints, ids and changes |
+//! | `book` | What is remembered of one site |
+//! | `compose`, `split` | What a site lacks, and how that is shared out among parcels |
+//! | `take` | Taking the documents of a parcel, with the rule `missed-claims` |
+
+mod book;
+mod compose;
+mod cuts;
+mod envelope;
+mod holdings;
+mod letter;
+mod split;
+mod take;
+
+pub use book::Book;
+pub use compose::{Greeting, pack};
+pub use envelope::{Sealer, compress, open, unpack_long};
+pub use letter::Letter;
+pub use take::{begin_copy, checkpoint_held, take_changes};

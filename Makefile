@@ -226,6 +226,8 @@ test-page-units: page
 
 # In one run, since its workers share out the ports.
 test-page-on-peers: programs chromium firefox
+	@rigs/install-if-missing nginx-light /usr/sbin/nginx -v
+	@rigs/install-if-missing openssl openssl version
 	cd web && $(TIMED) npm run --silent test:browser -- --project firefox --project random
 
 # Writes web/src/peer/schema.ts again, after a change to the API's JSON.

@@ -9,6 +9,8 @@ const WEBSOCKETS = "WebSocket" in globalThis ? [] : ["--experimental-websocket"]
 const OF_SAVING = ["tests/{typing,restarts,unsaved,storage,failures,preview,keys}.test.ts"];
 
 export default defineConfig({
+  // A proxy may serve the page under any path.
+  base: "./",
   build: { rolldownOptions: { input: ["index.html", "demo.html"] }, chunkSizeWarningLimit: 600 },
   test: {
     projects: [

@@ -1,6 +1,7 @@
 // Requests to the peer that served the page, and signing in to it.
 
 import { signal } from "@preact/signals";
+import { noteAnswer, watchSocket } from "./proxy";
 import { currentToken, renewToken, signInAsPerson, signInWith, trade } from "./tokens";
 
 export { freshId } from "../fresh-id";
@@ -46,6 +47,8 @@ export async function askAt<T>({ url, token }: Address, method: string, path: st
     headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
     body: body instanceof Blob ? body : JSON.stringify(body),
   });
+  const refusal = noteAnswer(response);
+  if (refusal) throw new Problem("proxy", refusal);
   const reply = await response.json();
   if (!response.ok) throw new Problem(reply.code, reply.detail, reply.instead);
   return reply;
@@ -62,7 +65,7 @@ export const isOnTheLaptop = () => /^(localhost|127\.[\d.]+|\[::1\])$/.test(loca
 
 export function openSocket(): WebSocket {
   const url = `${pageAddress().replace(/^http/, "ws")}v1/live`;
-  return new WebSocket(url, ["driftline", `bearer.${currentToken()}`]);
+  return watchSocket(new WebSocket(url, ["driftline", `bearer.${currentToken()}`]));
 }
 
 /** Takes `#code=…` or `#token=…` out of the address bar. `&to=…` says where to go next. */

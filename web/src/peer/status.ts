@@ -3,6 +3,7 @@
 import { computed, signal } from "@preact/signals";
 import { ask, Problem } from "./api";
 import { repeat } from "./polling";
+import { noteContact } from "./proxy";
 import type { Reach, Status, Topic } from "./types";
 
 /** A peer that hangs neither answers nor refuses. */
@@ -67,6 +68,7 @@ export function followStatus(): void {
       contact.value = error instanceof Problem && error.code === "unauthorized" ? "signed-out" : "silent";
     }
     clearTimeout(timer);
+    noteContact(contact.value === "answering");
   }, 700);
 }
 

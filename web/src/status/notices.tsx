@@ -6,6 +6,7 @@ import { failure } from "../failure";
 import { Undecided } from "../fleet/undecided";
 import { count, utc } from "../format";
 import { Sentence } from "../parts/sentence";
+import { proxyTrouble } from "../peer/proxy";
 import { isFinal, status } from "../peer/status";
 import type { Status, Warning } from "../peer/types";
 import { hasNewReports, lastReorderingRead } from "../report/reading";
@@ -14,10 +15,16 @@ import { isRoutine, saidByPage } from "./waits";
 
 export function Notices() {
   const peer = status.value;
-  if (!peer) return <div />;
+  const proxy = proxyTrouble.value && (
+    <Notice tone="grave">
+      <Sentence text={proxyTrouble.value} />
+    </Notice>
+  );
+  if (!peer) return <div>{proxy}</div>;
   const isBack = peer.state === "member" && peer.stranded === 0;
   return (
     <aside class="notices" aria-label="Notices" aria-live="polite">
+      {proxy}
       {failure.value && (
         <Notice tone="grave">
           <b>This page has failed, and your last typing may not be saved.</b> Copy it, and then reload the page. (

@@ -21,6 +21,9 @@ use tokio::sync::Notify;
 /// Only a signed-in client may send more.
 const MAX_ANONYMOUS_BYTES: usize = 1024;
 
+/// By this the page sees whether a proxy changes paths.
+const PATH: HeaderName = HeaderName::from_static("driftline-path");
+
 const LOOPBACK: &str = "http://127.0.0.1:* http://localhost:*";
 
 pub struct Guard {
@@ -84,7 +87,8 @@ impl Guard {
         if is_address || names.any(|name| name.eq_ignore_ascii_case(host)) {
             return Ok(());
         }
-        Err(Code::BadHost.because("this peer is not known by that name; add it to `allowed_hosts` in config.toml"))
+        Err(Code::BadHost
+            .because(format!("this peer is not known as {host:?}; add that to `allowed_hosts` in config.toml")))
     }
 
     /// Returns the origin if it is an allowed one other than our own.
@@ -95,7 +99,12 @@ impl Guard {
         }
         match text(headers, header::ORIGIN).split_once("://") {
             Some(("http" | "https", authority)) if authority == text(headers, header::HOST) => Ok(None),
-            _ => Err(Code::BadOrigin.because("that page may not call this peer; see `allowed_origins` in config.toml")),
+            _ => Err(Code::BadOrigin.because(format!(
+                "a page at {} may not call this peer as {}; a proxy must pass the Host header as it came, \
+                 and any other page must be in `allowed_origins` in config.toml",
+                text(headers, header::ORIGIN),
+                text(headers, header::HOST),
+            ))),
         }
     }
 
@@ -127,11 +136,11 @@ impl Guard {
             let challenge = text(request.headers(), CHALLENGE);
             let ends = request.extensions().get::<Ends>().filter(|_| !challenge.is_empty());
             let proof = ends.map(|ends| [(PROOF, proof(&self.token, *ends, challenge))]);
-            return Ok((StatusCode::NO_CONTENT, proof, ()).into_response());
+            return Ok((StatusCode::NO_CONTENT, proof, [(PATH, path)], ()).into_response());
         } else if path == "/v1/sign-in" {
             request =
                 request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));
-        } else if path.starts_with("/v1") || path == "/metrics" {
+        } else if is_api(path) {
             let caller = self.identify(path, request.headers())?;
             request.extensions_mut().insert(caller);
             request.extensions().get::<Permit>().inspect(|permit| permit.vouch());
@@ -142,7 +151,11 @@ impl Guard {
 
 pub async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Result<Response, Problem> {
     guard.check_host(request.headers())?;
-    let foreign_origin = guard.check_origin(request.headers())?;
+    let foreign_origin = match guard.check_origin(request.headers()) {
+        // The page's files are no secret, and without them it could not say what is wrong.
+        Err(_) if request.method() == Method::GET && !is_api(request.uri().path()) => None,
+        checked => checked?,
+    };
     let mut response = guard.pass(request, next).await.into_response();
     let headers = response.headers_mut();
     headers.insert(RUN, guard.run.name.clone());
@@ -156,6 +169,10 @@ pub async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next
         headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static("authorization, content-type"));
     }
     Ok(response)
+}
+
+fn is_api(path: &str) -> bool {
+    path.starts_with("/v1") || path == "/metrics"
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> &str {

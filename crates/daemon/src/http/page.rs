@@ -16,7 +16,7 @@ const NOT_BUILT: &str = "<!doctype html><title>Driftline</title><h1>Driftline</h
 pub async fn serve(method: Method, uri: Uri) -> Response {
     let name = Some(uri.path().trim_start_matches('/')).filter(|name| !name.is_empty()).unwrap_or("index.html");
     let found = file(name).filter(|_| [Method::GET, Method::HEAD].contains(&method));
-    let missing = "there is nothing at this path; a slash in a document's name is written %2F";
+    let missing = "there is nothing at this path; a slash in a document's name is written %2F, and a proxy must pass that on and take its own prefix off";
     found.unwrap_or_else(|| Code::NotFound.because(missing).into_response())
 }
 

@@ -763,6 +763,8 @@ pub struct Conflict {
     pub choices: Vec<Option<String>>,
     /// The stretches of `text` that were written after every side, in characters.
     pub later: Vec<std::ops::Range<usize>>,
+    /// An id of each edit that is known to have a part in it.
+    pub edits: Vec<Id>,
 }
 
 /// How one peer had the passage of a [`Conflict`].

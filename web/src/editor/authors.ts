@@ -1,4 +1,5 @@
-// Colours the text by who wrote it. The peer is asked once; after that, each change brings its author's name.
+// Colours the text by who wrote it. The peer is asked once; after that, each change brings its laptop's name.
+// Who wrote it there is known a little later, so the peer is asked again a while after a colleague's change.
 
 import { Annotation, type Range, StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
@@ -20,7 +21,13 @@ interface Colouring {
   names: string[];
   /** Some text has come without an author, so the peer must be asked again. */
   isIncomplete: boolean;
+  /** When a colleague's text last came. */
+  heardAt?: number;
 }
+
+const ASK_AGAIN_MS = 5000;
+/** How long a person's name may take to follow their text. */
+const NAME_FOLLOWS_MS = 30_000;
 
 const setColouring = StateEffect.define<Colouring | null>();
 
@@ -57,7 +64,7 @@ function colourInserted(old: Colouring, { changes, author }: Step): Colouring {
     marks = marks.update({ filter, filterFrom: from, filterTo: to });
     marks = marks.update({ add: own ? [...add, own.range(ownFrom, ownTo)] : add, sort: true });
   });
-  return { marks, names, isIncomplete };
+  return { ...old, marks, names, isIncomplete };
 }
 
 export const authorColours = StateField.define<Colouring | null>({
@@ -66,7 +73,7 @@ export const authorColours = StateField.define<Colouring | null>({
     for (const effect of transaction.effects) if (effect.is(setColouring)) return effect.value;
     if (!old || !transaction.docChanged) return old;
     const author = transaction.annotation(writtenBy);
-    return colourInserted(old, {
+    return colourInserted(author === undefined ? old : { ...old, heardAt: performance.now() }, {
       changes: transaction.changes,
       author: author === undefined ? writer.peek() : author,
     });
@@ -77,8 +84,11 @@ export const authorColours = StateField.define<Colouring | null>({
 /** Keeps the text coloured, and `onNames` told of the authors, until the function that it returns is called. */
 export function showAuthors(view: EditorView, session: Session, onNames: (names: string[]) => void): () => void {
   let isShown = true;
+  let askedAt = 0;
   const stop = repeat(async () => {
-    if (view.state.field(authorColours)?.isIncomplete ?? true) {
+    const { isIncomplete = true, heardAt = -Infinity } = view.state.field(authorColours) ?? {};
+    if (isIncomplete || (askedAt < heardAt + NAME_FOLLOWS_MS && performance.now() > askedAt + ASK_AGAIN_MS)) {
+      askedAt = performance.now();
       const authors = await ask<Authors>("GET", `${docPath(session.identity!)}/authors`).catch(() => undefined);
       // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
       const since = authors && session.replica.since(authors.version, writer.peek());
@@ -91,7 +101,12 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
           const from = toOffset(since.text, position);
           return markFor(name, names).range(from, toOffset(since.text, (position += length)));
         });
-      const known = { marks: Decoration.set(ranges), names, isIncomplete: false };
+      const known = {
+        marks: Decoration.set(ranges),
+        names,
+        isIncomplete: false,
+        heardAt: view.state.field(authorColours)?.heardAt,
+      };
       view.dispatch({ effects: setColouring.of(since.steps.reduce(colourInserted, known)) });
     }
     onNames(view.state.field(authorColours)?.names ?? []);

@@ -17,6 +17,8 @@ use tracing_subscriber::prelude::*;
 
 /// For the last answers to leave, after the peer has stopped.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(20);
+/// For what the API has yet to write, before the peer stops.
+const TIME_TO_FINISH: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LAST_PAUSE: Duration = Duration::from_secs(30);
 const BETWEEN_ANNOUNCEMENTS: Duration = Duration::from_secs(1);
@@ -98,8 +100,14 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         tokio::spawn(announce_once_there_is_room(Folder::new(folder.path()), running))
     });
     let limits = Limits::USUAL.within(platform::allow_open_files);
-    let router = http::router(handle, attachments, folder.clone(), guard, page, limits, run.adjustable_clock);
+    let (router, last_writes) =
+        http::router(handle, attachments, folder.clone(), guard, page, limits, run.adjustable_clock);
     tokio::spawn(http::serve(listener, router, limits));
+
+    let stop = tokio::spawn(async {
+        let _ = stop.await;
+        tokio::time::timeout(TIME_TO_FINISH, last_writes).await
+    });
 
     // As a task it queues behind the requests that arrived together, and so commits them together.
     let outcome = tokio::spawn(engine.run(async { drop(stop.await) })).await;

@@ -33,7 +33,7 @@ pub struct Conflict {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Side {
-    /// The name of a peer. Empty if nothing says whose it is.
+    /// The name of a peer, or "PERSON on PEER". Empty if nothing says whose it is.
     pub author: String,
     /// A quotation of how that peer had the passage. Empty if it had deleted it. `…` stands for what is not known.
     #[serde(default)]
@@ -55,11 +55,23 @@ pub(super) struct Which {
 /// The conflicts that nobody has settled, by document and position
 #[utoipa::path(get, path = "/v1/conflicts", params(Which), responses((status = OK, body = [Conflict])))]
 pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Query<Which>) -> Answer<Vec<Conflict>> {
+    let credits = app.credits.clone();
     let conflicts = app.engine.inspect(move |node| {
         let mut all = Conflicts(&mut node.peer).list(doc.as_deref())?;
         all.sort_by(|a, b| a.0.cmp(&b.0));
-        let side = |(api::Side { author, text: had, .. }, choice): (api::Side, Option<String>)| Side {
-            author: author.map(|author| node.name_of(author)).unwrap_or_default(),
+        let mut authors = Vec::new();
+        for same_doc in all.chunk_by(|a, b| a.0 == b.0) {
+            let names = credits.read(node, &same_doc[0].0);
+            for (_, api::Conflict { sides, edits, .. }) in same_doc {
+                authors.extend(sides.iter().map(|side| {
+                    let is_its_only_side = sides.iter().filter(|it| it.author == side.author).count() == 1;
+                    Some(names.of_edits(node, side.author?, if is_its_only_side { edits } else { &[] }))
+                }));
+            }
+        }
+        let mut authors = authors.into_iter();
+        let mut side = |(api::Side { text: had, .. }, choice): (api::Side, Option<String>)| Side {
+            author: authors.next().flatten().unwrap_or_default(),
             partial: choice.is_none(),
             text: choice.unwrap_or_else(|| had.clone()),
             had,
@@ -67,7 +79,7 @@ pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Quer
         let all = all.into_iter().map(|(doc, conflict)| {
             let api::Conflict { id, position, line, text, context, after, before, sides, choices, .. } = conflict;
             let [after, before] = [after, before].map(|id| id.map(|id| Ids(id.into())));
-            let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().zip(choices).map(side).collect());
+            let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().zip(choices).map(&mut side).collect());
             Conflict { id, doc: doc.to_string(), position, line, text, context, after, before, sides }
         });
         Ok(all.collect())

@@ -1,16 +1,19 @@
 //! Reading and editing documents.
 
 use super::names::{Filed, file, name_and_identity};
+use super::roles::Caller;
 use super::{Answer, App, Body};
-use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
 use driftline_node::ids::{Ids, Patch, RevisionTag, RunTag};
 use driftline_node::passage::Passage;
 use driftline_node::problem::Code;
 use driftline_node::schema;
 use driftline_protocol::Conflicts;
+use driftline_protocol::Recent;
 use driftline_protocol::api::{self, Comparison, Reach, Reply, Request};
 use driftline_protocol::change::Index;
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::pinned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -226,23 +229,37 @@ pub struct Saved {
 #[utoipa::path(
     post, path = "/v1/docs/{name}/edits", params(Named), request_body = Edit, responses((status = OK, body = Saved))
 )]
-pub(super) async fn edit(State(app): State<App>, Path(named): Path<Named>, Body(edit): Body<Edit>) -> Answer<Saved> {
+pub(super) async fn edit(
+    State(app): State<App>,
+    Extension(caller): Extension<Caller>,
+    Path(named): Path<Named>,
+    Body(edit): Body<Edit>,
+) -> Answer<Saved> {
     let (base, patches) = (edit.base.map(|base| base.0), edit.patches.into_iter().map(Into::into).collect());
-    let (doc, id, run) = (named.name, edit.id, edit.run);
-    let Some(passages) = edit.passages else { return save(app, run, Request::Edit { doc, id, base, patches }).await };
-    let base = base.ok_or_else(|| Code::Malformed.because("an edit with passages needs a base"))?;
-    let passages = passages.into_iter().map(Into::into).collect();
-    save(app, run, Request::LateEdit { doc, id, base, patches, passages }).await
+    let (doc, id) = (named.name.clone(), edit.id);
+    let request = match edit.passages {
+        None => Request::Edit { doc, id, base, patches },
+        Some(passages) => {
+            let base = base.ok_or_else(|| Code::Malformed.because("an edit with passages needs a base"))?;
+            Request::LateEdit { doc, id, base, patches, passages: passages.into_iter().map(Into::into).collect() }
+        }
+    };
+    save(app.clone(), edit.run, request).await.inspect(|saved| app.credits.note(&caller, named.name, saved.ids.0))
 }
 
 /// Add text at the end. Answers once it is on disk
 #[utoipa::path(
     post, path = "/v1/docs/{name}/append", params(Named), request_body = Append, responses((status = OK, body = Saved))
 )]
-pub(super) async fn append(State(app): State<App>, Path(named): Path<Named>, Body(it): Body<Append>) -> Answer<Saved> {
-    let (doc, Append { id, run, text, own_line }) = (named.name, it);
-    save(app, run, if own_line { Request::AppendLines { doc, id, text } } else { Request::Append { doc, id, text } })
-        .await
+pub(super) async fn append(
+    State(app): State<App>,
+    Extension(caller): Extension<Caller>,
+    Path(named): Path<Named>,
+    Body(it): Body<Append>,
+) -> Answer<Saved> {
+    let (doc, Append { id, run, text, own_line }) = (named.name.clone(), it);
+    let request = if own_line { Request::AppendLines { doc, id, text } } else { Request::Append { doc, id, text } };
+    save(app.clone(), run, request).await.inspect(|saved| app.credits.note(&caller, named.name, saved.ids.0))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -277,16 +294,30 @@ pub(super) async fn save(app: App, run: Option<RunTag>, request: Request) -> Ans
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Authors {
     pub version: RevisionTag,
-    /// An author's name and a length, covering the text in order.
+    /// An author's name and a length, covering the text in order. A person's is "PERSON on PEER".
     pub runs: Vec<(String, usize)>,
 }
 
 /// Who wrote what
 #[utoipa::path(get, path = "/v1/docs/{name}/authors", params(Named), responses((status = OK, body = Authors)))]
 pub(super) async fn authors(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Authors> {
+    let credits = app.credits.clone();
     let authors = app.engine.inspect(move |node| {
-        let (revision, runs) = node.peer.authors(&name)?;
-        let runs = runs.into_iter().map(|(author, len)| (node.name_of(author), len)).collect();
+        let ((revision, by_peer), names) = (node.peer.authors(&name)?, credits.read(node, &name));
+        let mut runs = Vec::from_iter(by_peer.into_iter().map(|(author, len)| ((author, None), len)));
+        if !names.typists.is_empty() {
+            runs.clear();
+            let identity = Recent::identity_of(&mut node.peer, &name)?;
+            for ids in node.peer.peek_ids(&identity)? {
+                let (author, stretches) = (PeerId::author_of(ids.start.stream), names.typists.stretches(ids));
+                runs.extend(stretches.into_iter().map(|(len, typist)| ((author, typist), len as usize)));
+            }
+        }
+        let runs = runs.chunk_by(|a, b| a.0 == b.0).map(|same| {
+            let (author, typist) = same[0].0;
+            (names.label(&node.name_of(author), typist), same.iter().map(|it| it.1).sum())
+        });
+        let runs = runs.collect();
         Ok(Authors { version: RevisionTag(revision), runs })
     });
     authors.await.map(Json)

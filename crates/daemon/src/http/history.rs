@@ -110,7 +110,10 @@ pub(super) async fn versions(
 ) -> Answer<Vec<EarlierVersion>> {
     let [before, after] = [before, after].map(|id| id.as_deref().map(version_id).transpose());
     let (before, after) = (before?, after?);
+    let mut people = app.names_in(name.clone()).await?;
+    let typists = Arc::new(std::mem::take(&mut people.typists));
     let all = with_past(&app, name, false, move |past| {
+        past.typists = typists;
         let mut older = past.versions().skip_while(|it| before.is_some_and(|before| it.id >= before)).peekable();
         let older = std::iter::from_fn(|| {
             let mut it = older.next()?;
@@ -129,7 +132,9 @@ pub(super) async fn versions(
         id: it.id.to_string(),
         at: it.at_ms / 1000,
         began: time_in_words(it.began_ms),
-        authors: it.authors.iter().map(|author| names[author].clone()).collect(),
+        authors: (it.authors.iter().flat_map(|author| it.typists.iter().filter(move |(through, _)| through == author)))
+            .map(|(author, typist)| people.label(&names[author], *typist))
+            .collect(),
         added: it.added,
         deleted: it.deleted,
     });
@@ -211,7 +216,10 @@ pub(super) async fn changes(
     Path(Named { name }): Path<Named>,
     Query(which): Query<WhichChanges>,
 ) -> Answer<Changes> {
+    let mut people = app.names_in(name.clone()).await?;
+    let typists = Arc::new(std::mem::take(&mut people.typists));
     let compared = with_past(&app, name, false, move |past| {
+        past.typists = typists;
         let (old, new) = points(past, which)?;
         Ok((old, past.compare(old, new)?.parts))
     });
@@ -226,7 +234,8 @@ pub(super) async fn changes(
             Kind::Deleted(_) => (PartKind::Deleted, Some(super::restore::deletion(old, position, &part.text))),
         };
         position += if kind == PartKind::Added { 0 } else { len };
-        let (author, at) = deed.map(|deed| (names[&deed.author].clone(), deed.at_ms / 1000)).unzip();
+        let (author, at) =
+            deed.map(|deed| (people.label(&names[&deed.author], deed.typist), deed.at_ms / 1000)).unzip();
         Part { kind, text: part.text, author, at, deletion }
     });
     Ok(Json(Changes { parts: parts.collect() }))

@@ -72,6 +72,7 @@ struct App {
     attachments: Attachments,
     guard: Arc<Guard>,
     lan: Arc<lan::Service>,
+    credits: Arc<people::Credits>,
     /// Of the page, on this machine.
     own_address: String,
     orders: Arc<orders::Orders>,
@@ -89,7 +90,8 @@ type Answer<T> = Result<Json<T>, Problem>;
 )]
 struct Description;
 
-/// Also takes up the orders that the last run left undecided, and serves the site if that did.
+/// Also takes up the orders that the last run left undecided, and serves the site if that did. The future is to be awaited
+/// before the peer stops.
 pub(crate) fn router(
     engine: Handle,
     attachments: Attachments,
@@ -98,7 +100,7 @@ pub(crate) fn router(
     mut address: SocketAddr,
     limits: Limits,
     adjustable_clock: bool,
-) -> Router {
+) -> (Router, impl Future<Output = ()> + use<>) {
     let (orders, undecided) = orders::Orders::load(folder.clone());
     let lan = Arc::new(lan::Service::new(folder.clone(), guard.allowed_hosts.clone(), limits.for_the_site()));
     if address.ip().is_unspecified() {
@@ -106,6 +108,7 @@ pub(crate) fn router(
     }
     let app = App {
         lan: lan.clone(),
+        credits: Arc::default(),
         own_address: format!("http://{address}"),
         engine,
         attachments,
@@ -117,6 +120,8 @@ pub(crate) fn router(
     for order in undecided {
         tokio::spawn(operate::pursue(app.clone(), order, None));
     }
+    let (credits, engine) = (app.credits.clone(), app.engine.clone());
+    tokio::spawn(credits.clone().keep_writing(engine.clone()));
     let mut api = api();
     if adjustable_clock {
         api = api.operate(routes!(status::set_clock));
@@ -130,7 +135,7 @@ pub(crate) fn router(
         .layer(middleware::from_fn_with_state(app.guard.clone(), guard::admit))
         .with_state(app);
     lan.resume(router.clone());
-    router
+    (router, async move { drop(credits.write(&engine).await) })
 }
 
 fn api() -> Routes {

@@ -102,6 +102,7 @@ fn not_put_back(obstacle: Obstacle) -> Problem {
 )]
 pub(super) async fn restore_one(
     State(app): State<App>,
+    axum::Extension(caller): axum::Extension<super::roles::Caller>,
     Path(Named { name }): Path<Named>,
     Body(RestoreOne { id, version, before, deletion, replacing, newest }): Body<RestoreOne>,
 ) -> Answer<Restored> {
@@ -122,7 +123,8 @@ pub(super) async fn restore_one(
     }
     let attempt = || {
         let (replacing, newest) = (replacing.clone(), newest.clone());
-        let (app, name, id, stretch, thieves) = (&app, name.clone(), id.clone(), stretch.clone(), thieves.clone());
+        let (app, caller, name, id, stretch, thieves) =
+            (&app, &caller, name.clone(), id.clone(), stretch.clone(), thieves.clone());
         async move {
             let plan = with_past(app, name.clone(), true, move |past| {
                 if newest.is_some_and(|shown| past.versions().next().is_some_and(|it| it.id.to_string() != shown)) {
@@ -155,7 +157,9 @@ pub(super) async fn restore_one(
             });
             let (base, patches) = plan.await?;
             let unchanged = patches.is_empty();
-            Ok(Json(Restored { saved: apply(app, name, id, base, patches).await?.0, unchanged }))
+            let Json(saved) = apply(app, name.clone(), id, base, patches).await?;
+            app.credits.note(caller, name, saved.ids.0);
+            Ok(Json(Restored { saved, unchanged }))
         }
     };
     on_the_newest_text(attempt).await

@@ -2,6 +2,7 @@
 
 use super::App;
 use super::documents::Named;
+use super::people::SocketCredits;
 use super::roles::{Caller, Role};
 use super::server::Permit;
 use super::websocket::{Receiver, Upgrade};
@@ -43,7 +44,7 @@ pub(super) async fn follow_one(
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     app.engine.request(Request::Read { doc: name.clone() }).await?;
-    Ok(accept(upgrade, permit, caller, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
+    Ok(accept(upgrade, permit, caller, app, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
 }
 
 /// Follow, edit and await any documents, over a WebSocket
@@ -54,28 +55,29 @@ pub(super) async fn follow_any(
     Extension(caller): Extension<Caller>,
     upgrade: Upgrade,
 ) -> Response {
-    accept(upgrade, permit, caller, app.engine, None)
+    accept(upgrade, permit, caller, app, None)
 }
 
 fn accept(
     upgrade: Upgrade,
     permit: Permit,
     caller: Caller,
-    engine: Handle,
+    App { engine, credits, .. }: App,
     first: Option<(Arc<str>, LiveRequest)>,
 ) -> Response {
     upgrade.accept(async move |mut sender, receiver| {
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
         let Ok(subscriber) = engine.subscribe(outbox).await else { return };
+        let credits = SocketCredits::new(&credits, &caller);
         tokio::select! {
             // First, so that no request is passed on after either.
             biased;
             () = caller.ended.cancelled() => {}
             () = permit.withdrawal() => {}
             // Only here is it certain that no message is half written.
-            _ = write(&mut messages, &mut sender) => drop(timeout(TIME_TO_LEAVE, sender.close()).await),
+            _ = write(&mut messages, &mut sender, |message| credits.told(message)) => drop(timeout(TIME_TO_LEAVE, sender.close()).await),
             () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}
-            () = read(receiver, &caller, &engine, subscriber, first) => {}
+            () = read(receiver, &caller, &credits, &engine, subscriber, first) => {}
         }
         drop(permit);
     })
@@ -86,9 +88,11 @@ fn accept(
 async fn write<S: AsyncRead + AsyncWrite + Unpin>(
     messages: &mut Messages,
     sender: &mut Sender<S>,
+    note: impl Fn(&[u8]),
 ) -> Result<(), Error> {
     tokio::task::unconstrained(async {
         while let Some((text, _share)) = messages.recv().await {
+            note(&text);
             sender.send_text(str::from_utf8(&text).expect("JSON is UTF-8")).await?;
             if messages.is_empty() {
                 sender.flush().await?;
@@ -102,6 +106,7 @@ async fn write<S: AsyncRead + AsyncWrite + Unpin>(
 async fn read(
     mut receiver: Receiver,
     caller: &Caller,
+    credits: &SocketCredits<'_>,
     engine: &Handle,
     id: SubscriberId,
     first: Option<(Arc<str>, LiveRequest)>,
@@ -118,6 +123,7 @@ async fn read(
             Ok(FromClient { doc, request }) => {
                 match (doc.or_else(|| own.clone()), caller.may(Role::for_live(&request))) {
                     (Some(doc), Ok(())) => {
+                        credits.asked(&request);
                         engine.live_request(id, doc, request).await;
                         continue;
                     }
@@ -141,7 +147,7 @@ mod tests {
         (0..5000).for_each(|_| outbox.push("{}".into()));
         let socket = futures_util::io::Cursor::new(Vec::new());
         let (mut sender, _) = soketto::connection::Builder::new(socket, soketto::Mode::Server).finish();
-        assert!(write(&mut messages, &mut sender).now_or_never().is_none());
+        assert!(write(&mut messages, &mut sender, |_| ()).now_or_never().is_none());
         assert!(messages.is_empty());
     }
 }

@@ -3,6 +3,9 @@
 use crate::api::Socket;
 use crate::station::{Station, code, fleet, until};
 use driftline::Client;
+use driftline::http::conflicts::Conflict;
+use driftline::http::documents::Authors;
+use driftline::http::history::Changes;
 use driftline::http::lan::Lan;
 use driftline::http::people::{Pairing, Person};
 use driftline::http::roles::Role;
@@ -184,4 +187,87 @@ async fn the_site_is_served_by_https_across_restarts_until_that_is_turned_off() 
     assert!(ada.says("lan").contains("not served"));
     ada.says("lan on");
     watch();
+}
+
+/// Each person types a letter of their own, so a text shows who made it. The laptop's owner types `o`.
+#[tokio::test]
+async fn every_peer_credits_each_letter_to_whoever_typed_it() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "o").await;
+    let clients = [("a", device(&ada, "ann").await), ("c", device(&ada, "cy").await), ("o", ada.client())];
+    let (mut random, mut text) = (SmallRng::seed_from_u64(2), String::from("o"));
+    for step in 0..90 {
+        if step % 30 == 29 {
+            ada.stop();
+            ada.start().await;
+        }
+        let (letter, client) = &clients[random.random_range(0..3)];
+        let (client, typed) =
+            (Client::new(client.address, client.token.clone()), letter.repeat(random.random_range(1..4)));
+        let at = if random.random() { text.len() } else { random.random_range(0..=text.len()) };
+        let edit = json!({"type": "edit", "id": step.to_string(), "patches": [[at, 0, typed]]});
+        text.insert_str(at, &typed);
+        if random.random() {
+            client.post::<Value>("/v1/docs/log/edits", &edit).await.unwrap();
+        } else {
+            let mut socket = Socket::open_as(&client, "/v1/live");
+            for mut message in [json!({"type": "recall", "id": "first"}), edit] {
+                message["doc"] = json!("log");
+                socket.send(message);
+                socket.next("saved");
+            }
+        }
+    }
+    let letter_of = |author: &str| match author {
+        "ann on ada" => "a",
+        "cy on ada" => "c",
+        "ada" => "o",
+        other => panic!("{other} has typed nothing"),
+    };
+    for peer in [ada.client(), bo.client()] {
+        until("the names have come", async || {
+            let Authors { runs, .. } = peer.get("/v1/docs/log/authors").await.ok()?;
+            (String::from_iter(runs.iter().map(|(author, len)| letter_of(author).repeat(*len))) == text).then_some(())
+        })
+        .await;
+        let Changes { parts } = peer.get("/v1/docs/log/changes?since=1970-01-01T00:00:00Z").await.unwrap();
+        let credited = parts.iter().map(|it| letter_of(it.author.as_deref().unwrap_or("ada")).repeat(it.text.len()));
+        assert_eq!(String::from_iter(credited), text);
+    }
+    let history = bo.says("history log");
+    assert!(history.contains("ann on ada") && history.contains("cy on ada"), "{history}");
+}
+
+#[tokio::test]
+async fn a_conflict_names_the_person_and_the_laptop() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Do not run it for ten minutes.\n").await;
+    let (ann, cy) = (device(&ada, "ann").await, device(&bo, "cy").await);
+    let edit = async |client: &Client, id: &str, patch: Value| {
+        client.post::<Value>("/v1/docs/log/edits", &json!({"id": id, "patches": [patch]})).await.unwrap();
+    };
+    edit(&ann, "cut", json!([0, 7, ""])).await;
+    bo.shows("run it for ten minutes.\n").await;
+    bo.stop();
+    ada.stop();
+    for (station, other, client, word) in [(&mut ada, "bo", &ann, "hours"), (&mut bo, "ada", &cy, "seconds")] {
+        station.start_at_sea([other]).await;
+        edit(&Client::new(client.address, client.token.clone()), word, json!([15, 7, word])).await;
+        station.stop();
+    }
+    ada.start().await;
+    bo.start().await;
+    for peer in [ada.client(), bo.client()] {
+        until("both sides are named", async || {
+            let conflicts: Vec<Conflict> = peer.get("/v1/conflicts").await.ok()?;
+            let mut sides =
+                Vec::from_iter(conflicts.first()?.sides.iter().map(|it| (&*it.author, it.had.contains("hours"))));
+            sides.sort();
+            (sides == [("ann on ada", true), ("cy on bo", false)]).then_some(())
+        })
+        .await;
+        let Changes { parts } = peer.get("/v1/docs/log/changes?since=1970-01-01T00:00:00Z").await.unwrap();
+        assert!(
+            parts.iter().any(|it| it.text.contains("seconds") && it.author.as_deref() == Some("cy on bo")),
+            "{parts:?}"
+        );
+    }
 }

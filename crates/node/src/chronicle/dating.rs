@@ -1,7 +1,7 @@
 //! Making the next chapter of what a peer shows. No time is guessed: where a stamp is lost, a moment spans all that it could be.
 
 use super::progress::Times;
-use super::record::{Chapter, Moment, Progress, Stamp, Step, Told};
+use super::record::{Chapter, Moment, Progress, Stamp, Step, Told, Writer};
 use super::stamping::Typing;
 use driftline_protocol::chronicle::{self, Arrival, Checksum, Recording, Shown, is_within};
 use driftline_text::Id;
@@ -224,7 +224,7 @@ impl Draft {
         (self.moment, self.sure_ms) = (moment.following(self.moment.serial), moment.at_ms());
     }
 
-    fn add(&mut self, chronicle::Step { author, position, deleted, inserted }: chronicle::Step) {
+    fn add(&mut self, chronicle::Step { ids, position, deleted, inserted }: chronicle::Step) {
         let moments = &mut self.chapter.moments;
         if deleted.is_empty() && inserted.is_empty() {
             return;
@@ -232,9 +232,14 @@ impl Draft {
             moments.push((self.moment, Vec::with_capacity(1)));
         }
         let (_, steps) = moments.last_mut().expect("there is one");
-        let last = steps.last_mut().filter(|last| last.author == author);
-        if !last.is_some_and(|last| join(last, self.end, position, deleted, inserted)) {
-            steps.push(Step { author, position, deleted: deleted.into(), inserted: inserted.into() });
+        let writer = ids.map_or(Writer::Unknown, Writer::Ids);
+        if let Some(last) = steps.last_mut()
+            && let Some(both) = last.writer.and(writer)
+            && join(last, self.end, position, deleted, inserted)
+        {
+            last.writer = both;
+        } else {
+            steps.push(Step { writer, position, deleted: deleted.into(), inserted: inserted.into() });
         }
         self.end = position + inserted.chars().count();
     }

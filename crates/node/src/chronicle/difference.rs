@@ -67,7 +67,8 @@ impl Difference {
         let joins = |last: &mut Part| match (&mut last.kind, kind) {
             (Kind::Same, Kind::Same) => true,
             (Kind::Added(last), Kind::Added(next)) | (Kind::Deleted(last), Kind::Deleted(next)) => {
-                let joins = last.author == next.author && last.at_ms.abs_diff(next.at_ms) <= ONE_DEED_MS;
+                let joins = (last.author, last.typist) == (next.author, next.typist)
+                    && last.at_ms.abs_diff(next.at_ms) <= ONE_DEED_MS;
                 if joins && next.version > last.version {
                     *last = next;
                 }

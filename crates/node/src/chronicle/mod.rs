@@ -39,11 +39,13 @@ mod stamping;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod typists;
 mod weave;
 
 pub use difference::{Difference, Part};
 pub use past::{Past, Version, VersionId, no_such_version};
 pub use put_back::Obstacle;
+pub use typists::{Typist, Typists};
 pub use weave::{Deed, Kind, Point};
 
 use crate::files::OnDisk;

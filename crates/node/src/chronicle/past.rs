@@ -5,12 +5,14 @@ use super::difference::Difference;
 use super::record::{Chapter, Moment, Record, Withheld};
 use super::shelves::Shelf;
 use super::timeline::{Timeline, on_the_clock};
+use super::typists::{Typist, Typists};
 use super::weave::{Deed, Point, Weave};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::Revision;
 use driftline_protocol::chronicle::LARGE_DELETE;
 use driftline_protocol::identity::PeerId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::{fmt, str::FromStr};
 
 /// A version ends at each fifth minute of the clock, and at any pause of a minute.
@@ -46,6 +48,8 @@ pub struct Version {
     pub began_ms: u64,
     /// In the order of their first changes. None is somebody unknown. The text with which the history begins has none at all.
     pub authors: Vec<Option<PeerId>>,
+    /// Each of those, once for each who wrote through it.
+    pub typists: BTreeSet<(Option<PeerId>, Option<Typist>)>,
     /// In characters.
     pub added: u64,
     /// In characters.
@@ -63,11 +67,20 @@ struct Draft {
 impl Draft {
     fn of(moment: Moment) -> Draft {
         let (id, at_ms) = (VersionId(moment.serial), moment.at_ms());
-        let version = Version { id, at_ms, began_ms: moment.earliest_ms(), authors: Vec::new(), added: 0, deleted: 0 };
+        let version = Version {
+            id,
+            at_ms,
+            began_ms: moment.earliest_ms(),
+            authors: Vec::new(),
+            typists: BTreeSet::new(),
+            added: 0,
+            deleted: 0,
+        };
         Draft { version, first: moment, first_authors: Vec::new() }
     }
 
-    fn add(&mut self, author: Option<PeerId>, added: usize, deleted: usize) {
+    fn add(&mut self, author: Option<PeerId>, typist: Option<Typist>, added: usize, deleted: usize) {
+        self.version.typists.insert((author, typist));
         if !self.first_authors.contains(&author) {
             self.first_authors.push(author);
             self.version.authors.push(author);
@@ -91,6 +104,7 @@ impl Draft {
         }
         self.version.authors.retain(|author| !before.first_authors.contains(author));
         self.version.authors.splice(..0, before.version.authors.drain(..));
+        self.version.typists.append(&mut before.version.typists);
         self.version.began_ms = before.version.began_ms;
         self.version.added += before.version.added;
         self.version.deleted += before.version.deleted;
@@ -109,6 +123,8 @@ pub struct Past {
     pub seen: Option<VersionId>,
     /// An order to erase the history waits for an edit, so only the present text may be shown.
     pub is_being_erased: bool,
+    /// For its reader to fill in.
+    pub typists: Arc<Typists>,
     pub(super) newest: Chapter,
     /// Those in the intake, oldest first.
     pub(super) records: Vec<Record>,
@@ -142,6 +158,7 @@ impl Past {
     }
 
     fn versions_on_the_timeline(&mut self) -> impl Iterator<Item = Version> {
+        let typists = self.typists.clone();
         // Moments wait here until no leg can have a later one.
         let (mut legs, mut waiting, mut earlier) =
             (self.legs().fuse().peekable(), BTreeMap::<u64, Draft>::new(), u64::MAX);
@@ -190,7 +207,7 @@ impl Past {
                         },
                     ));
                     begins_empty = matches!(&leg, Leg::Chapter(chapter) if chapter.before.bytes == 0);
-                    tally(&leg, &mut waiting);
+                    tally(&leg, &typists, &mut waiting);
                 } else {
                     is_read = true;
                 }
@@ -268,7 +285,7 @@ impl Past {
     }
 
     fn weave(&mut self, old: Point, new: Point) -> Option<Difference> {
-        let mut weave = Weave::new(&self.text, [old, new]);
+        let (mut weave, typists) = (Weave::new(&self.text, [old, new]), self.typists.clone());
         let (mut found, mut reaches, mut first) = (Vec::new(), false, u64::MAX);
         let mut note = |serial| found.extend([old, new].into_iter().filter(|it| *it == Point::At(VersionId(serial))));
         for leg in self.legs() {
@@ -277,7 +294,9 @@ impl Past {
                 Leg::Gap { moment, text, .. } => weave.go_back_to(&text, Deed::of(moment, None))?,
                 Leg::Chapter(chapter) => {
                     for (moment, steps) in chapter.moments.iter().rev() {
-                        steps.iter().rev().try_for_each(|step| weave.undo(step, Deed::of(*moment, step.author)))?;
+                        for (step, typist) in steps.iter().flat_map(|step| typists.parts(step)).rev() {
+                            weave.undo(&step, Deed { typist, ..Deed::of(*moment, step.writer.author()) })?;
+                        }
                         first = first.min(moment.serial);
                         if !steps.is_empty() {
                             note(moment.serial);
@@ -309,15 +328,15 @@ fn in_order(is_so: bool, serial: Option<u64>) -> Result<Option<u64>, Problem> {
     is_so.then_some(serial).ok_or_else(|| Code::NoSuchVersion.because(why))
 }
 
-fn tally(leg: &Leg, moments: &mut BTreeMap<u64, Draft>) {
+fn tally(leg: &Leg, typists: &Typists, moments: &mut BTreeMap<u64, Draft>) {
     match leg {
-        Leg::Gap { moment, .. } => moments.entry(moment.serial).or_insert(Draft::of(*moment)).add(None, 0, 0),
+        Leg::Gap { moment, .. } => moments.entry(moment.serial).or_insert(Draft::of(*moment)).add(None, None, 0, 0),
         Leg::Chapter(chapter) => {
             for (moment, steps) in chapter.moments.iter().filter(|(_, steps)| !steps.is_empty()) {
                 let draft = moments.entry(moment.serial).or_insert(Draft::of(*moment));
-                steps
-                    .iter()
-                    .for_each(|it| draft.add(it.author, it.inserted.chars().count(), it.deleted.chars().count()));
+                for (it, typist) in steps.iter().flat_map(|step| typists.parts(step)) {
+                    draft.add(it.writer.author(), typist, it.inserted.chars().count(), it.deleted.chars().count());
+                }
             }
         }
     }

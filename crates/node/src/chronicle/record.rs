@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::Checksum;
 use driftline_protocol::identity::PeerId;
-use driftline_text::Id;
+use driftline_text::{Id, Span};
 use serde::{Deserialize, Serialize};
 
 /// Stands for a document's identity.
@@ -78,10 +78,39 @@ pub struct Stamp {
 /// A splice that can be undone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
-    pub author: Option<PeerId>,
+    pub writer: Writer,
     pub position: usize,
     pub deleted: CompactString,
     pub inserted: CompactString,
+}
+
+/// Who made a [`Step`]. The first two have the bytes of the `Option<PeerId>` that format 11 stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writer {
+    Unknown,
+    Peer(PeerId),
+    /// Those of the changes that it is part of.
+    Ids(Span),
+}
+
+impl Writer {
+    pub fn author(self) -> Option<PeerId> {
+        match self {
+            Writer::Unknown => None,
+            Writer::Peer(peer) => Some(peer),
+            Writer::Ids(ids) => Some(PeerId::author_of(ids.start.stream)),
+        }
+    }
+
+    /// Of one step that is made of two. None if it would take in ids that are of neither.
+    pub fn and(self, next: Writer) -> Option<Writer> {
+        match (self, next) {
+            (Writer::Ids(ids), Writer::Ids(next)) if (ids.start..=ids.end()).contains(&next.start) => {
+                Some(Writer::Ids(Span { len: ids.len.max(next.end().counter - ids.start.counter), ..ids }))
+            }
+            _ => (self == next).then_some(self),
+        }
+    }
 }
 
 /// The steps from one text that was shown to a later one.

@@ -495,7 +495,19 @@ impl Recorder {
             false => (self.intake.records(key), self.shelves.open(key, self.intake.batch).unwrap_or(None)),
         };
         let (timeline, withheld) = (self.intake.timeline.clone(), self.progress(key).withheld.clone());
-        Past { text, revision, seen, is_being_erased, newest, records, shelf, timeline, withheld, admitted: Vec::new() }
+        Past {
+            text,
+            revision,
+            seen,
+            is_being_erased,
+            newest,
+            records,
+            shelf,
+            timeline,
+            withheld,
+            admitted: Vec::new(),
+            typists: Default::default(),
+        }
     }
 
     pub fn look(&mut self, now_ms: u64, doc: &str) -> Option<VersionId> {

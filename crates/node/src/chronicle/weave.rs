@@ -4,8 +4,9 @@
 //! that neither text has is dropped as soon as that is known, so the list stays as small as the two texts.
 
 use super::past::VersionId;
-use super::record::{Moment, Step};
+use super::record::{Moment, Step, Writer};
 use super::timeline::on_the_clock;
+use super::typists::Typist;
 use driftline_protocol::identity::PeerId;
 
 /// Longer texts are cut up, so that splitting a piece is cheap.
@@ -45,6 +46,8 @@ impl Point {
 pub struct Deed {
     /// None if nothing says.
     pub author: Option<PeerId>,
+    /// Who did it through that peer, if [`Past::typists`](super::Past::typists) says.
+    pub typist: Option<Typist>,
     /// When it reached this peer, in milliseconds since 1970.
     pub at_ms: u64,
     /// The first text that shows it.
@@ -53,7 +56,7 @@ pub struct Deed {
 
 impl Deed {
     pub(super) fn of(moment: Moment, author: Option<PeerId>) -> Deed {
-        Deed { author, at_ms: on_the_clock(moment.at_ms()), version: VersionId(moment.serial) }
+        Deed { author, typist: None, at_ms: on_the_clock(moment.at_ms()), version: VersionId(moment.serial) }
     }
 }
 
@@ -120,7 +123,7 @@ impl Weave {
         let later = String::from_iter(pieces.map(|piece| piece.text.as_str()));
         let (head, tail) = common_ends(text, &later, Unit::Lines);
         let [deleted, inserted] = [text, &later].map(|it| it[head..it.len() - tail].into());
-        self.undo(&Step { author: None, position: text[..head].chars().count(), deleted, inserted }, deed)
+        self.undo(&Step { writer: Writer::Unknown, position: text[..head].chars().count(), deleted, inserted }, deed)
     }
 
     /// From left to right.

@@ -2,8 +2,7 @@
 
 use crate::change::{Change, Index};
 use crate::codec::{EncodedChange, read_change};
-use crate::identity::PeerId;
-use driftline_text::{Document, Id, Splice, Version, apply_telling, deleters};
+use driftline_text::{Document, Id, Span, Splice, Version, apply_telling, deleters};
 
 /// A base, a preview or an old copy, with the changes that were added to it.
 #[derive(Clone, Default)]
@@ -49,8 +48,9 @@ impl Recording {
 /// One splice. It refers to the text that the one before it left.
 #[derive(Clone, Copy, Debug)]
 pub struct Step<'a> {
-    /// None for a delete whose marker was gone before it came.
-    pub author: Option<PeerId>,
+    /// Of its change, or where one copy turns into another, of its characters or its delete. None for a delete whose marker
+    /// was gone before it came.
+    pub ids: Option<Span>,
     /// In code points.
     pub position: usize,
     /// What stood there.
@@ -87,10 +87,10 @@ impl Player {
         if self.hides(change) {
             return;
         }
-        let author = Some(PeerId::author_of(change.span().start.stream));
+        let ids = Some(change.span());
         for edit in &change.edits {
             let _garbage = apply_telling(&mut self.document, edit, |position, deleted, inserted| {
-                tell(Step { author, position, deleted, inserted })
+                tell(Step { ids, position, deleted, inserted })
             });
         }
     }
@@ -103,12 +103,15 @@ impl Player {
             let gone = old.slice(range.clone()).expect("a splice lies within the text");
             let (mut gone, mut inserted, start) = (gone.as_str(), inserted.as_str(), position);
             for (len, delete) in old.runs(range).into_iter().flat_map(|ids| deleters(new, ids)) {
-                let author = delete.map(|delete| PeerId::author_of(delete.stream));
-                tell(Step { author, position, deleted: take(&mut gone, len as usize), inserted: "" });
+                tell(Step {
+                    ids: delete.map(Span::from),
+                    position,
+                    deleted: take(&mut gone, len as usize),
+                    inserted: "",
+                });
             }
             for ids in new.runs(position..position + inserted.chars().count()) {
-                let author = Some(PeerId::author_of(ids.start.stream));
-                tell(Step { author, position, deleted: "", inserted: take(&mut inserted, ids.len as usize) });
+                tell(Step { ids: Some(ids), position, deleted: "", inserted: take(&mut inserted, ids.len as usize) });
                 position += ids.len as usize;
             }
             (added, removed) = (added + position - start, removed + deleted);

@@ -301,7 +301,7 @@ impl Inspector<'_> {
         self.1.find(self.0, doc).is_some_and(caught_up) && !is_site_cut_off(self)
     }
 
-    /// For a checker: the first ids of the text, from left to right, without keeping a view.
+    /// The first ids of the text, from left to right, without keeping a view.
     pub fn peek_ids(&mut self, identity: &str) -> Result<Vec<Span>, Rejection> {
         let doc = read::existing(&self.0.replica.documents, identity)?;
         let runs = read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, |it| it.runs(0..it.len()))?;

@@ -223,7 +223,13 @@ fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(C
         let lines = clash.seals.iter().map(|&at| lines[at]).collect();
         let around = text.line_around(clash.extent.clone());
         let context = [around.start..position, clash.extent.end..around.end].map(|side| text.slice(side));
-        all.push((Conflict { id, position, line, text: words, context, after, before, sides, choices, later }, lines));
+        // A dispute's edit only carries sides that others may have written.
+        let is_party = |seal: &&Seal| !seal.only_marks() && !matches!(seal.demand, super::seal::Demand::Disputed(_));
+        let edits = clash.seals.iter().map(|&at| seals[at]).filter(is_party).map(|seal| seal.edit).collect();
+        all.push((
+            Conflict { id, position, line, text: words, context, after, before, sides, choices, later, edits },
+            lines,
+        ));
     }
     all
 }

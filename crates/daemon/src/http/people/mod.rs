@@ -1,8 +1,10 @@
 //! People, who use this peer from their own devices. A person is no member: only this peer knows their devices.
 
+mod credits;
 mod pairing;
 mod register;
 
+pub(super) use credits::{Credits, SocketCredits};
 pub(super) use register::Register;
 
 use super::roles::{Caller, Role};

@@ -160,9 +160,13 @@ fn hash_of(token: &str) -> String {
 }
 
 /// A browser would take a name of dots alone for a part of the path.
+pub(super) fn is_name(name: &str) -> bool {
+    name.chars().count() <= LONGEST_NAME && name.contains(|it| it != '.') && !name.contains(char::is_control)
+}
+
 fn checked(name: &str) -> Result<String, Problem> {
     let name = composed(name.trim());
-    match name.chars().count() <= LONGEST_NAME && name.contains(|it| it != '.') && !name.contains(char::is_control) {
+    match is_name(&name) {
         true => Ok(name.into()),
         false => Err(Code::BadName.because(format!("a name has 1 to {LONGEST_NAME} characters, on one line"))),
     }

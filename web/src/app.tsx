@@ -1,11 +1,13 @@
 // The frame around every page: where to go, what needs saying, and the save state.
 
 import { useComputed } from "@preact/signals";
+import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import { ConflictsPage } from "./conflicts/conflicts-page";
 import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
 import { FleetPage } from "./fleet/fleet-page";
+import { number } from "./format";
 import { HistoryPage } from "./history/history-page";
 import { LinkPage } from "./link/link-page";
 import { CollisionsPage } from "./names/collisions-page";
@@ -20,6 +22,7 @@ import { LossesPage } from "./report/losses-page";
 import { ReportPage } from "./report/report-page";
 import { route } from "./route";
 import { Attempts } from "./status/attempts";
+import { AttentionPage, attentionCount } from "./status/attention-page";
 import { NoAnswer } from "./status/no-answer";
 import { Notices } from "./status/notices";
 import { StatusLine } from "./status/status-line";
@@ -53,11 +56,19 @@ function Main() {
 function TopBar() {
   const peer = status.value;
   const { path } = route.value;
-  const tab = (to: string, label: string, isHere: boolean, needsLook = false) => (
-    <a href={`#${to}`} aria-current={isHere ? "page" : undefined}>
+  const tab = (to: string, label: ComponentChildren, isHere: boolean, look?: string) => (
+    <a href={`#${to}`} class={look} aria-current={isHere ? "page" : undefined}>
       {label}
-      {needsLook && <span class="dot waiting" role="img" aria-label="cleanup is waiting" />}
     </a>
+  );
+  const isAttending = ["/attention", "/conflicts", "/collisions", "/report", "/losses"].includes(path);
+  const attention = (
+    <>
+      <span class="needs">
+        <span class="wide-only">Needs </span>attention
+      </span>
+      {attentionCount.value > 0 && <span class="count">{number(attentionCount.value)}</span>}
+    </>
   );
   return (
     <header class="top-bar">
@@ -68,13 +79,12 @@ function TopBar() {
       {peer && (
         <>
           <nav aria-label="Pages">
-            {tab("/", "Documents", ["/", "/doc", "/history", "/trash", "/collisions"].includes(path))}
-            {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
+            {tab("/", "Documents", ["/", "/doc", "/history", "/trash"].includes(path))}
+            {tab("/fleet", "Fleet", path === "/fleet")}
             {tab("/link", "Link", path === "/link")}
-            {mayManage.value && tab("/people", "People", path === "/people")}
-            {peer.conflicts > 0 && tab("/conflicts", "Conflicts", path === "/conflicts")}
-            {peer.reports + peer.reorderings > 0 && tab("/report", "Report", path === "/report")}
-            {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
+            {mayManage.value && tab("/people", "People", path === "/people", "roomy-only")}
+            {(isAttending || attentionCount.value + peer.reports + peer.reorderings > 0) &&
+              tab("/attention", attention, isAttending)}
           </nav>
           <span class="who">
             {peer.person === null ? <b>{peer.name}</b> : <SignOut person={peer.person} laptop={peer.name} />} at{" "}
@@ -115,6 +125,7 @@ function Page() {
   if (path === "/doc" && name !== null)
     return <EditorPage key={`${editorKey(name)} ${state === "joining"}`} name={name} />;
   if (path === "/history" && name !== null) return <HistoryPage key={name} name={name} />;
+  if (path === "/attention") return <AttentionPage />;
   if (path === "/trash") return <TrashPage />;
   if (path === "/collisions") return <CollisionsPage />;
   if (path === "/conflicts") return <ConflictsPage />;

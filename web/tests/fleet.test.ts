@@ -13,7 +13,7 @@ async function viewOf(status: Partial<Status>, rewrite = (fleet: Fleet) => fleet
   await profile.route("**/v1/status*", (route) => route.fulfill({ json }));
   await profile.route("**/v1/fleet", (route) => route.fulfill({ json: fleet }));
   const page = await visit(peer, "#/fleet", profile);
-  await comesToSay(page, "Members in contact");
+  await comesToSay(page, /^Sites /);
   return page;
 }
 
@@ -100,6 +100,7 @@ test("the plot of markers ends at the present, though its last sample is hours o
   const json = [now - 20_000, now - 10_000].map((at) => ({ at, markers_in_documents: 49, heap_bytes: 1 }));
   await profile.route("**/v1/history", (route) => route.fulfill({ json }));
   const page = await visit(peer, "#/fleet", profile);
+  await page.getByText("Details").click();
   await comesToSay(page, "peak 49");
   expect(await page.locator(".plot polyline").first().getAttribute("points")).toMatch(/^0,6 .* 100,100$/);
 });
@@ -116,7 +117,9 @@ test("a paused ship is named as soon as there are markers, though the council gi
     route.fulfill({ json: { ...(await station.ask<object>("GET", "/fleet")), blockers: [] } }),
   );
   await station.edit("log", [0, 6, ""]);
-  await comesToSay(page, /Out of contact: bo\. This laptop keeps \d+ markers/);
+  await comesToSay(page, /Out of contact: bo\./);
+  await page.getByText("Details").click();
+  await comesToSay(page, /[1-9]\d* markers/);
   await page.unrouteAll({ behavior: "wait" });
 });
 

@@ -131,7 +131,7 @@ test("a new document's name is typed behind its folder", async () => {
 test("a list that the peer cannot give says why", async () => {
   const peer = await lonePeer();
   const page = await visit(peer, "#/fleet");
-  await comesToSay(page, "Members in contact");
+  await comesToSay(page, /^Sites /);
   await peer.kill();
   await page.getByRole("link", { name: "Documents" }).click();
   await comesToSay(page, "Waiting for Driftline");

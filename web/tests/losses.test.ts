@@ -30,7 +30,7 @@ test("Dismiss takes only the losses that are drawn, and asks before it drops a t
     losses = losses.filter(({ number }) => number > route.request().postDataJSON().through);
     return route.fulfill({ json: {} });
   });
-  await comesToSay(page, "Members in contact");
+  await comesToSay(page, /^Sites /);
   await page.evaluate(() => (location.hash = "/losses"));
   await page.getByRole("button", { name: "Dismiss" }).dblclick();
   await expect.poll(() => page.locator(".heading button").textContent()).toMatch("for good");

@@ -28,6 +28,7 @@ test("an operator removes a ship, which returns and is told where its edits went
 
   const operator = await visit(station, "#/fleet");
   await comesToSay(operator, "Cleanup is waiting for 1 member at aurora");
+  await operator.getByText("Details").click();
   await comesToSay(operator, "17 markers");
   await operator.getByRole("button", { name: "Remove aurora" }).click();
   await comesToSay(operator, "This frees 17 markers");
@@ -126,6 +127,7 @@ test("an operator retires a laptop from its site's list, and its user is told", 
   await comesToSay(operator, "its name is free for another");
   await operator.getByLabel("Reason").fill("sold");
   await operator.keyboard.press("Enter");
+  await operator.getByText("Details").dispatchEvent("click");
   await comesToSay(operator, "ada retired bo: “sold”");
 
   link.isCut = false;

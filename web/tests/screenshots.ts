@@ -113,6 +113,7 @@ test("a station and a ship", async () => {
   await operator.getByLabel("Reason").fill("beset until spring");
   await shoot(operator, "remove");
   await operator.keyboard.press("Enter");
+  await operator.getByText("Details").click();
   await comesToSay(operator, "ada removed bo");
   await expect.poll(async () => (await station.status()).markers).toBe(0);
 

@@ -14,14 +14,14 @@ export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Bl
   const isWaiting = isCouncilStuck || waits.some(({ what }) => what.includes("cleanup"));
   if (isCouncilStuck || (blockers.length === 0 && (isWaiting || (markers > 0 && absent.length > 0)))) {
     return (
-      <section class="card cleanup waiting">
+      <section class="card cleanup">
         <h2>
           <span class="dot waiting" /> Cleanup {isWaiting ? "is waiting" : "may have to wait"}
           {isCouncilStuck && " for the council"}
         </h2>
         <p>
           {absent.length > 0 && `Out of contact: ${names(absent)}. `}
-          This laptop keeps <b>{count(markers, "marker")}</b> of deleted text. Editing is not affected.
+          Editing is not affected.
         </p>
       </section>
     );
@@ -32,21 +32,19 @@ export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Bl
         <h2>
           <span class="dot well" /> Nobody is holding up cleanup
         </h2>
-        <p class="faint">Deleted text leaves a small marker, which goes once every member has seen the deletion.</p>
       </section>
     );
   }
   const longestFirst = blockers.toSorted((a, b) => a.since - b.since);
   const sites = [...Map.groupBy(longestFirst, ({ site }) => site)];
   return (
-    <section class="card cleanup waiting">
+    <section class="card cleanup">
       <h2>
         <span class="dot waiting" /> Cleanup is waiting for {count(blockers.length, "member")} at{" "}
         {sites.length === 1 ? sites[0][0] : count(sites.length, "site")}
       </h2>
       <p>
-        Until they catch up or are removed, this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text,
-        about <b>{bytes(cost.bytes)}</b>. Editing is not affected.
+        Until they catch up or are removed, this laptop keeps about {bytes(cost.bytes)} more. Editing is not affected.
       </p>
       <Some of={sites} first={3}>
         {(shown) => (

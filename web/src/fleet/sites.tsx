@@ -1,7 +1,7 @@
 // A tile for each site and a dot for each member, troubled sites first, so that 600 peers fit on a screen or two.
 
 import { useState } from "preact/hooks";
-import { ago } from "../format";
+import { ago, number } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
 import { secondsSince, status } from "../peer/status";
@@ -29,6 +29,8 @@ export function Sites({ fleet, onLeave }: Props) {
     (["waiting", "well", "away", "out"] as const).find((each) => members.map(condition).includes(each))!;
   const rank = (members: Member[]) => ORDER.indexOf(siteCondition(members));
   const bySite = Map.groupBy(fleet.members, ({ site }) => site);
+  const inFleet = [...bySite.values()].filter((members) => members.some(({ standing }) => standing === "member"));
+  const reached = inFleet.filter((members) => members.some((it) => it.standing === "member" && it.in_contact));
   const isWanted = ({ name, site }: Member) => `${site} ${name}`.toLowerCase().includes(filter.trim().toLowerCase());
   const sites = [...bySite]
     .filter(([, members]) => members.some(isWanted))
@@ -37,7 +39,12 @@ export function Sites({ fleet, onLeave }: Props) {
   return (
     <section class="card">
       <div class="heading">
-        <h2>Sites</h2>
+        <h2>
+          Sites{" "}
+          <small>
+            {number(reached.length)} of {number(inFleet.length)} in contact
+          </small>
+        </h2>
         <ul class="key">
           {ORDER.map((each) => (
             <li>

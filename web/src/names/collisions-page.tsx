@@ -27,7 +27,7 @@ export function CollisionsPage() {
         {(shown) => (
           <ul class="filed card">
             {shown.map((collision) => (
-              <Row key={`${collision.identity} ${collision.kind}`} {...collision} />
+              <CollisionRow key={`${collision.identity} ${collision.kind}`} {...collision} />
             ))}
           </ul>
         )}
@@ -36,7 +36,7 @@ export function CollisionsPage() {
   );
 }
 
-function Row({ name, identity, kind, others, detail }: Collision) {
+export function CollisionRow({ name, identity, kind, others, detail }: Collision) {
   const [isRenaming, setRenaming] = useState(false);
   const path = docPath(identity);
   return (

@@ -9,6 +9,7 @@ mod files;
 mod fleet;
 mod folders;
 mod forks;
+mod help;
 mod history;
 mod losses;
 mod manuals;
@@ -33,7 +34,7 @@ use crate::demo::Demo;
 use crate::http::search;
 use crate::{Client, platform};
 use anyhow::{Context, Result};
-use clap::{Args, CommandFactory, Parser, Subcommand};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 use driftline_node::Folder;
 use driftline_node::problem::{Code, Problem};
 use serde::Serialize;
@@ -195,7 +196,7 @@ impl Format {
 
 /// Does what the command line says.
 pub fn main() -> ExitCode {
-    let line = Line::parse();
+    let line = Line::from_arg_matches(&help::grouped(Line::command()).get_matches()).unwrap_or_else(|it| it.exit());
     let runtime =
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(search::THREADS).enable_all().build();
     match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(execute(line))) {

@@ -223,6 +223,11 @@ impl Fleet {
     }
 }
 
+/// Those that have a member, or a laptop that may return.
+pub(super) fn sites_of(node: &NodeView, ledger: &Ledger) -> Vec<Site> {
+    sites(&members(node, ledger), &[])
+}
+
 fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
     let silent: BTreeMap<_, _> =
         ledger.silence().blockers().iter().map(|blocker| (blocker.peer, blocker.since)).collect();

@@ -1,6 +1,6 @@
 //! Prometheus metrics, read from the peer at each scrape.
 
-use super::fleet::{self, Link, Traffic};
+use super::fleet::{self, Link, Site, Traffic};
 use super::warnings::Topic;
 use super::{App, cleanup, status::Status};
 use axum::extract::State;
@@ -50,6 +50,8 @@ fn gather(node: &mut NodeView) -> Registry {
         ("documents", "Documents", status.documents as u64),
         ("documents_behind", "Documents that have yet to catch up", status.catch_up.map_or(0, |it| it.left as u64)),
         ("documents_damaged", "Documents that are being fetched again", status.damaged.len() as u64),
+        ("conflicts", "Passages that nobody has settled", status.conflicts as u64),
+        ("collisions", "Crossed renames and deletions that nobody has settled", status.collisions as u64),
         ("markers", "Deleted characters that are still kept", status.markers),
         ("stranded_edits", "Edits that wait to be issued again", status.stranded as u64),
         ("heap_bytes", "The heap of this process", status.heap_bytes as u64),
@@ -72,6 +74,21 @@ fn gather(node: &mut NodeView) -> Registry {
     let state = format!("{:?}", status.state).to_lowercase();
     let events = node.peer.health().counts.into_iter().map(|(event, count)| (event.into(), count));
     registry.register("state", "This peer's state", gauges("state", [(state, 1)]));
+    let sites = node.peer.ledger().map(|ledger| fleet::sites_of(node, ledger)).unwrap_or_default();
+    let by_site =
+        |value: &dyn Fn(&Site) -> u64| gauges("site", sites.iter().map(|site| (site.name.clone(), value(site))));
+    // Of a site that this run has never heard, it knows only that.
+    let silence = |site: &Site| match site.last_contact {
+        _ if site.in_contact > 0 => 0,
+        Some(heard) => status.now.saturating_sub(heard),
+        None => status.uptime_seconds,
+    };
+    registry.register(
+        "site_in_contact",
+        "Whether a member there can be reached",
+        by_site(&|it| (it.in_contact > 0).into()),
+    );
+    registry.register("site_silent_seconds", "For how long, at least, none could be", by_site(&silence));
     registry.register("link_alive", "Whether the neighbour answers", by_link(|link| link.alive.into()));
     registry.register("link_rate_kbit", "The rate that a link is paced at", by_link(|link| link.rate_kbit.into()));
     registry.register("link_queued_bytes", "What waits to be sent on a link", by_link(|link| link.queued_bytes));

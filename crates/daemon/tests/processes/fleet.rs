@@ -476,3 +476,18 @@ async fn an_invitation_that_is_asked_for_as_the_link_drops_still_makes_a_ticket(
     rustix::process::kill_process(bo.pid(), Signal::STOP).unwrap();
     join("cy", &ada.says("invite --wait 60s"), "").await.shows("wind").await;
 }
+
+#[tokio::test]
+async fn metrics_name_a_silent_site() {
+    let [ada, mut bo] = fleet(["ada", "b\"o"], "one").await;
+    let headers = format!("host: localhost\r\nauthorization: Bearer {}\r\n", ada.client().token);
+    let value = |name: &str| {
+        let metrics = crate::hostile::http(&ada, "GET /metrics", &headers, b"");
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok()).expect(&metrics)
+    };
+    until("it is in contact", async || (value(r#"driftline_site_in_contact{site="b\"o"}"#) == 1).then_some(())).await;
+    bo.kill();
+    until("it is silent", async || (value(r#"driftline_site_silent_seconds{site="b\"o"}"#) > 0).then_some(())).await;
+    assert_eq!(value(r#"driftline_site_in_contact{site="b\"o"}"#), 0);
+    assert_eq!(value(r#"driftline_site_silent_seconds{site="ada"}"#), 0);
+}

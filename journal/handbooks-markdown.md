@@ -27,3 +27,4 @@ Boxes and `[[links]]` are therefore rules of our own, about 110 lines together. 
 - **HTML stays off.** A few tags are matched and written anew without their attributes, so no sanitizer is needed. A style tag counts only with its partner, since manuals write `<name>` and `<i>` as placeholders.
 - **Tabbed rows are a table in the preview**, and a paste is not rewritten. Rewriting would spoil a `.tsv` document, and miss rows that come by `import`.
 - **Direction is by the majority of words**, or the first. `dir="auto"` looks at the first letter alone, and turns round a step that begins with "V2" or "[x]". Quoted passages elsewhere on the page do use the browser's rule.
+- **Formulas stay as their source.** `@vscode/markdown-it-katex` 1.1 lets a space follow the opening sign, so it would set "5 $ or 6 $" and two shell prompts as formulas. A vault of lecture notes had 3,446 of them; neither manual had one.

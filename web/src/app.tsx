@@ -6,6 +6,8 @@ import { useRef } from "preact/hooks";
 import { ConflictsPage } from "./conflicts/conflicts-page";
 import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
+import { Adding } from "./files/adding";
+import { FilePage } from "./files/file-page";
 import { FleetPage } from "./fleet/fleet-page";
 import { number } from "./format";
 import { HistoryPage } from "./history/history-page";
@@ -37,6 +39,7 @@ export function App() {
       <TopBar />
       <Notices />
       <UnsavedTyping />
+      <Adding />
       <Main />
       <StatusLine />
     </div>
@@ -79,7 +82,7 @@ function TopBar() {
       {peer && (
         <>
           <nav aria-label="Pages">
-            {tab("/", "Documents", ["/", "/doc", "/history", "/trash"].includes(path))}
+            {tab("/", "Documents", ["/", "/doc", "/file", "/history", "/trash"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet")}
             {tab("/link", "Link", path === "/link")}
             {mayManage.value && tab("/people", "People", path === "/people", "roomy-only")}
@@ -126,6 +129,7 @@ function Page() {
     return <EditorPage key={`${editorKey(name)} ${state === "joining"}`} name={name} />;
   if (path === "/history" && name !== null) return <HistoryPage key={name} name={name} />;
   if (path === "/attention") return <AttentionPage />;
+  if (path === "/file") return <FilePage path={query.get("path") ?? ""} />;
   if (path === "/trash") return <TrashPage />;
   if (path === "/collisions") return <CollisionsPage />;
   if (path === "/conflicts") return <ConflictsPage />;

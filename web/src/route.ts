@@ -36,6 +36,11 @@ export function historyLink(name: string, more: Record<string, string> = {}): st
   return `#/history?${new URLSearchParams({ name, ...more })}`;
 }
 
+/** `anchor` may name a page of a PDF, as "page=3" does. */
+export function fileLink(path: string, anchor = ""): string {
+  return `#/file?path=${encodeURIComponent(path)}${/^page=\d+$/.test(anchor) ? `&${anchor}` : ""}`;
+}
+
 export function folderLink(path: string): string {
   return path ? `#/?folder=${encodeURIComponent(path)}` : "#/";
 }

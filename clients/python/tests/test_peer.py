@@ -15,6 +15,7 @@ from pathlib import Path
 from unittest import mock
 
 import driftline
+from blake3 import blake3
 from driftline.connection import Connection
 
 PROGRAM = os.environ["DRIFTLINE"]
@@ -78,6 +79,23 @@ class Client(unittest.TestCase):
         self.assertEqual(instrument.wait(120), 0)
         numbers = [line.split(",")[0] for line in ada.peer.read("logs/ice ø.csv").text.splitlines()]
         self.assertEqual(numbers, [str(number) for number in range(200)])
+
+    def test_an_attachment_goes_up_and_comes_down_and_replaces_only_what_it_names(self):
+        ada = Station(self, "ada")
+        source, target = ada.folder.with_name("source"), ada.folder.with_name("target")
+        source.write_bytes(bytes(range(256)) * 20_000)
+        first = ada.peer.upload("casts/ice ø.bin", source)
+        self.assertEqual(ada.peer.download("casts/ice ø.bin", target), first)
+        self.assertEqual(target.read_bytes(), source.read_bytes())
+        source.write_bytes(b"x" * 5_000_000)
+        with self.assertRaises(driftline.Refused) as refusal:
+            ada.peer.upload("casts/ice ø.bin", source)
+        self.assertEqual(refusal.exception.code, "name-taken")
+        second = ada.peer.upload("casts/ice ø.bin", source, replaces=first.hash)
+        self.assertEqual(ada.peer.files(), [second])
+        with mock.patch.object(Connection, "pieces", lambda *_: [b"cut short"]), self.assertRaises(driftline.NoAnswer):
+            driftline.Peer(ada.folder, patience=0).download("casts/ice ø.bin", target)
+        self.assertEqual(blake3(target.read_bytes()).hexdigest(), first.hash)
 
     def test_an_append_whose_answer_is_lost_with_the_peer_is_saved_once(self):
         ada = Station(self, "ada")

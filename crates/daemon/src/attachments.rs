@@ -50,13 +50,16 @@ pub async fn attach(peer: &Client, doc: &str, name: &str, file: fs::File) -> Res
     peer.call(Method::POST, &format!("{}/files?name={}", document_path(doc), segment(name)), body_of(file)?).await
 }
 
+/// Fails for a file that no peer would take.
+pub fn require_size(bytes: u64) -> Result<()> {
+    ensure!(bytes <= MAX_BYTES, Code::TooLarge.because(format!("an attachment has {} GiB at most", MAX_BYTES >> 30)));
+    Ok(())
+}
+
 fn body_of(file: fs::File) -> Result<Body> {
     let metadata = file.metadata()?;
     ensure!(!metadata.is_dir(), "it is a folder; `driftline import` takes those");
-    ensure!(
-        metadata.len() <= MAX_BYTES,
-        Code::TooLarge.because(format!("an attachment has {} GiB at most", MAX_BYTES >> 30))
-    );
+    require_size(metadata.len())?;
     Ok(Body::from_stream(stream::try_unfold(file, |file| async {
         let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
         io::Result::Ok(((&file).take(PIECE_BYTES).read_to_end(&mut piece)? > 0).then_some((piece, file)))

@@ -8,6 +8,8 @@ import { Replica } from "../sync/replica";
 import { Session } from "../sync/session";
 import { type Hearer, Hearers } from "./hearers";
 
+export { type Attachment, type Files, files, Refused } from "./files";
+
 export interface Options {
   /** Where the peer serves its API, such as `http://127.0.0.1:7700`. */
   url: string;

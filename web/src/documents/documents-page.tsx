@@ -1,7 +1,9 @@
 // Every document, by folder and by recency, under a search box.
 
 import { useComputed } from "@preact/signals";
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { FileList } from "../files/file-list";
+import { useAttachments } from "../files/list";
 import { ago, bytes, count, splitName } from "../format";
 import { ListTools } from "../names/list-tools";
 import { Dialog } from "../parts/dialog";
@@ -11,7 +13,7 @@ import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
 import { mayWrite, secondsSince, status } from "../peer/status";
-import type { Listed } from "../peer/types";
+import type { Attachment, Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import { FolderTree } from "./folder-tree";
@@ -29,6 +31,8 @@ export function focusSearch(preventScroll = false): void {
 
 export function DocumentsPage() {
   const listings = usePolled<Listed[]>("/docs", 4000);
+  const attachments = useAttachments();
+  const files = useMemo(() => [...(attachments?.values() ?? [])], [attachments]);
   const [isCreating, setCreating] = useState(false);
   const words = route.value.query.get("q") ?? "";
   const folder = route.value.query.get("folder") ?? "";
@@ -60,12 +64,24 @@ export function DocumentsPage() {
           New document
         </button>
       </div>
-      {words.trim() ? <SearchResults words={words} /> : listings && <Library listings={listings} folder={folder} />}
+      {words.trim() ? (
+        <SearchResults words={words} />
+      ) : (
+        listings && <Library listings={listings} files={files} folder={folder} />
+      )}
+      {words.trim() && <FileList files={files.filter(({ path }) => isNamedBy(words, path))} />}
       {!words.trim() && !listings && <NoAnswer />}
       {listings && <HeldFolders />}
       {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
     </div>
   );
+}
+
+function isNamedBy(words: string, path: string): boolean {
+  return words
+    .toLowerCase()
+    .split(/[\s"]+/)
+    .every((word) => path.toLowerCase().includes(word));
 }
 
 /** Enter does nothing while the results are still those of earlier words. */
@@ -85,14 +101,14 @@ function stepThroughRows(event: KeyboardEvent) {
   stops[here + step]?.focus();
 }
 
-function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
+function Library({ listings, files, folder }: { listings: Listed[]; files: Attachment[]; folder: string }) {
   // A phone has room for the tree only when it is asked for.
   const [showsTree, setShowsTree] = useState(false);
   useLayoutEffect(() => setShowsTree(false), [folder]);
   const { compare, chooser } = useOrder();
   const holdsSome = useComputed(() => !!status.value?.folders).value;
   // The keys keep an open "Go back in time" in place when the documents come back.
-  if (listings.length === 0) {
+  if (listings.length + files.length === 0) {
     return (
       <div>
         <div key="list">
@@ -109,15 +125,17 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
   }
   const prefix = folder && `${folder}/`;
   const listed = listings.filter(({ name }) => name.startsWith(prefix)).sort(compare);
+  const attached = files.filter(({ path }) => path.startsWith(prefix));
   return (
     <div class="library">
       <button class="choose-folder" aria-expanded={showsTree} onClick={() => setShowsTree(!showsTree)}>
         <span class="faint">Folder</span> {folder || "All documents"}
       </button>
-      <FolderTree listings={listings} chosen={folder} />
+      <FolderTree listings={listings} files={files} chosen={folder} />
       <div key="list">
-        <ListTools key="tools" folder={folder} listed={listed} />
-        {listed.length === 0 ? <p class="faint">There are no documents in {prefix}</p> : chooser}
+        <ListTools key="tools" folder={folder} listed={listed} files={attached.length} />
+        {listed.length + attached.length === 0 && <p class="faint">There are no documents in {prefix}</p>}
+        {listed.length > 0 && chooser}
         <Some name="documents" of={listed} first={50}>
           {(shown) =>
             shown.length > 0 && (
@@ -137,6 +155,7 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
             )
           }
         </Some>
+        <FileList files={attached} prefix={prefix} />
       </div>
     </div>
   );

@@ -2,15 +2,22 @@
 
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { number, splitName } from "../format";
-import type { Listed } from "../peer/types";
+import type { Attachment, Listed } from "../peer/types";
 import { folderLink } from "../route";
 import { browserStore, Shelf } from "../storage";
 import { type Folder, foldersAround, rootFolder } from "./folders";
 
 const remembered = new Shelf<string[]>(browserStore(), "driftline.folders.");
 
-export function FolderTree({ listings, chosen }: { listings: Listed[]; chosen: string }) {
-  const root = useMemo(() => rootFolder(listings.map(({ name }) => name)), [listings]);
+export function FolderTree({ listings, files, chosen }: { listings: Listed[]; files: Attachment[]; chosen: string }) {
+  const root = useMemo(
+    () =>
+      rootFolder(
+        listings.map(({ name }) => name),
+        files.map(({ path }) => path),
+      ),
+    [listings, files],
+  );
   const [unfolded, setUnfolded] = useState(() => new Set(remembered.get("unfolded")));
   useLayoutEffect(() => void remembered.put("unfolded", [...unfolded]), [unfolded]);
   useLayoutEffect(() => setUnfolded((old) => new Set([...old, ...foldersAround(chosen)])), [chosen]);
@@ -63,7 +70,8 @@ export function FolderTree({ listings, chosen }: { listings: Listed[]; chosen: s
             onKeyDown={(event) => onKeyDown(event, index)}
           >
             <i onClick={children.length > 0 ? (event) => (event.preventDefault(), toggle(path)) : undefined} />
-            <span>{path ? splitName(path).file || "/" : "All documents"}</span> <small>{number(size)}</small>
+            <span>{path ? splitName(path).file || "/" : "All documents"}</span>{" "}
+            <small>{size > 0 && number(size)}</small>
           </a>
         );
       })}

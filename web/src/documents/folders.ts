@@ -19,10 +19,11 @@ export function foldersAround(name: string): string[] {
   return folder ? [...foldersAround(folder), folder] : [];
 }
 
-export function rootFolder(names: string[]): Folder {
+/** `files` are the paths of attachments, which have folders too. */
+export function rootFolder(names: string[], files: string[]): Folder {
   const root: Folder = { path: "", size: names.length, children: [] };
   const folders = new Map<string, Folder>();
-  for (const name of names) {
+  for (const [index, name] of [...names, ...files].entries()) {
     let parent = root;
     for (const path of foldersAround(name)) {
       if (!folders.has(path)) {
@@ -30,7 +31,7 @@ export function rootFolder(names: string[]): Folder {
         parent.children.push(folders.get(path)!);
       }
       parent = folders.get(path)!;
-      parent.size++;
+      if (index < names.length) parent.size++;
     }
   }
   for (const { children } of [root, ...folders.values()]) children.sort((a, b) => compareNames(a.path, b.path));

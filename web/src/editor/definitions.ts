@@ -28,7 +28,7 @@ function isLabel(tokens: Token[], at: number): boolean {
 /** After the inline pass. A link uses only the first definition of its label, and a title would not show on paper. */
 export function hideUsedDefinitions(state: StateCore): void {
   const standsIn = (token: Token, at: number, all: Token[]) =>
-    token.type === "link_open" && !token.attrGet("title") && !isLabel(all, at);
+    token.type === "image" || (token.type === "link_open" && !token.attrGet("title") && !isLabel(all, at));
   const links = state.tokens.flatMap(({ children }) => children?.filter(standsIn) ?? []);
   const used = new Set(links.map(({ meta }) => meta?.label));
   let hiddenUntil = 0;

@@ -4,6 +4,8 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ConflictPanel } from "../conflicts/panel";
 import { ChooseFoldersButton } from "../documents/held-folders";
 import { failure } from "../failure";
+import { ChooseFiles } from "../files/adding";
+import { attach } from "../files/attaching";
 import { number, splitName } from "../format";
 import { Unseen } from "../history/unseen";
 import { useFiling } from "../names/filing";
@@ -54,6 +56,12 @@ export function EditorPage(props: { name: string }) {
     top.current = () => (isOn ? offset : 0);
     replaceRoute(isOn ? previewLink(name) : docLink(name));
     if (!isOn) scrollToTop(view, offset);
+  }
+
+  /** Below the cursor's line. The preview has no cursor, so there at the end. */
+  function attachHere(files: File[]) {
+    const { doc, selection } = view!.state;
+    void attach(view!, name, files, isPreview ? doc.length : doc.lineAt(selection.main.head).to);
   }
 
   function newEntry() {
@@ -115,6 +123,7 @@ export function EditorPage(props: { name: string }) {
             <button hidden={isReadOnly} onClick={newEntry} title={`F2 or ${MODIFIER} Enter`}>
               New entry <kbd class="wide-only">F2</kbd>
             </button>
+            {!isReadOnly && <ChooseFiles onChosen={attachHere}>Attach</ChooseFiles>}
             {!isPreview && <TouchTools view={view} isReadOnly={isReadOnly} />}
             <button class="quiet" aria-pressed={showsAuthors} onClick={() => setShowsAuthors(!showsAuthors)}>
               Authors

@@ -14,6 +14,7 @@ import {
 import { EditorView, keymap, placeholder, ViewPlugin } from "@codemirror/view";
 import { conflictMarks } from "../conflicts/marks";
 import { settlementHistory } from "../conflicts/undoing";
+import { attaching } from "../files/attaching";
 import { composeAll } from "../sync/patches";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
@@ -70,6 +71,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       pasting,
       lineEnds,
       lineDirection,
+      attaching(() => session.name.peek()),
       controlCharacters,
       wholeCharacters(),
       logEntries,

@@ -8,7 +8,7 @@ import { signal } from "@preact/signals";
 import { markBlocks } from "../conflicts/marks";
 import { boxEdit } from "./checkboxes";
 import { followChanges } from "./editor";
-import { followNames, knownNames } from "./known-names";
+import { areNamesKnown, followNames, knownNames } from "./known-names";
 import type { Names } from "./links";
 import { Renderer } from "./renderer";
 import { Sheet, tracked } from "./sheet";
@@ -91,7 +91,7 @@ export class Follower {
   }
 
   private async follow(): Promise<void> {
-    for (let ms = 0; ms < NAMES_MS && !knownNames.peek(); ms += 10) await pause(10);
+    for (let ms = 0; ms < NAMES_MS && !areNamesKnown(); ms += 10) await pause(10);
     while (!this.ending.signal.aborted) {
       this.isDue ||= this.names !== knownNames.peek();
       const ms = this.isDue || !this.undrawn.empty ? await this.draw() : 0;

@@ -2,14 +2,15 @@
 
 import type Slugger from "github-slugger";
 import type { StateCore, Token } from "markdown-it";
+import { isPicture } from "../files/kinds";
 import { splitName } from "../format";
-import { previewLink } from "../route";
+import { fileLink, previewLink } from "../route";
 import { WIKI } from "./handbook/wiki-links";
 import { isOutside, type Links, type Target } from "./links";
 
 /** MkDocs lets a heading choose its anchor, and Obsidian a paragraph. */
-const HEADINGS_OWN = /\s*\{:?\s*#([\w.-]+)[^{}]*\}$/;
-const PARAGRAPHS_OWN = /(?:^|\s)(\^[\w-]{4,})$/;
+const HEADINGS_OWN = /\s*\{:?\s*#([\w.-]+)[^{}]*\}[\s#]*$/;
+const PARAGRAPHS_OWN = /(?:^|\s)(\^[\w-]{4,})$|\n *\{:? *#([\w.-]+) *\}$/;
 
 function targetOf(token: Token, attribute: string, links: Links): Target | string | undefined {
   const url = String(token.attrGet(attribute));
@@ -23,16 +24,22 @@ function direct(link: Token, target: Target | string): Token {
     link.attrSet("rel", "noopener noreferrer");
     if (link.info === "auto") link.attrSet("class", "bare");
   } else {
-    link.attrSet("href", previewLink(target.name, target.anchor));
+    link.attrSet("href", (target.kind === "file" ? fileLink : previewLink)(target.name, target.anchor));
   }
   return link;
 }
 
-export function directLinks({ tokens, Token }: StateCore, links: Links): void {
+export function directLinks({ tokens, Token, md }: StateCore, links: Links): void {
   let depth = 0;
   function picture(token: Token): Token[] {
     const target = targetOf(token, "src", links);
-    const [, alt] = /^(.*?)(?:(?:^|\|)(\d+)(?:x\d+)?)?$/s.exec(token.content)!;
+    const [, alt, width = token.attrGet("width")] = /^(.*?)(?:\|(\d+)(?:x\d+)?)?$/s.exec(token.content)!;
+    if (typeof target === "object" && target.kind === "file" && isPicture(target.name)) {
+      const data = Object.entries({ path: target.name, alt, width: /^\d+(?=(px)?$)/.exec(String(width))?.[0] ?? "" });
+      const attributes = data.map(([name, value]) => ` data-${name}="${md.utils.escapeHtml(value)}"`).join("");
+      const content = `<attached-picture${attributes}></attached-picture>`;
+      return [Object.assign(new Token("html_inline", "", 0), { content })];
+    }
     const name = typeof target === "object" ? splitName(target.name).file : String(token.attrGet("src"));
     const text = Object.assign(new Token("text", "", 0), { content: alt || name });
     if (depth > 0 || !target) return [text];
@@ -56,7 +63,10 @@ export function takeChosenAnchors({ tokens }: StateCore): void {
     if (!match) return;
     words.content = words.content.slice(0, -match[0].length);
     // An item's lone paragraph gets no element.
-    (tokens[index - 1]?.type === "list_item_open" ? tokens[index - 1] : token).attrSet("data-anchor", match[1]);
+    (tokens[index - 1]?.type === "list_item_open" ? tokens[index - 1] : token).attrSet(
+      "data-anchor",
+      match[1] ?? match[2],
+    );
   });
 }
 

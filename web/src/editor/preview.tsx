@@ -3,6 +3,7 @@
 import type { EditorView } from "@codemirror/view";
 import type { RefObject } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import "../files/picture";
 import { followRoute, route } from "../route";
 import { Follower, isPreviewLate, type Progress } from "./follower";
 import { PrintedText, usePrinting } from "./printed";

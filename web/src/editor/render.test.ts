@@ -127,7 +127,7 @@ test("two lines of a log with one label both show", () => {
 
 const HANDBOOK = {
   documents: ["m/a/ice.md", "m/a/Pump.md", "m/b/Pump.md", "m/b/Radio.md", "m/b/index.md", "n/Radio.md"],
-  files: [],
+  files: ["m/img/valve 1.png", "m/a/plan.pdf", "n/other.png"],
 };
 const inHandbook = (text: string) => htmlOf(renderBounded(text, "m/a/ice.md", false, HANDBOOK).blocks);
 
@@ -161,6 +161,11 @@ test.each([
   ["a<br/>b H<sub>2</sub>O <name> <i>", "<p>a<br>b H<sub>2</sub>O &lt;name&gt; &lt;i&gt;</p>"],
   ['<div class="grid" markdown>\n<kbd onclick="x">F2</kbd>\n</div>', "<p><kbd>F2</kbd></p>"],
   ["<!-- old\n\nstep -->\nGo %%later%%==now==, 5%% or 9%%", "<p>Go <mark>now</mark>, 5%% or 9%%</p>"],
+  [
+    '<a name="fig-1">Figure</a><ul><li>a</li></ul>',
+    '<p><span data-anchor="fig-1"></span>Figure<ul><li>a</li></ul></p>',
+  ],
+  [":material-wrench:{ .lg }Tools\n{ #tools }", '<p data-anchor="tools">Tools</p>'],
   ["<!-- never closed\n\nGo", "<p>&lt;!-- never closed</p><p>Go</p>"],
   ['<a href="javascript:x">a</a>', "<p>&lt;a href=&quot;javascript:x&quot;&gt;a&lt;/a&gt;</p>"],
   ["-\tFuel\n-\tMail", "<ul><li>Fuel</li><li>Mail</li></ul>"],
@@ -239,4 +244,21 @@ test("no mixture of the handbooks' marks fails to render, lets a tag through, or
     expect(starts, JSON.stringify(text)).toEqual(starts.map(Number).sort((a, b) => a - b));
     expect(htmlOf(blocks), JSON.stringify(text)).not.toMatch(/<script|<img|href="(?!#\/doc)/);
   }
+});
+
+test.each([
+  ["![A valve](../img/valve%201.png)", "A valve", ""],
+  ['![](<valve 1.png>){ width="320" }', "", "320"],
+  ["![2](../img/valve%201.png)", "2", ""],
+  ["![[Valve 1.png|300]]", "", "300"],
+  ['<img src="../../img/valve 1.png" alt=\'"x"\' width="50%">', "&quot;x&quot;", ""],
+  ["![a][1]\n\n[1]: /img/valve%201.png", "a", ""],
+])("%j draws the attachment", (text, alt, width) => {
+  const data = `data-path="m/img/valve 1.png" data-alt="${alt}" data-width="${width}"`;
+  expect(inHandbook(text)).toBe(`<p><attached-picture ${data}></attached-picture></p>`);
+});
+
+test("a PDF is linked to at its page, and a picture of another top folder stands in for none", () => {
+  expect(inHandbook("![[plan.pdf#page=3]]")).toContain('href="#/file?path=m%2Fa%2Fplan.pdf&amp;page=3">plan.pdf<');
+  expect(inHandbook("![](other.png)")).not.toContain("attached-picture");
 });

@@ -11,11 +11,13 @@ interface Props {
   path: string;
   /** Fails if `path` no longer leads to what its user saw. */
   check?: () => Promise<void>;
+  /** Of an attachment, as its user saw it. */
+  hash?: string;
   onDone: (name: string) => void;
   onClose: () => void;
 }
 
-export function RenameDialog({ name, path, check, onDone, onClose }: Props) {
+export function RenameDialog({ name, path, check, hash, onDone, onClose }: Props) {
   const input = useRef<HTMLInputElement>(null);
   const [id] = useState(freshId);
   useLayoutEffect(() => {
@@ -28,7 +30,7 @@ export function RenameDialog({ name, path, check, onDone, onClose }: Props) {
     if (!typed) throw new Problem("malformed", "Write a name. To move it out of all folders, write /.");
     const to = typed.endsWith("/") ? `${typed}${splitName(name).file}`.replace(/^\//, "") : typed;
     await check?.();
-    await ask("POST", `${path}/rename`, { id, to });
+    await ask("POST", `${path}/rename`, hash ? { to, hash } : { id, to });
     onClose();
     onDone(to);
   }
@@ -38,7 +40,10 @@ export function RenameDialog({ name, path, check, onDone, onClose }: Props) {
         New name
         <input ref={input} name="to" required autocomplete="off" defaultValue={name} />
       </label>
-      <p class="faint">A slash puts it in a folder. Edits that others make meanwhile follow it.</p>
+      <p class="faint">
+        A slash puts it in a folder.{" "}
+        {hash ? "Links to it are not changed." : "Edits that others make meanwhile follow it."}
+      </p>
     </Dialog>
   );
 }

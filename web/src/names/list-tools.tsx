@@ -1,6 +1,7 @@
 // What the list of documents offers besides opening them: the chosen folder's name, the trash, and a way back in time.
 
 import { useMemo, useState } from "preact/hooks";
+import { addTo, ChooseFiles } from "../files/adding";
 import { count, splitName } from "../format";
 import { GoBackDialog } from "../history/dialogs";
 import { ask, Problem } from "../peer/api";
@@ -11,7 +12,8 @@ import { folderLink } from "../route";
 import { DeleteDialog, RenameDialog } from "./dialogs";
 import "./names.css";
 
-export function ListTools({ folder, listed }: { folder: string; listed: Listed[] }) {
+/** `files` counts the folder's attachments. */
+export function ListTools({ folder, listed, files = 0 }: { folder: string; listed: Listed[]; files?: number }) {
   const [asking, setAsking] = useState<"rename" | "delete" | "go-back">();
   const seen = useMemo(() => new Set(listed.map(({ identity }) => identity)), [asking]);
   async function check() {
@@ -20,13 +22,16 @@ export function ListTools({ folder, listed }: { folder: string; listed: Listed[]
       throw new Problem("busy", "More has been put in this folder since you asked. Cancel, and look at it again.");
   }
   const shared = { check, path: `/folders/${encodeURIComponent(`${folder}/`)}`, onClose: () => setAsking(undefined) };
+  async function add(chosen: File[]) {
+    for (const file of chosen) await addTo(folder, file);
+  }
   function goTo(folder: string) {
     pollAgain();
     location.hash = folderLink(folder.replace(/\/$/, ""));
   }
   return (
     <div class="list-tools">
-      {folder && listed.length > 0 && mayWrite.value && (
+      {folder && listed.length + files > 0 && mayWrite.value && (
         <>
           <button class="quiet" onClick={() => setAsking("rename")}>
             Rename folder
@@ -36,6 +41,7 @@ export function ListTools({ folder, listed }: { folder: string; listed: Listed[]
           </button>
         </>
       )}
+      {mayWrite.value && <ChooseFiles onChosen={add}>Add files</ChooseFiles>}
       <a href="#/trash">Trash</a>
       {!folder && mayWrite.value && mayManage.value && (
         <button class="quiet" onClick={() => setAsking("go-back")}>
@@ -46,7 +52,7 @@ export function ListTools({ folder, listed }: { folder: string; listed: Listed[]
       {asking === "rename" && <RenameDialog name={folder} onDone={goTo} {...shared} />}
       {asking === "delete" && (
         <DeleteDialog
-          name={`${folder}/ (${count(seen.size, "document")})`}
+          name={`${folder}/ (${count(seen.size, "document")}${files > 0 ? ` and ${count(files, "attachment")}` : ""})`}
           onDone={() => goTo(splitName(folder).folder)}
           {...shared}
         />

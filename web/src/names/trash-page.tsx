@@ -3,6 +3,7 @@
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { foldersAround } from "../documents/folders";
+import { FileTrash } from "../files/file-trash";
 import { count, utc, utcToTheSecond } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
@@ -11,7 +12,7 @@ import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
 import { mayWrite, status } from "../peer/status";
-import type { Filed, Refiled, Trashed } from "../peer/types";
+import type { Filed, Refiled, Trashed, TrashedAttachment } from "../peer/types";
 import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import "./names.css";
@@ -31,6 +32,7 @@ interface Doomed {
 
 export function TrashPage() {
   const trash = usePolled<Trashed[]>(LIST, 4000);
+  const files = usePolled<{ files: TrashedAttachment[] }>("/file-trash", 4000)?.files ?? [];
   const isOperator = useComputed(() => status.value!.operator).value;
   const [doomed, setDoomed] = useState<Doomed>();
   const [folders, setFolders] = useState<Filled[]>();
@@ -52,7 +54,7 @@ export function TrashPage() {
   }
   useTitle("Trash");
   if (!trash) return <NoAnswer />;
-  if (trash.length === 0 && !doomed && !folders)
+  if (trash.length + files.length === 0 && !doomed && !folders)
     return (
       <>
         {news}
@@ -78,7 +80,7 @@ export function TrashPage() {
       {news}
       <Some name="trash" of={trash} first={50}>
         {(shown) => (
-          <ul class="filed card">
+          <ul class="filed card" hidden={trash.length === 0}>
             {shown.map(({ name, identity, by, at, arrived, edited, contents }) => (
               <li key={identity}>
                 <div>
@@ -111,6 +113,7 @@ export function TrashPage() {
           </ul>
         )}
       </Some>
+      <FileTrash files={files} isOperator={isOperator} />
       {doomed && <EmptyDialog {...doomed} onClose={() => setDoomed(undefined)} />}
       {folders && <RestoreFolderDialog folders={folders} onDone={onRestored} onClose={() => setFolders(undefined)} />}
     </div>

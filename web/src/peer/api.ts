@@ -32,7 +32,12 @@ export interface Address {
 }
 
 export async function ask<T>(method: string, path: string, body?: unknown): Promise<T> {
-  const attempt = () => askAt<T>({ url: ".", token: currentToken() }, method, path, body);
+  return (await request(method, path, body)).json();
+}
+
+/** A `Blob` is sent as it is, and any other body as JSON. */
+export async function request(method: string, path: string, body?: unknown, signal?: AbortSignal): Promise<Response> {
+  const attempt = () => requestAt({ url: ".", token: currentToken() }, method, path, body, signal);
   try {
     return await attempt();
   } catch (error) {
@@ -41,17 +46,23 @@ export async function ask<T>(method: string, path: string, body?: unknown): Prom
   }
 }
 
-export async function askAt<T>({ url, token }: Address, method: string, path: string, body?: unknown): Promise<T> {
+export async function askAt<T>(address: Address, method: string, path: string, body?: unknown): Promise<T> {
+  return (await requestAt(address, method, path, body)).json();
+}
+
+async function requestAt({ url, token }: Address, ...[method, path, body, signal]: Parameters<typeof request>) {
+  const isBytes = body instanceof Blob;
   const response = await fetch(`${url}/v1${path}`, {
     method,
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-    body: body instanceof Blob ? body : JSON.stringify(body),
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": `application/${isBytes ? "octet-stream" : "json"}` },
+    body: isBytes ? body : JSON.stringify(body),
+    signal,
   });
   const refusal = noteAnswer(response);
   if (refusal) throw new Problem("proxy", refusal);
-  const reply = await response.json();
-  if (!response.ok) throw new Problem(reply.code, reply.detail, reply.instead);
-  return reply;
+  if (response.ok) return response;
+  const { code, detail, instead } = await response.json();
+  throw new Problem(code, detail, instead);
 }
 
 export function docPath(name: string): string {

@@ -20,3 +20,6 @@ export type LiveMessage =
   | ({ type: "text"; name: string; identity: string } & Watched)
   | ({ type: "change" } & Change)
   | Exclude<Api.FromPeer, { type: "text" | "change" }>;
+
+/** The browser has a `File` of its own. */
+export type { File as Attachment, Files as Attachments, TrashedFile as TrashedAttachment } from "./schema";

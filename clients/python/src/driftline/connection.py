@@ -8,7 +8,10 @@ import secrets
 import socket
 import sys
 import time
-from http.client import HTTPConnection, HTTPException
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from io import BufferedReader
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +22,7 @@ from .errors import NoAnswer, Refused
 # How long a peer may stay mute in one try: as long as the patience lasts, within these bounds.
 LEAST_SILENCE_SECONDS = 5
 MOST_SILENCE_SECONDS = 60
+PIECE_BYTES = 1 << 16
 
 
 def usual_folder() -> Path:
@@ -45,7 +49,7 @@ class Connection:
             raise NoAnswer(f"no peer is running in {folder}") from error
         host = "127.0.0.1" if host in ("0.0.0.0", "[::]") else host
         self.address = f"{host}:{port}"
-        self._http = HTTPConnection(self.address, timeout=self.timeout)
+        self._http = HTTPConnection(self.address, timeout=self.timeout, blocksize=PIECE_BYTES)
         try:
             self._http.connect()
             self._http.auto_open = 0
@@ -72,16 +76,33 @@ class Connection:
             raise ConnectionError("what listens there has not shown that it is this folder's peer")
 
     def ask(self, method: str, path: str, body: object = None) -> Any:
-        data = None if body is None else json.dumps(body).encode()
-        try:
+        """An open file is sent piece by piece, and any other `body` as JSON."""
+        data = body if body is None or isinstance(body, BufferedReader) else json.dumps(body).encode()
+        with _unless_broken(), self._send(method, path, data) as answer:
+            return json.loads(answer.read())
+
+    def pieces(self, path: str) -> Iterator[bytes]:
+        with _unless_broken(), self._send("GET", path, None) as answer:
+            while piece := answer.read(PIECE_BYTES):
+                yield piece
+
+    def _send(self, method: str, path: str, data: bytes | BufferedReader | None) -> HTTPResponse:
+        # A peer that refuses a large body answers, and hangs up, before all of it is sent.
+        with suppress(BrokenPipeError, ConnectionResetError):
             self._http.request(method, path, data, {"Authorization": f"Bearer {self.token}"})
-            with self._http.getresponse() as answer:
-                status, reply = answer.status, json.loads(answer.read())
-        except (OSError, HTTPException, json.JSONDecodeError) as error:
-            raise NoAnswer(f"the peer did not finish its answer: {error}") from error
-        if status >= 400:
-            raise Refused(reply)
-        return reply
+        answer = self._http.getresponse()
+        if answer.status >= 400:
+            with answer:
+                raise Refused(json.loads(answer.read()))
+        return answer
 
     def close(self) -> None:
         self._http.close()
+
+
+@contextmanager
+def _unless_broken() -> Iterator[None]:
+    try:
+        yield
+    except (OSError, HTTPException, json.JSONDecodeError) as error:
+        raise NoAnswer(f"the peer did not finish its answer: {error}") from error

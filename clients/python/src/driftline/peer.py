@@ -5,11 +5,12 @@ import math
 import os
 import secrets
 import time
-from collections.abc import Iterator
+import unicodedata
+from collections.abc import Callable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote
 
 from websockets.exceptions import ConnectionClosedOK, WebSocketException
@@ -17,6 +18,9 @@ from websockets.sync.client import ClientConnection, connect
 
 from .connection import Connection, usual_folder
 from .errors import Error, InDoubt, NoAnswer, Refused, may_pass
+from .files import File, save
+
+T = TypeVar("T")
 
 PAUSE_SECONDS = 0.1
 PING_SECONDS = 1
@@ -102,6 +106,36 @@ class Peer:
             except Error as error:
                 _pause_or_give_up(error, deadline)
 
+    def files(self) -> list[File]:
+        return [File.of(listed) for listed in self._get("/v1/files")["files"]]
+
+    def upload(self, path: str, source: str | os.PathLike[str], replaces: str | None = None) -> File:
+        """Returns once the file `source` is on the peer's disk. Over other bytes, `replaces` must be their hash."""
+        url = _file_path(path) + ("" if replaces is None else f"?replaces={quote(replaces)}")
+
+        def send(peer: Connection) -> File:
+            with open(source, "rb") as body:
+                return File.of(peer.ask("PUT", url, body))
+
+        return self._patiently(send)
+
+    def download(self, path: str, target: str | os.PathLike[str], fetch: bool = False) -> File:
+        """Writes it to `target` once it has come. A metered site fetches it only with `fetch`."""
+
+        def receive(peer: Connection) -> File:
+            if fetch:
+                peer.ask("POST", f"{_file_path(path)}/fetch")
+            listed = (File.of(it) for it in peer.ask("GET", "/v1/files")["files"])
+            file = next((it for it in listed if it.path == unicodedata.normalize("NFC", path)), None)
+            if file is None:
+                raise Refused({"code": "no-such-file", "status": 404, "detail": f"there is no file {path}"})
+            if not file.here and file.state != "on-request":
+                raise NoAnswer(f"{path} has not come yet")
+            save(peer.pieces(f"{_file_path(path)}?hash={file.hash}"), file.hash, Path(target))
+            return file
+
+        return self._patiently(receive)
+
     def _follow(self, name: str, deadline: float) -> Iterator[Document]:
         with closing(Connection(self.folder, deadline)) as peer:
             url, headers = f"ws://{peer.address}/v1/live", {"Authorization": f"Bearer {peer.token}"}
@@ -131,11 +165,14 @@ class Peer:
                 raise NoAnswer(f"the connection broke: {error}") from error
 
     def _get(self, path: str) -> Any:
+        return self._patiently(lambda peer: peer.ask("GET", path))
+
+    def _patiently(self, call: Callable[[Connection], T]) -> T:
         deadline = time.monotonic() + self.patience
         while True:
             try:
                 with closing(Connection(self.folder, deadline)) as peer:
-                    return peer.ask("GET", path)
+                    return call(peer)
             except Error as error:
                 _pause_or_give_up(error, deadline)
 
@@ -153,6 +190,10 @@ def _messages(live: ClientConnection, timeout: float) -> Iterator[dict[str, Any]
 
 def _path(name: str) -> str:
     return f"/v1/docs/{quote(_sendable(name), safe='')}"
+
+
+def _file_path(path: str) -> str:
+    return f"/v1/files/{quote(unicodedata.normalize('NFC', _sendable(path)), safe='')}"
 
 
 def _sendable(name: str) -> str:

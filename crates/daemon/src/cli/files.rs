@@ -6,15 +6,19 @@ use super::words::{count, harmless, progress, while_busy};
 use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::{
-    Destination, Exporter, FILES_AT_ONCE, Importer, Options, Outcome, Purpose, Report, Save, Source, Watch, tell, warn,
+    Attached, Destination, Exporter, FILES_AT_ONCE, Importer, Kind, Manner, Options, Outcome, Purpose, Report, Save,
+    Sorter, Source, Watch, tell, warn,
 };
 use crate::http::documents::Listed;
+use crate::http::files::FileState;
 use crate::http::status::Status;
 use crate::platform::stop_signal;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftline_node::Folder;
 use futures_util::{StreamExt, stream};
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -27,19 +31,40 @@ pub struct Import {
 
 impl Import {
     pub async fn run(&self, folder: &Folder, peer: &Client) -> Result<()> {
-        let destination = &Destination::take_turn(folder, peer).await?;
-        let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
+        let destination = Destination::take_turn(folder, peer).await?;
+        let mut source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         source.walk.notes().for_each(|note| tell(&note));
-        let imports = source.walk.files.iter().map(async |file| {
+        let documents = peer.get::<Vec<Listed>>("/v1/docs").await?.into_iter().map(|it| it.name).collect();
+        let attachments = crate::attachments::list(peer, None).await?.files.into_iter().map(|it| it.path).collect();
+        let sorter = Sorter { documents, attachments, decoding: self.options.decoding };
+        let name_of = |file| anyhow::Ok(self.options.name_for(source.document_of(file)?));
+        let kind = |file| sorter.kind_of(&source.root, source.bases.as_ref(), file, &name_of(file).unwrap_or_default());
+        let (texts, others): (Vec<_>, Vec<_>) = source.walk.files.iter().partition(|it| kind(it) == Kind::Document);
+        let imports = texts.iter().map(async |file| {
             let import = async {
-                let name = &self.options.name_for(source.document_of(file)?);
+                let (destination, name) = (&destination, &name_of(file)?);
                 let importer =
                     Importer { options: &self.options, destination, bases: source.bases.as_ref(), file, name };
                 destination.through_restarts(async || importer.import(&Save::read(&source.root, file)?).await).await
             };
             import.await.with_context(|| format!("cannot import {}", file.display()))
         });
-        finish_all("Importing", "Imported", imports).await?;
+        let mut imported = finish_all("Importing", "Imported", "document", imports).await;
+        if !others.is_empty() {
+            let others = Vec::from_iter(others.into_iter().map(|file| (file.clone(), name_of(file))));
+            // Other imports, and a mirror's documents, need not wait for these.
+            let (destination, has_bases) = (destination.without_its_turn(), source.bases.take().is_some());
+            let attached = Attached::open(peer, &source.root, has_bases, self.options.manner()).await?;
+            let imports = others.into_iter().map(async |(file, name)| {
+                let import = async {
+                    let name = name?;
+                    destination.through_restarts(async || attached.import(&file, &name).await).await
+                };
+                import.await.with_context(|| format!("cannot import {}", file.display()))
+            });
+            imported = imported.and(finish_all("Importing", "Imported", "attachment", imports).await);
+        }
+        imported?;
         ensure!(
             source.walk.unreadable.is_empty(),
             "{} could not be read",
@@ -74,9 +99,50 @@ impl Export {
             let export = async { exporter.export(name, identity, &file?).await };
             export.await.with_context(|| format!("cannot export {name}"))
         });
-        let exported = finish_all("Exporting", "Exported", exports).await;
-        exported.and(crate::cli::conflicts::warn(peer, None).await)
+        let exported = finish_all("Exporting", "Exported", "document", exports).await;
+        let Exporter { root, bases, .. } = exporter;
+        // A mirror's documents need not wait for the attachments.
+        drop(bases);
+        let manner = if self.replace { Manner::Replace } else { Manner::Careful };
+        let attached = export_attachments(&Attached::open(peer, &root, true, manner).await?).await;
+        exported.and(attached).and(crate::cli::conflicts::warn(peer, None).await)
     }
+}
+
+/// Those that a metered site has not asked for are left out, with a warning. Any other that has not come is a failure.
+async fn export_attachments(attached: &Attached<'_>) -> Result<()> {
+    let (unasked, due): (Vec<_>, Vec<_>) =
+        attached.lay_out().into_iter().partition(|(it, _)| it.state == FileState::OnRequest);
+    let written = RefCell::new(HashSet::new());
+    let exports = due.into_iter().map(async |(attachment, file)| {
+        let export = async {
+            let file = file?;
+            let outcome = attached.export(attachment, &file).await?;
+            let outcome = outcome.context("it has not reached this peer yet; `driftline files` shows how far it is")?;
+            written.borrow_mut().insert(file);
+            anyhow::Ok(outcome)
+        };
+        export.await.with_context(|| format!("cannot export {}", attachment.path))
+    });
+    let mut exported = Ok(());
+    if exports.len() > 0 {
+        exported = finish_all("Exporting", "Exported", "attachment", exports).await;
+    }
+    for tidied in attached.tidy(&written.take()).await {
+        match tidied {
+            Ok(Outcome::Warning(warning)) => warn(&warning),
+            Ok(_) => {}
+            Err(error) => warn(&format!("{error:#}")),
+        }
+    }
+    if !attached.is_complete {
+        warn("this peer has not got all of the list of attachments, so the export may lack some");
+    }
+    if !unasked.is_empty() {
+        let left_out = count(unasked.len(), "attachment");
+        warn(&format!("the export lacks {left_out} that this metered site has not fetched; see `driftline files`"));
+    }
+    exported
 }
 
 #[derive(Args)]
@@ -122,6 +188,7 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
 async fn finish_all(
     doing: &'static str,
     done: &str,
+    noun: &str,
     work: impl ExactSizeIterator<Item = impl Future<Output = Result<Outcome>>>,
 ) -> Result<()> {
     let (total, mut unchanged, mut failed) = (work.len(), 0, 0);
@@ -145,7 +212,7 @@ async fn finish_all(
     } else {
         String::new()
     };
-    say(format!("{done} {}{unchanged}.", count(total - failed, "document")))?;
-    ensure!(failed == 0, "{} failed", count(failed, "document"));
+    say(format!("{done} {}{unchanged}.", count(total - failed, noun)))?;
+    ensure!(failed == 0, "{} failed", count(failed, noun));
     Ok(())
 }

@@ -96,6 +96,13 @@ impl Decoding {
         Ok(Decoding::default().of_file(old, usize::MAX)? + &self.of_file(added, were.matches('\0').count())?)
     }
 
+    /// Its last character may be cut off.
+    pub fn may_begin_a_text(self, bytes: &[u8]) -> bool {
+        // In an encoding of single bytes, anything is well formed.
+        let encoding = if self.encoding.is_single_byte() { UTF_8 } else { self.encoding };
+        !encoding.new_decoder().decode_to_string(bytes, &mut String::with_capacity(4 * bytes.len() + 4), false).2
+    }
+
     pub fn of_stream(self) -> StreamDecoder {
         StreamDecoder(self.encoding.new_decoder())
     }

@@ -2,6 +2,7 @@
 //!
 //! All that must outlast a kill is in the bases. What it keeps in memory spares it looking at every file again.
 
+use super::attached;
 use super::base::Base;
 use super::bases::{Announcement, BASES, has_a_kept_name, is_kept};
 use super::decoding::Decoding;
@@ -25,6 +26,7 @@ use futures_util::{StreamExt, stream};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 /// Before a file that has failed is tried again, unless it is saved anew.
@@ -43,6 +45,7 @@ pub struct Watch {
     root: Dir,
     files: BTreeMap<PathBuf, File>,
     writes: Writes,
+    attachments: Rc<attached::Mirror>,
     /// By identity: the name that each document had at the last look, and its file if it could be given one.
     documents: HashMap<String, (String, Option<PathBuf>)>,
     /// What was left out or could not be read at the last look, so that each is told once.
@@ -103,6 +106,7 @@ impl Watch {
             root,
             files,
             writes: Writes::new(),
+            attachments: Rc::new(attached::Mirror::new(decoding)),
             documents,
             notes,
             troubles: (troubles, Instant::now()),
@@ -114,14 +118,20 @@ impl Watch {
         })
     }
 
-    pub async fn run(&mut self, mut peer: Client, stop: impl Future<Output = ()>) {
-        let mut stop = std::pin::pin!(stop);
+    pub async fn run(&mut self, peer: Client, stop: impl Future<Output = ()>) {
+        let (attachments, folder, path) = (self.attachments.clone(), self.folder.clone(), self.path.clone());
+        tokio::select! {
+            () = self.keep_looking(peer.clone()) => {}
+            () = attachments.run(&folder, &path, peer) => {}
+            () = stop => {}
+        }
+    }
+
+    async fn keep_looking(&mut self, mut peer: Client) {
         let mut last_failure = None;
+        let _or_files_go_by_their_endings = self.attachments.learn_names(&peer).await;
         loop {
-            let looked = tokio::select! {
-                looked = async { tokio::join!(self.look(&peer), tokio::time::sleep(PAUSE)).0 } => looked,
-                () = &mut stop => return,
-            };
+            let looked = tokio::join!(self.look(&peer), tokio::time::sleep(PAUSE)).0;
             let failure = looked.err().map(|error| format!("{error:#}; it is tried again"));
             failure.iter().filter(|_| failure != last_failure).for_each(|failure| warn(failure));
             // A peer may come back with another port or token.
@@ -175,6 +185,8 @@ impl Watch {
         {
             walk = Walk::of(&self.root, Path::new(""), Some(&bases))?;
         }
+        let is_text = |path: &Path| self.files.get(path).is_some_and(|it| it.is_imported && it.stamp.is_some());
+        self.attachments.take_from(&mut walk.files, &bases, is_text);
         let notes = HashSet::from_iter(walk.notes());
         notes.difference(&self.notes).for_each(|note| tell(note));
         self.notes = notes;

@@ -4,6 +4,7 @@
 //! [merges](merge) what has changed since then into the document, so it never undoes a colleague's work. Both commands
 //! stay inside the folder, carry on past a file that fails, and say so at the end.
 
+mod attached;
 mod base;
 mod bases;
 pub mod decoding;
@@ -25,6 +26,7 @@ mod stamp;
 mod versions;
 mod writes;
 
+pub use attached::{Attached, Kind, Manner, Sorter};
 pub use bases::Bases;
 pub use edit::edit;
 pub use export::{Exporter, Purpose};

@@ -114,6 +114,11 @@ pub fn is_an_archive(file: &Path) -> bool {
     log_of(file).is_some()
 }
 
+/// Not so `firmware-1.2.zip`: a log has an ending of its own, or stands beside its archives.
+pub fn is_a_packed_log(root: &cap_std::fs::Dir, file: &Path) -> bool {
+    is_packed(file) && log_of(file).is_some_and(|log| log.contains('.') || root.is_file(file.with_file_name(log)))
+}
+
 /// Or of the same log.
 fn is_an_archive_of(file: &Path, other: &Path) -> bool {
     log_of(other).is_some_and(|log| file.file_name().is_some_and(|it| it == log) || log_of(file) == Some(log))

@@ -45,8 +45,9 @@ pub struct Guard {
 impl Guard {
     pub fn new(token: String, settings: &Settings) -> anyhow::Result<Guard> {
         let page_policy = format!(
-            "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; base-uri 'none'; \
-             form-action 'self'; frame-src {LOOPBACK}; frame-ancestors 'self' {LOOPBACK} {}",
+            "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data: blob:; media-src blob:; \
+             object-src blob:; base-uri 'none'; form-action 'self'; \
+             frame-src blob: {LOOPBACK}; frame-ancestors 'self' {LOOPBACK} {}",
             settings.allowed_origins.join(" "),
         );
         Ok(Guard {

@@ -1,6 +1,7 @@
 //! The real binary, on real sockets and files, used only as a person or a script would.
 
 mod api;
+mod attached_files;
 mod attachments;
 mod bill;
 mod captures;

@@ -4,8 +4,40 @@
 import type { MarkdownIt, StateBlock, StateInline } from "markdown-it";
 import { INTERRUPTS, lineText } from "./lines";
 
-const STYLES = ["b", "strong", "i", "em", "u", "s", "del", "ins", "sub", "sup", "kbd", "mark", "small", "code"];
-const WRAPPERS = ["div", "span", "p", "center", "font", "figure", "figcaption", "details", "summary"];
+const STYLES = [
+  "b",
+  "strong",
+  "i",
+  "em",
+  "u",
+  "s",
+  "del",
+  "ins",
+  "sub",
+  "sup",
+  "kbd",
+  "mark",
+  "small",
+  "code",
+  "ul",
+  "ol",
+  "li",
+];
+const WRAPPERS = [
+  "div",
+  "span",
+  "p",
+  "center",
+  "font",
+  "figure",
+  "figcaption",
+  "details",
+  "summary",
+  "label",
+  "dl",
+  "dt",
+  "dd",
+];
 const OF_PICTURES = ["src", "alt", "title", "width", "height", "class", "style", "align", "loading", "id"];
 const COMMENTS = [
   ["<!--", "-->"],
@@ -17,12 +49,15 @@ const TAG = /<(\/?)([a-z]+)((?:\s(?:"[^"<]*"|'[^'<]*'|[^"'<>])*?)?)\s*\/?>/iy;
 const WRAPPERS_ALONE = new RegExp(`^(?:</?(?:${WRAPPERS.join("|")})(?:\\s[^<>]*)?>\\s*)+$`, "i");
 /** MkDocs' attributes, after a picture or a link. */
 const BRACES = /\{:?(?:\s*(?:[.#][\w-]+|[\w-]+=(?:"[^"]*"|[^\s"}]+))(?=[\s}]))+\s*\}/y;
+/** An ornament of Material for MkDocs, whose drawing is not in the handbook. */
+const ICON = /:(?:material|fontawesome|octicons)-[a-z\d-]+:(?:\{[ .\w-]*\})?/y;
 
 export function someHtml(parser: MarkdownIt): void {
   parser.block.ruler.before("html_block", "unseen-lines", unseenLines, INTERRUPTS);
   parser.inline.ruler.before("html_inline", "comment", comment);
   parser.inline.ruler.before("html_inline", "tag", tag);
   parser.inline.ruler.before("html_inline", "braces", braces);
+  parser.inline.ruler.before("html_inline", "icon", icon);
 }
 
 /** Where the comment that begins `at` that offset ends. */
@@ -72,10 +107,10 @@ function tag(state: StateInline, isAsking: boolean): boolean {
   const isPaired = () =>
     slash ? state.src.lastIndexOf(`<${written}`, state.pos) >= 0 : state.src.includes(`</${written}>`, state.pos);
   const html = (content: string) => isAsking || (state.push("html_inline", "", 0).content = content);
-  if (name === "a" && !slash) return anchorTag(state, whole.length, attributes.get("href"), isAsking);
-  if (name === "br") html("<br>");
+  if (name === "a" && !slash) return anchorTag(state, whole.length, attributes, isAsking);
+  if (name === "br" || name === "hr") html(`<${name}>`);
   else if (STYLES.includes(name) && isPaired()) html(`<${slash}${name}>`);
-  else if (name === "summary" && isPaired()) html(`<${slash}b>`);
+  else if ((name === "summary" || name === "dt") && isPaired()) html(`<${slash}b>`);
   else if (WRAPPERS.includes(name) && (slash || attributes.size > 0 || isPaired())) html("");
   else if (name === "img" && attributes.has("src") && [...attributes.keys()].every((it) => OF_PICTURES.includes(it))) {
     if (!isAsking) {
@@ -88,12 +123,14 @@ function tag(state: StateInline, isAsking: boolean): boolean {
   return true;
 }
 
-/** Without an `href` it only names a place. */
-function anchorTag(state: StateInline, length: number, href: string | undefined, isAsking: boolean): boolean {
+/** A link, or the name of a place. */
+function anchorTag(state: StateInline, length: number, attributes: Map<string, string>, isAsking: boolean): boolean {
   const { posMax, md } = state;
+  const [href, place] = [attributes.get("href"), attributes.get("name") ?? attributes.get("id")];
   const end = state.src.indexOf("</a>", state.pos + length);
   if (end < 0 || end >= posMax || (href !== undefined && !md.validateLink(href))) return false;
   if (!isAsking) {
+    if (place) state.push("html_inline", "", 0).content = `<span data-anchor="${md.utils.escapeHtml(place)}"></span>`;
     if (href !== undefined) state.push("link_open", "a", 1).attrSet("href", href);
     Object.assign(state, { pos: state.pos + length, posMax: end, linkLevel: state.linkLevel + 1 });
     md.inline.tokenize(state);
@@ -113,4 +150,10 @@ function braces(state: StateInline, isAsking: boolean): boolean {
   if (width && before!.type === "image") before!.attrSet("width", width);
   state.pos += match[0].length;
   return true;
+}
+
+function icon(state: StateInline): boolean {
+  const match = matchHere(ICON, state);
+  state.pos += match?.[0].length ?? 0;
+  return !!match;
 }

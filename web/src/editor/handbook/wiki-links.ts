@@ -20,7 +20,10 @@ function wikiLink(state: StateInline, isAsking: boolean): boolean {
   const [, isEmbedded, target, label] = match;
   const words = label || target.replace(/^#/, "").replaceAll("#", " › ");
   if (isEmbedded) {
-    const picture = Object.assign(state.push("image", "img", 0), { markup: WIKI, content: label ?? "" });
+    const picture = Object.assign(state.push("image", "img", 0), {
+      markup: WIKI,
+      content: label?.replace(/^\d+(x\d+)?$/, "|$&") ?? "",
+    });
     picture.attrSet("src", target);
   } else {
     Object.assign(state.push("link_open", "a", 1), { markup: WIKI }).attrSet("href", target);

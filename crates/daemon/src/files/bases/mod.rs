@@ -5,7 +5,7 @@
 
 mod replacing;
 
-pub use replacing::{Replaced, has_a_kept_name, is_a_draft, is_kept};
+pub use replacing::{Replaced, draft_of, has_a_kept_name, is_a_draft, is_kept, kept_name};
 
 use super::base::Base;
 use super::names::composed;
@@ -378,11 +378,11 @@ pub fn take_turn(lock: &std::fs::File, other: &str) -> io::Result<()> {
     Ok(())
 }
 
-fn folder_of(file: &Path) -> PathBuf {
+pub fn folder_of(file: &Path) -> PathBuf {
     Path::new(".").join(file.parent().unwrap_or(file))
 }
 
-fn key(file: &Path, kind: &str) -> String {
+pub fn key(file: &Path, kind: &str) -> String {
     let parts: Vec<_> = file.iter().map(|part| part.as_encoded_bytes()).collect();
     format!("{}.{kind}", &blake3::hash(&parts.join(&b'/')).to_hex()[..32])
 }

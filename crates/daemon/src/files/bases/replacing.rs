@@ -31,6 +31,11 @@ pub enum Replaced {
     AndKept(PathBuf),
 }
 
+/// A new one, beside `place`.
+pub fn kept_name(place: &Path) -> PathBuf {
+    place.with_file_name(format!("{KEPT}{}", hex(&random::<4>())))
+}
+
 pub fn has_a_kept_name(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(KEPT.as_bytes()))
 }
@@ -286,7 +291,7 @@ impl Bases {
 
     /// Gives `displaced` a new name beside its `place`.
     fn keep(&self, displaced: &Path, place: &Path, base: Option<&Base>) -> io::Result<PathBuf> {
-        let kept = place.with_file_name(format!("{KEPT}{}", hex(&random::<4>())));
+        let kept = kept_name(place);
         if let Some(base) = base {
             let base = Base { place: Some(spelt(place)), ..base.clone() };
             self.write(&key(&kept, "base"), displaced, &base)?.sync_all()?;
@@ -309,7 +314,7 @@ fn link_of(kept: &Path) -> PathBuf {
 }
 
 /// Beside its place, which may be on another volume than the bases.
-fn draft_of(file: &Path) -> PathBuf {
+pub fn draft_of(file: &Path) -> PathBuf {
     file.with_file_name(format!("{HIDDEN}{}", key(file, DRAFT)))
 }
 

@@ -23,7 +23,7 @@ pub struct Destination<'a> {
     pub fleet: Fleet,
     /// When it stopped answering, unless a file has been imported since.
     away_since: Cell<Option<Instant>>,
-    _turn: File,
+    turn: Option<File>,
 }
 
 impl Destination<'_> {
@@ -40,8 +40,13 @@ impl Destination<'_> {
             is_confirmed,
             fleet,
             away_since: Cell::new(None),
-            _turn: turn,
+            turn: Some(turn),
         })
+    }
+
+    pub fn without_its_turn(mut self) -> Self {
+        self.turn.take();
+        self
     }
 
     /// Whether a request was refused only because the peer has slept or started again since. If so, takes its new run.

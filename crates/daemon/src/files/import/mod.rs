@@ -16,6 +16,7 @@ pub use importer::Importer;
 pub use source::Source;
 pub use walk::Walk;
 
+use crate::files::Manner;
 use crate::files::decoding::Decoding;
 use clap::Args;
 
@@ -35,7 +36,7 @@ pub struct Options {
     // See journal/bugs/import-on-an-old-disk.md.
     force: bool,
     #[command(flatten)]
-    decoding: Decoding,
+    pub decoding: Decoding,
     #[arg(skip)]
     is_mirror: bool,
     /// The mirrored folder, as its user has named it.
@@ -53,6 +54,10 @@ impl Options {
 
     pub fn of_a_mirror(folder: &std::path::Path, decoding: Decoding) -> Options {
         Options { decoding, is_mirror: true, folder: Some(folder.into()), ..Options::default() }
+    }
+
+    pub fn manner(&self) -> Manner {
+        if self.replace { Manner::Replace } else { Manner::Careful }
     }
 
     /// For the new document of a file whose path stands for `name`.

@@ -3,7 +3,7 @@
 use super::litter::is_litter;
 use crate::files::bases::{BASES, Bases};
 use crate::files::names::ODDMENTS;
-use crate::files::rotation::{is_an_archive, is_packed};
+use crate::files::rotation::is_a_packed_log;
 use crate::platform::make_room_for_notices;
 use cap_std::fs::Dir;
 use std::io;
@@ -52,7 +52,7 @@ impl Walk {
             let size = |name: &str| root.metadata(path.join(name)).ok().filter(|it| it.is_file()).map(|it| it.len());
             let is_litter = is_litter(&name.to_string_lossy(), kind.is_dir());
             if name.as_encoded_bytes().starts_with(b".") {
-            } else if kind.is_file() && is_packed(&path) && is_an_archive(&path) && !has_base(&path) {
+            } else if kind.is_file() && is_a_packed_log(root, &path) && !has_base(&path) {
                 self.left_out.push((path, "it is a packed log"));
             } else if kind.is_file() && (!is_litter || has_base(&path)) {
                 self.files.push(path);

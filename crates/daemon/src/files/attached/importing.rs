@@ -1,0 +1,67 @@
+//! Bringing one file in. It replaces only the attachment that it was made from.
+
+use super::{Attached, Attachment, Manner};
+use crate::attachments::{IfTaken, require_size, upload};
+use crate::files::Outcome;
+use crate::platform::has_writer;
+use anyhow::{Context, Result, ensure};
+use driftline_node::problem::{Code, Problem};
+use std::path::Path;
+
+impl Attached<'_> {
+    /// `name` is what its path stands for. Its record knows better.
+    pub async fn import(&self, file: &Path, name: &str) -> Result<Outcome> {
+        ensure!(has_writer(self.root, file) != Some(true), "a program is still writing to it");
+        let size = self.root.metadata(file)?.len();
+        require_size(size)?;
+        let hash = self.hash_of(file).await?.context("it is gone")?;
+        let record = self.records.get(file);
+        let name = record.as_ref().map_or(name, |it| &it.name);
+        let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
+        let there = self.listed.get(name);
+        if there.is_some_and(|it| it.hash == hash) {
+            self.records.set(file, name, &[&hash])?;
+            return Ok(Outcome::Unchanged);
+        }
+        let mut replaces = there.map(|it| &it.hash).filter(|it| bases.contains(it)).or(bases.first());
+        if self.manner == Manner::Replace {
+            replaces = there.map(|it| &it.hash);
+        } else if bases.contains(&hash) {
+            ensure!(
+                self.known.contains(&hash),
+                "this peer does not have {name}; wait until it has caught up, or add it anew with `import --replace`"
+            );
+            return Ok(Outcome::Unchanged);
+        } else {
+            ensure!(
+                there.is_none_or(|it| it.size == 0) || size > 0,
+                "it is empty, as after a save on a full disk; `import --replace` brings it in all the same"
+            );
+        }
+        let send = async |if_taken| upload(self.peer, name, self.root.open(file)?.into_std(), if_taken).await;
+        let stored = match send(replaces.map_or(IfTaken::Refuse, |it| IfTaken::Replace(it))).await {
+            Err(error) if Problem::code_of(&error) == Some(Code::NameTaken) => {
+                ensure!(
+                    record.is_some() || self.manner == Manner::Mirror,
+                    "the fleet has another {name}, and the file was not exported from it; to keep both, rename the file \
+                     or import it with --into FOLDER, and to put the other in the trash, use --replace"
+                );
+                send(IfTaken::GoBeside).await?
+            }
+            stored => stored?,
+        };
+        let Attachment { path, hash, .. } = stored;
+        // Under its old name, so that the next export gives it the colleague's bytes.
+        self.records.set(file, name, &[&hash])?;
+        Ok(match path == name {
+            true => Outcome::Changed,
+            false => Outcome::Warning(format!("somebody else has changed {name} too, so yours is kept as {path}")),
+        })
+    }
+
+    /// Whether `file` is as it was last exported or imported.
+    pub(super) async fn is_untouched(&self, file: &Path) -> bool {
+        let Some(record) = self.records.get(file) else { return false };
+        self.hash_of(file).await.ok().flatten().is_some_and(|hash| record.hashes.contains(&hash))
+    }
+}

@@ -1,0 +1,70 @@
+//! Attachments in a folder of files: pictures, PDFs and whatever else is no text. They are replaced whole.
+//!
+//! A file is overwritten or removed only if the fleet has its very bytes, in its list or in its trash. So the
+//! [records](records) only tell who has changed what, and one that is lost costs a refusal or a second copy.
+
+mod exporting;
+mod importing;
+mod kind;
+mod mirror;
+mod records;
+
+pub use kind::{Kind, Sorter};
+pub use mirror::Mirror;
+
+use crate::client::Client;
+use crate::http::files::{File as Attachment, FileTrash, Files};
+use crate::http::fleet::Fleet;
+use anyhow::Result;
+use cap_std::fs::Dir;
+use records::Records;
+use std::collections::{BTreeMap, HashSet};
+use std::io;
+use std::path::Path;
+
+/// What becomes of a file that disagrees with the fleet.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Manner {
+    /// Its user is told, and decides.
+    Careful,
+    /// `--replace`.
+    Replace,
+    /// Nobody is there to decide, so both are kept.
+    Mirror,
+}
+
+/// One folder, and the attachments of one peer as they stood when this began.
+pub struct Attached<'a> {
+    peer: &'a Client,
+    root: &'a Dir,
+    manner: Manner,
+    records: Records,
+    /// By path.
+    pub listed: BTreeMap<String, Attachment>,
+    pub is_complete: bool,
+    /// The hashes of those, and of the files in the trash.
+    known: HashSet<String>,
+}
+
+impl Attached<'_> {
+    /// Waits for any other command that is at this folder's attachments. Without `has_bases`, nothing is remembered.
+    pub async fn open<'a>(peer: &'a Client, root: &'a Dir, has_bases: bool, manner: Manner) -> Result<Attached<'a>> {
+        let Fleet { id, .. } = peer.get("/v1/fleet").await?;
+        let records = Records::take_turn(root, has_bases, id).await?;
+        let Files { files, complete: is_complete, .. } = crate::attachments::list(peer, None).await?;
+        let FileTrash { files: trash } = peer.get("/v1/file-trash").await?;
+        let known = files.iter().map(|it| it.hash.clone()).chain(trash.into_iter().map(|it| it.hash)).collect();
+        let listed = files.into_iter().map(|it| (it.path.clone(), it)).collect();
+        Ok(Attached { peer, root, manner, records, listed, is_complete, known })
+    }
+
+    /// None if there is no such file. On another thread, so that a mirror's documents do not wait for it.
+    async fn hash_of(&self, file: &Path) -> Result<Option<String>> {
+        let opened = match self.root.open(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?.into_std(),
+        };
+        let hash = move || blake3::Hasher::new().update_reader(opened).map(|it| it.finalize().to_hex().to_string());
+        Ok(Some(tokio::task::spawn_blocking(hash).await??))
+    }
+}

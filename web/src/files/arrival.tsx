@@ -1,0 +1,33 @@
+import { bytes } from "../format";
+import { useAction } from "../parts/hooks";
+import { ask } from "../peer/api";
+import { mayWrite } from "../peer/status";
+import type { Attachment } from "../peer/types";
+import { filePath, listAgain } from "./list";
+
+/** How far a file, or its original, has come. A metered site is shown the size before it pays for it. */
+export function Arrival({ file, part }: { file: Attachment; part?: "original" }) {
+  const { size, received, state } = part ? file[part]! : file;
+  const action = useAction();
+  const button = (label: string, method: string) => {
+    const send = () => ask(method, `${filePath(file.path)}/fetch${part ? `?part=${part}` : ""}`).then(listAgain);
+    // It may stand inside a link.
+    return <button onClick={(event) => (event.preventDefault(), action.run(send))}>{label}</button>;
+  };
+  const share = `${bytes(received)} of ${bytes(size)}`;
+  if (state === "here") return null;
+  return (
+    <span class="arrival">
+      {state === "on-request" && (mayWrite.value ? button(`Fetch ${bytes(size - received)}`, "POST") : "Not fetched")}
+      {state === "fetching" && <progress max={size} value={received} aria-label={`Fetching ${file.path}`} />}
+      {state === "fetching" && share}
+      {state === "waiting" && `Waiting for a laptop that has it: ${share}`}
+      {state === "no-room" && `This laptop has no room for its ${bytes(size)}`}
+      {action.error && (
+        <span class="error" role="alert">
+          {action.error}
+        </span>
+      )}
+    </span>
+  );
+}

@@ -44,3 +44,5 @@ The soaks' script and records were not kept, so 753103 and the collision of D3 c
 By reading, they can still differ in one way: `collisions::list` takes a document that is not held to exist. So if one was renamed twice, and its creation was then revoked or written off, only a partial peer lists it. That is not shown.
 
 The storm in which no member had a saved edit was seed 1737277099. [It lost nothing](bugs/seals-outrun-a-thin-link.md): the verdict came while the edit's author was still handing it in.
+
+The story `upgrade` against 1018d544, seed 549354500, shortly before 11063c55: one edit of a returning ship had not reached four peers when its probe ended (S2 and S6), and one waited beside a dead edit (T4). The build was unoptimised and the machine had six times more work than cores, so contact kept breaking. That is the likely cause, and is not shown.

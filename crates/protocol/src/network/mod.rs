@@ -63,7 +63,7 @@ use std::ops::Range;
 use std::time::Duration;
 use upkeep::Upkeep;
 use watch::Watch;
-use wire::{Control, Data, Packet, Parity, Segment, SessionId, Urgency};
+use wire::{Bare, Control, Data, Packet, Parity, Segment, SessionId, Urgency};
 
 /// One peer's end of the network.
 pub struct Network {
@@ -200,7 +200,11 @@ impl Network {
         }
         match Packet::decode(bytes) {
             Some(Packet::Control(control)) => self.upkeep.handle_control(now, &mut self.neighbours, from, control),
-            Some(packet @ (Packet::Segment(Segment { session, .. }) | Packet::Parity(Parity { session, .. }))) => {
+            Some(
+                packet @ (Packet::Segment(Segment { session, .. })
+                | Packet::Bare(Bare { session, .. })
+                | Packet::Parity(Parity { session, .. })),
+            ) => {
                 self.handle_session_packet(now, from, session, &packet, bytes.len());
             }
             None => self.neighbours.counts.bump("packet unreadable"),
@@ -239,6 +243,7 @@ impl Network {
         link.session.count_received(length);
         let mut result = match packet {
             Packet::Segment(segment) => link.session.receive(now, segment, reader),
+            Packet::Bare(bare) => link.session.receive_bare(now, bare, reader),
             Packet::Parity(parity) => link.session.repair(now, parity, reader).map(|filled| {
                 if filled {
                     self.neighbours.counts.bump("packet rebuilt from a parity")

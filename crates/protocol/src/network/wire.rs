@@ -27,6 +27,7 @@ const VERSION: u8 = 4;
 const CONTROL: u8 = 0;
 const ACK_ONLY: u8 = 1;
 const PARITY: u8 = 2;
+const BARE: u8 = 3;
 /// The kinds of a segment with data, to which its [`Urgency`] is added.
 const LIVE: u8 = 4;
 const LIVE_BESIDE_BULK: u8 = 8;
@@ -52,6 +53,7 @@ impl SessionId {
 #[derive(Debug, PartialEq)]
 pub enum Packet<'a> {
     Segment(Segment<'a>),
+    Bare(Bare<'a>),
     Parity(Parity<'a>),
     Control(Control),
 }
@@ -62,6 +64,16 @@ pub struct Segment<'a> {
     pub ack: Ack,
     /// A segment without data is never acknowledged.
     pub data: Option<Data<'a>>,
+}
+
+/// Bytes of the background channel, with no acknowledgement. Leaving that out saves 1% of a long transfer.
+#[derive(Debug, PartialEq)]
+pub struct Bare<'a> {
+    pub session: SessionId,
+    pub number: u64,
+    /// In the bulk stream.
+    pub offset: u64,
+    pub bytes: &'a [u8],
 }
 
 /// All that the receiver holds, so that a lost acknowledgement costs nothing once the next arrives.
@@ -361,6 +373,29 @@ impl Data<'_> {
     }
 }
 
+impl<'a> Bare<'a> {
+    /// The caller may go on appending data, which runs to the end of the packet.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push(VERSION << 4 | BARE);
+        out.extend_from_slice(&self.session.0.to_le_bytes());
+        put_varint(out, self.number);
+        put_varint(out, self.offset);
+        out.extend_from_slice(self.bytes);
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Bare<'_>> {
+        let (&session, mut bytes) = bytes.split_first_chunk()?;
+        let (number, offset) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
+        Some(Bare { session: SessionId(u32::from_le_bytes(session)), number, offset, bytes })
+    }
+
+    /// It need not wait for any of the live stream.
+    pub fn data(&self) -> Data<'a> {
+        let Bare { number, offset, bytes, .. } = *self;
+        Data { urgency: Urgency::Ordinary, content: Content::Bulk { after: 0 }, number, offset, bytes }
+    }
+}
+
 impl Parity<'_> {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(16 + self.columns.len());
@@ -386,6 +421,7 @@ impl Packet<'_> {
         let (&first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_PACKET_BYTES)?;
         let kind = match (first >> 4, first & 0xf) {
             (VERSION, CONTROL) => return postcard::from_bytes(rest).ok().map(Packet::Control),
+            (VERSION, BARE) => return Bare::decode(rest).map(Packet::Bare),
             (VERSION, PARITY) => return Parity::decode(rest).map(Packet::Parity),
             (VERSION, kind) => kind,
             _ => return None,

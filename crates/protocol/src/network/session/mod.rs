@@ -27,7 +27,9 @@ pub use pace::{Pacer, TurnLength};
 pub use terms::Terms;
 
 use super::traffic::Traffic;
-use super::wire::{Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, OVERHEAD_BYTES, Parity, Segment, SessionId, Urgency};
+use super::wire::{
+    Bare, Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, OVERHEAD_BYTES, Parity, Segment, SessionId, Urgency,
+};
 use crate::counts::Counts;
 use crate::time::Time;
 use congestion::Congestion;
@@ -398,10 +400,7 @@ impl Session {
             self.liveness.confirm(now, overdue_at.max(now) + ack_delay(self.local));
         }
         if was_stalled && (resumes || !self.liveness.is_stalled()) {
-            self.outbox.presume_lost(u64::MAX);
-            self.congestion.forget_losses(now);
-            self.liveness.start_afresh(now);
-            self.guard.hurry(now);
+            self.resume(now);
         }
         let Some(data) = &segment.data else { return Ok(()) };
         // No timer watches over an unhurried packet. This probe would have acknowledged it, had it arrived.
@@ -412,6 +411,21 @@ impl Session {
             self.liveness.doubt(now);
         }
         self.inbox.receive(now, data, reader)
+    }
+
+    pub fn receive_bare(&mut self, now: Time, bare: &Bare<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
+        if self.liveness.hear(now) {
+            self.resume(now);
+        }
+        self.inbox.receive(now, &bare.data(), reader)
+    }
+
+    /// A stall is over.
+    fn resume(&mut self, now: Time) {
+        self.outbox.presume_lost(u64::MAX);
+        self.congestion.forget_losses(now);
+        self.liveness.start_afresh(now);
+        self.guard.hurry(now);
     }
 
     /// Returns whether the parity filled a gap.
@@ -510,8 +524,10 @@ impl Session {
             return None;
         }
         // Parities spare a lost packet its round trip, but a long transfer is better off with their share of the link.
+        // That does not hold for the background channel, for whose sake no text may wait longer.
+        let is_in_bulk = self.congestion.is_in_bulk(now) && !self.outbox.ends_in_background();
         let is_hurried = self.guard.is_hurried(now);
-        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.congestion.is_in_bulk(now));
+        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !is_in_bulk);
         let channel = self.ready_channel().filter(|_| has_data).unwrap_or(Channel::Live);
         let is_guarded = has_data && channel == Channel::Live && !self.local && !self.is_metered && is_worth_it;
         let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };
@@ -521,7 +537,12 @@ impl Session {
         let data = is_numbered.then_some(Data { urgency: said, content, number, offset, bytes: &[] });
         let waiting = if has_data { self.outbox.stream(channel).queued_bytes() + repeated } else { 0 };
         let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting as usize));
-        Segment { session: self.id.at_the_other_end(), ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
+        let (session, owes_ack) = (self.id.at_the_other_end(), self.inbox.ack_at() != Time::NEVER);
+        if has_data && said == Urgency::Ordinary && !owes_ack && self.has_only_background() {
+            Bare { session, number, offset, bytes: &[] }.encode(&mut packet);
+        } else {
+            Segment { session, ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
+        }
         *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + OVERHEAD_BYTES) as u64;
 
         if has_data {

@@ -93,6 +93,12 @@ impl Outbox {
         self.stream(Channel::Bulk).next_offset() < self.bulk_text_end
     }
 
+    /// Whether the background channel has bytes under way, behind all of the bulk's text.
+    pub fn ends_in_background(&self) -> bool {
+        let undelivered = self.stream(Channel::Bulk).undelivered();
+        !undelivered.is_empty() && undelivered.start >= self.bulk_text_end
+    }
+
     pub fn undelivered_text(&self, channel: Channel) -> Range<u64> {
         let all = self.stream(channel).undelivered();
         if channel == Channel::Live { all } else { all.start.min(self.bulk_text_end)..self.bulk_text_end }

@@ -112,7 +112,8 @@ impl<D: Disk> Keeper<D> {
             if (draft.is_some() || self.store.is_whole(blob)) && !self.store.has_note(blob, Note::Added(entry.id)) {
                 // Other sites may have deleted it since it was last added.
                 self.store.forget(blob, Note::Delivered)?;
-                self.store.note(blob, Note::Added(entry.id))?;
+                let line = if blob == entry.contents.file { entry.line() } else { String::new() };
+                self.store.note(blob, Note::Added(entry.id), &line)?;
             }
             self.exchange.note_change(blob);
             draft.map_or(Ok(()), |draft| self.store.adopt(draft))?;
@@ -120,12 +121,35 @@ impl<D: Disk> Keeper<D> {
         Ok(())
     }
 
+    /// The additions made here that no line names, though their bytes are here. If this peer has every table, and all are
+    /// current, then the fleet has lost those lines, as with a disk or the abandoned side of a fork.
+    pub fn unlisted(&self) -> Vec<Entry> {
+        let unnamed = |(blob, note)| match note {
+            Note::Added(id) if !self.catalog.names(id) && self.store.is_whole(blob) => {
+                Entry::parse(&self.store.text_of(blob, note)?).filter(|it| (it.id, it.contents.file) == (id, blob))
+            }
+            _ => None,
+        };
+        self.store.all_notes().filter_map(unnamed).collect()
+    }
+
+    /// For an [unlisted](Keeper::unlisted) addition. Returns whether a later try has added the same file, and then forgets it.
+    pub fn forget_if_retried(&mut self, entry: &Entry) -> bool {
+        let is_named = |note| matches!(note, Note::Added(id) if self.catalog.names(id));
+        let has_it = |it: &Entry| it.path == entry.path && it.contents.file == entry.contents.file;
+        let is_retried = self.store.notes(entry.contents.file).any(is_named) && self.catalog.entries().any(has_it);
+        for blob in entry.contents.blobs().filter(|_| is_retried) {
+            self.are_aims_stale |= self.store.forget(blob, Note::Added(entry.id)).is_ok();
+        }
+        is_retried
+    }
+
     /// Has it fetched ahead of others, over any link, or withdraws that.
     pub fn request(&mut self, blob: Blob, is_wanted: bool) -> io::Result<()> {
         self.are_aims_stale = true;
         if is_wanted && !self.store.is_whole(blob) {
             self.exchange.try_again();
-            self.store.note(blob, Note::Requested)
+            self.store.note(blob, Note::Requested, "")
         } else {
             self.store.forget(blob, Note::Requested)
         }
@@ -171,7 +195,7 @@ impl<D: Disk> Keeper<D> {
     pub fn advance(&mut self) -> Vec<(Pipe, Vec<u8>)> {
         let undelivered = self.exchange.aims().undelivered.iter().copied();
         for blob in Vec::from_iter(undelivered.filter(|&blob| self.exchange.reach(blob) == Reach::AnotherSite)) {
-            self.are_aims_stale |= self.store.note(blob, Note::Delivered).is_ok();
+            self.are_aims_stale |= self.store.note(blob, Note::Delivered, "").is_ok();
         }
         if std::mem::take(&mut self.are_aims_stale) {
             let aims = self.aims();

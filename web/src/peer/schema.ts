@@ -200,6 +200,12 @@ export interface Blocker {
   warned: boolean;
 }
 
+export interface BrokenLink {
+  doc: string;
+  emptied_by: string;
+  path: string;
+}
+
 export interface BroughtEdit {
   deleted: string;
   held_back: boolean;

@@ -147,6 +147,11 @@ impl<'a> Changes<'a> {
         Ok(entry)
     }
 
+    /// Writes a line again that the fleet has lost. If the path has been taken since, the two are rivals.
+    pub fn add_again(&mut self, entry: &Entry) {
+        self.table(&entry.path).add.push(entry.line());
+    }
+
     /// Returns the new path. With a `hash`, it fails unless that is still the file's.
     pub fn rename(&mut self, path: &str, hash: Option<blake3::Hash>, to: &str) -> Result<String, Refusal> {
         let ((path, file), to) = (self.expected(path, hash)?, checked(to)?);

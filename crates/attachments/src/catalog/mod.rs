@@ -55,6 +55,7 @@ pub struct Catalog {
     emptied: BTreeMap<u64, Arc<Line>>,
     /// The blobs of all that is live or in the trash.
     kept: BTreeSet<Blob>,
+    ids: BTreeSet<u64>,
 }
 
 /// A folder's lines, each with whether an operator wrote it. None if its table is no longer held.
@@ -79,6 +80,7 @@ impl Catalog {
         let mut rivals = Vec::new();
         for line in lines {
             let Entry { id, state, path, contents, .. } = &line.entry;
+            self.ids.insert(*id);
             self.kept.extend(contents.blobs().filter(|_| *state != State::Emptied));
             match state {
                 State::Emptied => _ = self.emptied.insert(*id, line),
@@ -129,6 +131,16 @@ impl Catalog {
     /// The emptying of the entry with this id. That may be live all the same, if a peer that had not heard has restored it.
     pub fn emptying_of(&self, id: u64) -> Option<&Entry> {
         self.emptied.get(&id).map(|line| &line.entry)
+    }
+
+    /// Those of all lines.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.tables.values().flatten().map(|line| &line.entry)
+    }
+
+    /// Whether any line has this id. No change takes an id out of the tables.
+    pub fn names(&self, id: u64) -> bool {
+        self.ids.contains(&id)
     }
 
     /// Whether any file that is live or in the trash has it.

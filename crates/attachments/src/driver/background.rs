@@ -1,10 +1,11 @@
-//! The task that feeds the keeper: the neighbours' messages, changed tables, and two slow timers.
+//! The task that feeds the keeper: the neighbours' messages, changed tables, and slow timers.
 //!
 //! It sleeps for good in a fleet that has no attachments.
 
-use super::Attachments;
-use crate::keeper::Tariff;
+use super::{Attachments, Files, State};
+use crate::keeper::{Keeper, Tariff};
 use driftline_node::engine::{BackgroundNews, Spending};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep_until};
@@ -18,12 +19,20 @@ const SCRUB_STEP: Duration = Duration::from_secs(1);
 const RANGES_IN_A_SCRUB_STEP: u32 = 128;
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(7 * 86_400);
 
+/// An addition is listed again only if no line has named it at two looks so far apart. A file that moves between folders
+/// can leave one table a while before it comes to the other.
+const UNLISTED_FOR: Duration = Duration::from_secs(300);
+
 /// Runs until the engine stops. Timers run `clock_scale` times as fast as real time.
 pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<BackgroundNews>, clock_scale: f64) {
     let Ok(mut edition) = attachments.0.engine.follow_tables().await else { return };
-    edition.mark_changed();
+    let mut is_in_use = attachments.0.disk.path("").exists();
+    if is_in_use || *edition.borrow() != 0 {
+        edition.mark_changed();
+    }
     let after = |time: Duration| Instant::now() + time.div_f64(clock_scale);
     let (mut news, mut retry_at, mut scrub_at) = (Vec::new(), None, None);
+    let (mut unlisted, mut list_again_at) = (BTreeSet::new(), None);
     // A laptop that is started each day may never finish a pass, so the first begins anywhere.
     let mut first_share = Some(usize::from(driftline_node::random::<1>()[0]));
     loop {
@@ -37,40 +46,54 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             }
             Some(()) = due(retry_at) => (reads, retries, retry_at) = (true, true, None),
             Some(()) = due(scrub_at) => scrubs = true,
+            Some(()) = due(list_again_at) => {
+                let _or_next_time = attachments.list_again(std::mem::take(&mut unlisted)).await;
+                (reads, list_again_at) = (true, None);
+            }
         }
-        if news.is_empty() && *edition.borrow() == 0 && !retries && !scrubs && scrub_at.is_none() {
+        let standing = if reads { attachments.refresh().await.ok() } else { None };
+        // Other features have tables too.
+        is_in_use |= retries || reads && standing.as_ref().is_none_or(|it| it.has_tables);
+        if !is_in_use && news.is_empty() {
             continue;
         }
-        let is_behind = reads && !attachments.refresh().await.is_ok_and(|it| it.is_complete);
+        if reads && !standing.as_ref().is_some_and(|it| it.is_complete) {
+            retry_at.get_or_insert_with(|| after(RETRY));
+        }
+        let has_all = standing.is_some_and(|it| it.chosen.is_all());
         let (news, share) = (std::mem::take(&mut news), first_share.filter(|_| scrubs));
-        let step = attachments.step(move |state| {
-            let keeper = &mut state.keeper;
-            for news in news {
-                match news {
-                    BackgroundNews::Neighbours(all, Spending { is_metered, is_near_budget }) => {
-                        keeper.set_neighbours(&all, Tariff { is_metered, is_near_budget })
-                    }
-                    BackgroundNews::Happening(happening) => keeper.handle(happening),
-                }
-            }
+        let step = attachments.step(move |State { keeper, .. }| {
+            news.into_iter().for_each(|news| hear(keeper, news));
             if retries {
                 keeper.try_again();
             }
             let blobs = keeper.store().blobs();
             let start = share.and_then(|share| blobs.iter().nth(blobs.len() * share / 256).copied());
             let has_more_to_scrub = scrubs && keeper.scrub(start, RANGES_IN_A_SCRUB_STEP);
-            (has_more_to_scrub, !keeper.store().blobs().is_empty())
+            let unlisted = has_all.then(|| BTreeSet::from_iter(keeper.unlisted().iter().map(|entry| entry.id)));
+            (has_more_to_scrub, !keeper.store().blobs().is_empty(), unlisted)
         });
-        let (has_more_to_scrub, has_blobs) = step.await;
+        let (has_more_to_scrub, has_blobs, now_unlisted) = step.await;
         if scrubs {
             let is_first = first_share.take_if(|_| !has_more_to_scrub).is_some();
             scrub_at = Some(after(if has_more_to_scrub || is_first { SCRUB_STEP } else { BETWEEN_SCRUBS }));
         } else if has_blobs {
             scrub_at.get_or_insert_with(|| after(FIRST_SCRUB));
         }
-        if is_behind {
-            retry_at.get_or_insert_with(|| after(RETRY));
+        match now_unlisted {
+            Some(now) if list_again_at.is_some() => unlisted.retain(|id| now.contains(id)),
+            Some(now) if !now.is_empty() => (unlisted, list_again_at) = (now, Some(after(UNLISTED_FOR))),
+            _ => {}
         }
+    }
+}
+
+fn hear(keeper: &mut Keeper<Files>, news: BackgroundNews) {
+    match news {
+        BackgroundNews::Neighbours(all, Spending { is_metered, is_near_budget }) => {
+            keeper.set_neighbours(&all, Tariff { is_metered, is_near_budget })
+        }
+        BackgroundNews::Happening(happening) => keeper.handle(happening),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The store's disk, as a folder of real files.
 
+use crate::Blob;
 use crate::store::Disk;
 use driftline_node::platform;
 use std::fs::{self, File};
@@ -18,6 +19,16 @@ impl Files {
     /// Those of the peer that lives in this folder.
     pub fn of(folder: &driftline_node::Folder) -> Files {
         Files(folder.path().join("attachments").into())
+    }
+
+    /// Reads every blob that should be whole, and changes nothing. It is for a peer that is stopped.
+    pub fn damaged(&self) -> io::Result<Vec<PathBuf>> {
+        let hash_of =
+            |name| Some(blake3::Hasher::new().update_reader(File::open(self.path(name)).ok()?).ok()?.finalize());
+        let names = self.list()?;
+        let damaged =
+            names.iter().filter(|name| Blob::parse(name).is_some_and(|blob| hash_of(name) != Some(blob.hash())));
+        Ok(damaged.map(|name| self.path(name)).collect())
     }
 
     pub(super) fn path(&self, name: &str) -> PathBuf {

@@ -23,7 +23,7 @@ use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::composed;
 use driftline_protocol::selection::{Selection, folder_of};
 use driftline_protocol::{Folders, Tables};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -84,6 +84,7 @@ pub struct Standing {
     pub is_complete: bool,
     /// For a change that is made now.
     pub stamp: Stamp,
+    has_tables: bool,
 }
 
 /// A file that a client is adding.
@@ -172,19 +173,21 @@ impl Attachments {
                 let stamp = Stamp { by: node.peer.me().unwrap_or(PeerId(0)), at: node.clock.wall().unix_seconds };
                 let (chosen, is_complete) =
                     (Folders(&node.peer).chosen().clone(), !Folders(&node.peer).awaits_chosen());
-                let mut tables = Tables(&mut node.peer);
-                Ok((tables.edition(), Standing { chosen, is_joining: tables.are_arriving(), is_complete, stamp }))
+                let mut all = Tables(&mut node.peer);
+                let (held, is_joining) = (tables::held(&mut all), all.are_arriving());
+                Ok((Standing { chosen, is_joining, is_complete, stamp, has_tables: !held.is_empty() }, held))
             });
-            let (edition, mut standing) = look.await?;
-            let (before, mut news) = (bookmark.clone(), None);
-            if edition != before.edition {
+            let (mut standing, held) = look.await?;
+            let mut news = None;
+            if held != *bookmark {
+                let before = bookmark.clone();
                 let read = this.0.engine.inspect(move |node| Ok(tables::read(node, before))).await?;
                 (*bookmark, news) = (read.bookmark, Some((read.readings, read.names)));
             }
-            standing.is_complete &= !standing.is_joining && bookmark.revisions.values().all(Option::is_some);
+            standing.is_complete &= !standing.is_joining && bookmark.values().all(Option::is_some);
             let is_complete = standing.is_complete;
             let has_changed = std::mem::replace(was_complete, is_complete) != is_complete;
-            if edition != 0 && (has_changed || news.is_some()) {
+            if has_changed && standing.has_tables || news.is_some() {
                 let take_in = move |state: &mut State| {
                     let readings = news.map(|(readings, names)| (readings, state.names = names).0);
                     state.keeper.read_tables(readings.unwrap_or_default(), is_complete);
@@ -243,6 +246,28 @@ impl Attachments {
             self.0.engine.request(Request::RewriteTables { rewrites, needs_operator }).await?;
         }
         self.refresh().await.map(drop)
+    }
+
+    /// Writes again those of the additions that are still [unlisted](Keeper::unlisted), unless this peer may be behind.
+    async fn list_again(&self, ids: BTreeSet<u64>) -> Result<(), Problem> {
+        let _writing = self.0.writing.lock().await;
+        let is_current = self.0.engine.glance(|node| Ok(node.peer.is_confirmed() && node.peer.health().behind == 0));
+        let (is_current, standing) = (is_current.await?, self.refresh().await?);
+        // A file may have been moved to a folder that this peer does not hold.
+        if !is_current || !standing.is_complete || !standing.chosen.is_all() {
+            return Ok(());
+        }
+        let planned = self.step(move |State { keeper, .. }| {
+            let mut lost = keeper.unlisted();
+            lost.retain(|entry| ids.contains(&entry.id) && !keeper.forget_if_retried(entry));
+            let mut changes = Changes::new(keeper.catalog(), standing.stamp);
+            for entry in &lost {
+                tracing::warn!(path = entry.path, "the fleet has lost the entry of an attachment that was added here");
+                changes.add_again(entry);
+            }
+            changes.rewrites()
+        });
+        self.rewrite(planned.await, false).await
     }
 
     /// Fails if no file could be added at that path, whatever its bytes. Ask before an upload.

@@ -7,12 +7,12 @@ use driftline_protocol::identity::PeerId;
 use driftline_protocol::{HeldTable, Tables};
 use std::collections::BTreeMap;
 
-/// What has been read of the tables.
-#[derive(Clone, Default)]
-pub struct Bookmark {
-    pub edition: u64,
-    /// By folder. None for one that is damaged, or still arriving.
-    pub revisions: BTreeMap<String, Option<Revision>>,
+/// Which revision of each folder's table has been read. None for one that is damaged, or still arriving.
+pub type Bookmark = BTreeMap<String, Option<Revision>>;
+
+/// What the bookmark would be if every table had just been read.
+pub fn held(tables: &mut Tables) -> Bookmark {
+    tables.held(TABLE).into_iter().filter_map(|it| Some((it.table.folder?, Some(it.revision)))).collect()
 }
 
 /// What has changed since a [`Bookmark`].
@@ -27,17 +27,17 @@ pub fn read(node: &mut NodeView, mut before: Bookmark) -> News {
     let (names, is_operator): (BTreeMap<_, _>, BTreeMap<_, _>) =
         roster.map(|it| ((it.id, it.profile.name.clone()), (it.id, it.is_operator()))).unzip();
     let mut tables = Tables(&mut node.peer);
-    let (mut bookmark, mut readings) = (Bookmark { edition: tables.edition(), ..Bookmark::default() }, Vec::new());
+    let (mut bookmark, mut readings) = (Bookmark::new(), Vec::new());
     for HeldTable { table, revision } in tables.held(TABLE) {
         let Some(folder) = table.folder.clone() else { continue };
-        let mut is_read = before.revisions.remove(&folder) == Some(Some(revision));
+        let mut is_read = before.remove(&folder) == Some(Some(revision));
         if !is_read && let Ok(lines) = tables.lines(&table) {
             let judged = |TableLine { author, text }| (text, is_operator.get(&author) == Some(&true));
             readings.push((folder.clone(), Some(lines.into_iter().map(judged).collect())));
             is_read = true;
         }
-        bookmark.revisions.insert(folder, is_read.then_some(revision));
+        bookmark.insert(folder, is_read.then_some(revision));
     }
-    readings.extend(before.revisions.into_keys().map(|folder| (folder, None)));
+    readings.extend(before.into_keys().map(|folder| (folder, None)));
     News { bookmark, readings, names }
 }

@@ -5,7 +5,7 @@
 //! | `HASH-SIZE` | A whole blob, as plain bytes. It gets this name only once it is synced. |
 //! | `HASH-SIZE.part` | Some of its ranges, each in its place: it is arriving, or was found damaged. |
 //! | `HASH-SIZE.tree` | The hashes by which a range is verified. |
-//! | `HASH-SIZE.NOTE` | Nothing. Its name is a [`Note`]. |
+//! | `HASH-SIZE.NOTE` | Its name is a [`Note`]. That of an addition holds the entry, and the others are empty. |
 //! | `new-…` | An upload, until it is adopted. A start deletes these. |
 //!
 //! Nothing records which ranges a part has. A start verifies it, so it needs no sync, and no crash can leave it wrong.
@@ -276,10 +276,26 @@ impl<D: Disk> Store<D> {
         self.notes.contains(&(blob, note))
     }
 
+    /// All that is remembered.
+    pub(crate) fn all_notes(&self) -> impl Iterator<Item = (Blob, Note)> {
+        self.notes.iter().copied()
+    }
+
+    /// What was written with it.
+    pub(crate) fn text_of(&self, blob: Blob, note: Note) -> Option<String> {
+        let mut bytes = vec![0; self.disk.size(&note.name(blob)).ok()?.min(RANGE_BYTES) as usize];
+        self.disk.open(&note.name(blob), false).and_then(|file| file.read_exact_at(0, &mut bytes)).ok()?;
+        String::from_utf8(bytes).ok()
+    }
+
     /// Durably.
-    pub(crate) fn note(&mut self, blob: Blob, note: Note) -> io::Result<()> {
+    pub(crate) fn note(&mut self, blob: Blob, note: Note, text: &str) -> io::Result<()> {
         if !self.has_note(blob, note) {
-            self.disk.open(&note.name(blob), true).and_then(|_| self.disk.sync_names())?;
+            let mut file = self.disk.open(&note.name(blob), true)?;
+            if !text.is_empty() {
+                file.write_all_at(0, text.as_bytes()).and_then(|()| self.disk.sync(&note.name(blob)))?;
+            }
+            self.disk.sync_names()?;
             self.notes.insert((blob, note));
         }
         Ok(())

@@ -4,7 +4,7 @@ use super::words::{self, bytes, count, harmless, table};
 use super::{Format, create, say};
 use crate::Client;
 use crate::attachments::{self, file_path};
-use crate::http::files::{File, FileReach, FileState, FileSummary, Part};
+use crate::http::files::{BrokenLink, File, FileReach, FileState, FileSummary, Part};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_protocol::naming::composed;
@@ -89,7 +89,12 @@ impl Files {
                         "Some folders' attachments are still arriving, or their list is damaged, and are left out."
                     );
                 }
-                self.format.print(&all.files, |files| list_of(files))
+                let broken: Vec<BrokenLink> = peer.get("/v1/broken-links").await?;
+                let broken = broken.iter().map(|BrokenLink { doc, path, emptied_by }| {
+                    harmless(&format!("{doc} links to {path}, but {emptied_by} has emptied the trash of it."))
+                });
+                let lines = |files| Vec::from_iter([list_of(files).trim_end().into()].into_iter().chain(broken));
+                self.format.print(&all.files, |_| lines(&all.files).join("\n"))
             }
             Some(Action::Cat { path }) => match all.files.iter().find(|file| file.path == composed(&path)) {
                 Some(file) if file.here => attachments::download(peer, file, &mut std::io::stdout().lock()).await,

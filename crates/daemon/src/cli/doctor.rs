@@ -78,6 +78,10 @@ impl Doctor {
             diagnosis.damage.extend(lost(&examination).map(|what| Damage { what, is_mendable: false }));
             out.as_mut().map_or(Ok(()), |out| out.salvage(&data, &mut examination, ""))?;
         }
+        for file in driftline_attachments::driver::Files::of(folder).damaged()? {
+            let what = format!("The attachment `{}` is damaged.", file.display());
+            diagnosis.damage.push(Damage { what, is_mendable: false });
+        }
         if let Some(out) = &mut out {
             for old in &diagnosis.set_aside {
                 let prefix = format!("{}/", old.file_name().unwrap_or_default().display());

@@ -70,6 +70,7 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 struct App {
     engine: Handle,
     attachments: Attachments,
+    link_check: Arc<files::links::LinkCheck>,
     guard: Arc<Guard>,
     lan: Arc<lan::Service>,
     credits: Arc<people::Credits>,
@@ -112,6 +113,7 @@ pub(crate) fn router(
         own_address: format!("http://{address}"),
         engine,
         attachments,
+        link_check: Default::default(),
         orders: Arc::new(orders),
         guard: Arc::new(guard),
         shown_trash: Default::default(),
@@ -176,6 +178,7 @@ fn api() -> Routes {
         .write(routes!(files::bytes::attach))
         .write(routes!(files::fetch_file, files::stop_fetching))
         .write(routes!(files::rename_file))
+        .read(routes!(files::links::broken_links))
         .read(routes!(files::trash::file_trash))
         .write(routes!(files::trash::restore_file))
         .operate(routes!(files::trash::empty_file))

@@ -161,6 +161,7 @@ pub(super) async fn status(
     let mut status = app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await?;
     status.files = super::files::summary(&app).await;
     status.warnings.extend(status.files.iter().flat_map(super::files::FileSummary::warnings));
+    status.warnings.extend(super::files::links::warning(&app));
     status.warnings.extend(app.orders.warnings(status.now).await);
     status.person = caller.person.map(|it| it.name.to_string());
     status.operator &= caller.role == Role::Operate;

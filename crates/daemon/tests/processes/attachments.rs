@@ -1,5 +1,6 @@
 //! Attachments, on real peers.
 
+use crate::disks::start_on_a_small_volume;
 use crate::fleet::join;
 use crate::hostile::http;
 use crate::station::{Station, code, fleet, found, until};
@@ -209,4 +210,70 @@ async fn a_peer_has_only_the_attachments_of_its_folders() {
     assert_eq!(code(put(&camp, "crew/b", "b", IfTaken::Refuse).await), Code::NotHeld);
     camp.says("folders add crew");
     gets(&camp, "crew/a.png", &crew).await;
+}
+
+#[tokio::test]
+async fn a_link_typed_at_sea_to_an_emptied_file_is_reported() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let chart = make(&ada, "chart.png", 100);
+    put(&ada, "chart.png", "chart.png", IfTaken::Refuse).await.unwrap();
+    gets(&bo, "chart.png", &chart).await;
+    bo.stop();
+    ada.says("rm chart.png");
+    ada.says("trash empty chart.png --yes");
+    bo.start_at_sea(["ada"]).await;
+    bo.append("link", "![](chart.png)\n").await.unwrap();
+    bo.stop();
+    bo.start().await;
+    for station in [&ada, &bo] {
+        let report = "log links to chart.png, but ada has emptied the trash of it";
+        until("it is reported", async || station.says("files").contains(report).then_some(())).await;
+        station
+            .reaches("status warns", |it| it.warnings.iter().any(|it| it.text.contains("1 link to attachments")))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_whose_entry_was_lost_with_its_authors_data_is_listed_again() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    bo.stop();
+    bo.start_at_sea(["ada"]).await;
+    let photo = make(&bo, "photo", 20_000);
+    put(&bo, "ice/photo.jpg", "photo", IfTaken::Refuse).await.unwrap();
+    bo.stop();
+    fs::remove_dir_all(bo.folder.data()).unwrap();
+    bo.clock_scale = 50;
+    bo.start().await;
+    gets(&ada, "ice/photo.jpg", &photo).await;
+}
+
+#[tokio::test]
+async fn doctor_names_a_damaged_attachment() {
+    let [mut ada] = fleet(["ada"], "").await;
+    make(&ada, "a", 100);
+    let file = put(&ada, "a", "a", IfTaken::Refuse).await.unwrap();
+    ada.stop();
+    assert!(ada.says("doctor").contains("All is sound"));
+    fs::write(on_disk(&ada, &file), [0; 100]).unwrap();
+    let said = ada.output("doctor", "");
+    assert!(!said.status.success() && String::from_utf8_lossy(&said.stdout).contains(&file.hash));
+}
+
+/// It is skipped where a process may not mount a volume.
+#[tokio::test]
+async fn a_small_disk_refuses_attachments_and_takes_text() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    bo.stop();
+    std::os::unix::fs::symlink("data", bo.folder.path().join("attachments")).unwrap();
+    if !start_on_a_small_volume(&mut bo).await {
+        return;
+    }
+    make(&ada, "a", 100);
+    put(&ada, "a", "a", IfTaken::Refuse).await.unwrap();
+    lists(&bo, "a", |file| file.state == FileState::NoRoom).await;
+    make(&bo, "b", 3_000_000);
+    assert_eq!(code(put(&bo, "b", "b", IfTaken::Refuse).await), Code::DiskFull);
+    bo.append("2", " two").await.unwrap();
+    ada.shows("one two").await;
 }

@@ -1,6 +1,6 @@
 //! Attachments' bytes, in and out. Neither way is a file ever held in memory.
 
-use super::{AtPath, File, Meaning, blob_of, describe, parse_hash};
+use super::{AtPath, File, Meaning, blob_of, describe, last_part, parse_hash};
 use crate::http::{Answer, App};
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -159,10 +159,6 @@ pub(in crate::http) async fn attach(
     let id = id.unwrap_or_else(|| driftline_node::hex(&driftline_node::random::<12>()));
     app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}\n", link_to(&file)) }).await?;
     Ok(Json(file))
-}
-
-fn last_part(path: &str) -> &str {
-    path.rsplit('/').next().unwrap_or(path)
 }
 
 fn ending(path: &str) -> String {

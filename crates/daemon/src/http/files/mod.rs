@@ -2,10 +2,12 @@
 
 pub(super) mod bytes;
 mod described;
+pub(super) mod links;
 pub(super) mod trash;
 
 pub use bytes::Stored;
 pub use described::{File, FileReach, FileState, FileSummary, Files, Part};
+pub use links::BrokenLink;
 pub use trash::{FileTrash, RestoreFile, TrashedFile};
 
 use super::{Answer, App, Body};
@@ -49,6 +51,10 @@ pub(super) struct Meaning {
     part: Option<Which>,
     /// The file's hash. One that has since been replaced is found in the trash.
     hash: Option<String>,
+}
+
+fn last_part(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
 }
 
 fn parse_hash(hash: Option<&str>) -> Result<Option<blake3::Hash>, Problem> {

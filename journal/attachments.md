@@ -41,3 +41,40 @@ So an emptying names the additions that it is about, and a peer keeps what it ha
 
 Waiting until the emptying is stable would let an absent ship's restore always find the bytes ashore. It would also keep a full disk full for as long as any ship is away.
 We delete at once. The ship's copy brings the file back, and if it has none, `status` says so.
+
+The opposite fault is a line that the fleet loses while the bytes survive: its author's `data` is lost at sea, or it was written on a fork's abandoned side.
+`bring-home` knows only documents. No change ever takes an id out of the tables, so an author that has every table, and finds none of them naming its addition for five minutes, writes the line again.
+
+## Measurements
+
+`rigs/attachments.py`, two real peers, release build. The link has 352 kbit/s each way, 350 ms each way, and a queue of a second. Bytes are IPv4 packets in both directions, over the file's size.
+The machine had 32 cores and a load of 100 to 250, so the idle and the busy fleet ran at the same time.
+
+| Bytes on the link | Ordinary segments | Bare packets |
+|---|--:|--:|
+| 5 MB | 1.080 | 1.068 |
+| 8 and 10 MB, with 10 s of each minute out | 1.081 | 1.069 |
+| 5 MB, with 1% loss | | 1.082 |
+
+The outages swallowed another 2.2% to 2.4%, which never reached the link. A modem that bills for those would see 1.09.
+Of the 6.8%, IP, UDP and QUIC take 4.7, our header 1.0, acknowledgements 0.6, and proofs and framing 0.5. A *bare* packet leaves out the acknowledgement that every segment repeats.
+Only larger packets would gain much more, and QUIC's search for a path's size costs bytes on every link, also in a fleet with no attachments.
+
+| Text's p99, in seconds, at 4 edits a second | Idle | While 100 MB cross |
+|---|--:|--:|
+| No loss | 0.557 | 0.576 |
+| 1% loss, at first (3 minutes) | 0.575 | 1.235 |
+| 1% loss, with parities kept on | 0.567 | 0.687 |
+
+Those runs covered the first ten minutes of the transfer, which is 24 MB. We had guessed that a queue would be the cost, and it was not.
+A session stops guarding text with parities during any long transfer, so a lost edit waited a round trip. It now does so only for text's own transfers.
+
+| Peak memory, in MiB | Before | Sender | Receiver |
+|---|--:|--:|--:|
+| 10 MB | 30 | 32 | 33 |
+| 1 GB | 29 | 35 | 34 |
+
+## What the oracle found
+
+Its first 200 seeds passed, and 25 of the next 3,000 did not. If a blob's tree was damaged while the disk was full, no new tree could be written, and the only copy was demoted to a part with no
+range that could be verified. No byte was gone, but nothing would have read them before a restart. The bytes are now hashed with no tree, and a blob that is intact stays whole.

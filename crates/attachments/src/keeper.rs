@@ -183,11 +183,12 @@ impl<D: Disk> Keeper<D> {
 
     /// Whether the disk is full or failing. Call [`Keeper::try_again`] now and then while that is so.
     pub fn is_held_up(&self) -> bool {
-        self.exchange.lacks_room() || !self.store.is_loaded()
+        self.exchange.lacks_room() || self.store.is_held_up()
     }
 
     /// Room may have been made.
     pub fn try_again(&mut self) {
+        self.store.try_again().into_iter().for_each(|blob| self.exchange.note_change(blob));
         self.exchange.try_again();
     }
 

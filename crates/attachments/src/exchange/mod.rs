@@ -119,6 +119,7 @@ impl Exchange {
 
     /// Says all that there is to say, and sends as many slices as the links have room for.
     pub fn advance(&mut self, store: &mut Store<impl Disk>, out: &mut Outbox) {
+        let mut unread = BTreeSet::new();
         loop {
             while let Some(tag) = self.stale.pop_first() {
                 self.review(store, tag);
@@ -127,8 +128,8 @@ impl Exchange {
                 link.speak(store, out);
                 while let Some((blob, range, is_sound)) = link.serve(store, out) {
                     if !is_sound {
-                        // The store may still believe in the range, if a read fails only now and then.
-                        self.stale.extend((!store.has_range(blob, range)).then_some(blob.tag));
+                        // Once is enough: the store may go on believing in a range that it cannot read.
+                        self.stale.extend(unread.insert(blob).then_some(blob.tag));
                         break;
                     } else if !link.neighbour.is_local && self.aims.undelivered.contains(&blob) {
                         let sent = self.sent_bytes.entry(blob).or_default();

@@ -112,6 +112,8 @@ pub struct Store<D> {
     disk: D,
     is_loaded: bool,
     whole: BTreeSet<Blob>,
+    /// Those of them that cannot be read for now: the tree is damaged, and the disk would not take a new one.
+    treeless: BTreeSet<Blob>,
     parts: BTreeMap<Blob, Part>,
     notes: BTreeSet<(Blob, Note)>,
 }
@@ -122,7 +124,8 @@ fn part_name(blob: Blob) -> String {
 
 impl<D: Disk> Store<D> {
     pub(crate) fn new(disk: D) -> Store<D> {
-        Store { disk, is_loaded: false, whole: BTreeSet::new(), parts: BTreeMap::new(), notes: BTreeSet::new() }
+        let (whole, treeless, parts, notes) = Default::default();
+        Store { disk, is_loaded: false, whole, treeless, parts, notes }
     }
 
     pub(crate) fn is_loaded(&self) -> bool {
@@ -168,8 +171,9 @@ impl<D: Disk> Store<D> {
         self.whole.contains(&blob) || self.parts.contains_key(&blob) || self.notes(blob).next().is_some()
     }
 
+    /// Only one that can be read.
     pub(crate) fn whole_with(&self, tag: Tag) -> Option<Blob> {
-        self.whole.range(Blob::tagged(tag)).next().copied()
+        self.whole.range(Blob::tagged(tag)).find(|blob| !self.treeless.contains(blob)).copied()
     }
 
     pub(crate) fn has_range(&self, blob: Blob, range: u32) -> bool {
@@ -187,6 +191,9 @@ impl<D: Disk> Store<D> {
 
     /// None if the range turns out to be damaged. The blob has then been [examined](Store::examine).
     pub(crate) fn slice(&mut self, blob: Blob, range: u32) -> Option<Vec<u8>> {
+        if self.treeless.contains(&blob) {
+            return None;
+        }
         let read = |it: &Self| Opened::at(&it.disk, blob, &it.data_name(blob), false)?.slice(range);
         read(self).ok().or_else(|| {
             self.examine(blob);
@@ -232,8 +239,12 @@ impl<D: Disk> Store<D> {
             |range| u64::from(range) * RANGE_BYTES < size && opened.as_ref().is_some_and(|it| it.slice(range).is_ok());
         let mut has = Vec::from_iter((0..blob.ranges()).map(is_sound));
         drop(opened);
-        let is_whole = !has.contains(&false) || size >= blob.size() && self.rebuild_tree(blob, &data);
+        let is_sound = !has.contains(&false);
+        let is_whole = is_sound || size >= blob.size() && slices::is_intact(&self.disk, &data, blob);
+        self.treeless.remove(&blob);
+        let lacks_tree = is_whole && !is_sound && !self.rebuild_tree(blob, &data);
         if is_whole && (self.whole.contains(&blob) || self.complete(blob).is_ok()) {
+            self.treeless.extend(lacks_tree.then_some(blob));
             let _a_leftover = self.disk.remove(&part_name(blob));
             return;
         }
@@ -248,7 +259,18 @@ impl<D: Disk> Store<D> {
         self.parts.insert(blob, Part { has, count });
     }
 
-    /// It succeeds if only the tree was damaged.
+    /// Whether [`Store::try_again`] has anything to do.
+    pub(crate) fn is_held_up(&self) -> bool {
+        !self.is_loaded || !self.treeless.is_empty()
+    }
+
+    /// Returns the blobs that may have become readable.
+    pub(crate) fn try_again(&mut self) -> BTreeSet<Blob> {
+        let blobs = if self.disk.has_room(0) { self.treeless.clone() } else { BTreeSet::new() };
+        blobs.iter().for_each(|&blob| self.examine(blob));
+        blobs
+    }
+
     fn rebuild_tree(&self, blob: Blob, data: &str) -> bool {
         let draft = format!("{DRAFT}tree");
         let is_same = slices::hash(&self.disk, data, &draft, blob.size()).is_ok_and(|found| found == blob);
@@ -262,6 +284,7 @@ impl<D: Disk> Store<D> {
         self.disk.rename(&tree_name(name), &tree_name(blob))?;
         self.disk.rename(name, &blob.to_string())?;
         self.whole.insert(*blob);
+        self.treeless.remove(blob);
         self.parts.remove(blob);
         self.disk.sync_names().and_then(|()| self.disk.remove(&part_name(*blob)))
     }
@@ -310,6 +333,7 @@ impl<D: Disk> Store<D> {
     pub(crate) fn delete(&mut self, blob: Blob) -> io::Result<()> {
         [tree_name(blob), part_name(blob), blob.to_string()].iter().try_for_each(|name| self.disk.remove(name))?;
         self.whole.remove(&blob);
+        self.treeless.remove(&blob);
         self.parts.remove(&blob);
         Vec::from_iter(self.notes(blob)).into_iter().try_for_each(|note| self.forget(blob, note))
     }

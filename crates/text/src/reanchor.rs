@@ -35,7 +35,7 @@ impl Document {
     /// left in `old` that is live here, so a passage reads as it did. It stays behind newer text that a marker on its left
     /// is behind. One that others have seen also passes what they
     /// have put there since. A character that another carrier has moved is followed only by what was typed after it,
-    /// or after text that has gone since. A delete keeps every target that is here or is settled.
+    /// or after text that has gone since. One that gets a new anchor does not split what was being typed there. A delete keeps every target that is here or is settled.
     ///
     /// Costs one pass over both documents, and then a logarithm for each edit.
     pub fn reanchor(
@@ -63,7 +63,8 @@ impl Document {
                 Edit::Insert { id, anchor, text, .. } => {
                     let rank = survivors.rank(*id).ok_or(Error::UnknownTarget(*id))?;
                     let follows = anchor.and_then(|anchor| survivors.displaced_at(anchor));
-                    let anchor = follows.or(survivors.left_of(rank, &new));
+                    let left = follows.or(survivors.left_of(rank, &new));
+                    let anchor = if left == *anchor { left } else { left.map(|it| survivors.end_of_typing(it, &new)) };
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
                     match follows {

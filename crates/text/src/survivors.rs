@@ -157,6 +157,16 @@ impl Survivors {
         };
         addition.or_else(before_a_marker).map(|(_, &last)| last).or(left)
     }
+
+    /// An old copy may have been made while another was typing, and so end that text in mid-word, at `last`. Returns the end of
+    /// what its author went on to type there, or else `last`.
+    pub fn end_of_typing(&self, last: Id, new: &Document) -> Id {
+        let goes_on = |&at: &usize| new.runs(at..at + 2) == [Span { start: last, len: 2 }];
+        let at = self.rank(last.plus(1)).is_none().then(|| new.position_of(last)).flatten().filter(goes_on);
+        let rest = at.map(|at| new.runs(at + 1..new.len())).unwrap_or_default();
+        let ids = rest.into_iter().flat_map(|it| (0..it.len).map(move |n| it.start.plus(n)));
+        ids.take_while(|&id| id.stream == last.stream && self.rank(id).is_none()).last().unwrap_or(last)
+    }
 }
 
 /// Stretches of the old copy, by the rank of their first character.

@@ -287,6 +287,21 @@ fn an_insert_stays_behind_one_that_others_have_seen_whichever_is_issued_first() 
     }
 }
 
+#[test]
+fn an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind ").unwrap();
+    let stranded = new.clone().insert(id(2, 0), 5, "40 kn").unwrap();
+    new.insert(id(3, 0), 5, "nor").unwrap();
+    let mut old = new.clone();
+    old.apply(&stranded).unwrap();
+    assert_eq!(old.text(), "wind nor40 kn");
+
+    new.insert(id(3, 3), 8, "th ").unwrap();
+    new.reanchor(&old, &[stranded], &Carrying::default()).unwrap();
+    assert_eq!(new.text(), "wind north 40 kn");
+}
+
 /// As when the delete's author is revoked.
 #[test]
 fn a_refreshed_copy_keeps_an_insert_behind_text_whose_delete_is_never_issued() {

@@ -107,7 +107,14 @@ fn check_reissue(
         let start = new.0.iter().position(|item| Some(item.id) == nearest).map_or(0, |at| at + 1);
         let rest = Vec::from_iter(new.0[start..].iter().map(|item| item.id).filter(|&id| !carried.contains(id)));
         let passed = &rest[..rest.iter().rposition(|id| left.contains(id) && is_unpurged(*id)).unwrap_or(0)];
-        assert_eq!(anchor, passed.iter().copied().rfind(|&id| live.contains(id)).or(nearest));
+        let due = passed.iter().copied().rfind(|&id| live.contains(id)).or(nearest);
+        // A new anchor is never in the middle of typing of which the old copy has only the start.
+        let after = Vec::from_iter(new.live().map(|item| item.id).skip_while(|&id| Some(id) != due));
+        let is_new = !matches!(original, Edit::Insert { anchor, .. } if *anchor == due);
+        let goes_on = |&id: &Id| id.stream == after[0].stream && old.0.iter().all(|item| item.id != id);
+        let is_split = is_new && after.get(1).is_some_and(|&next| next == after[0].plus(1));
+        let end = after.iter().copied().skip(1).take_while(|id| is_split && goes_on(id)).last();
+        assert_eq!(anchor, end.or(due));
     } else {
         let kept = Version::from_iter(new.0.iter().map(|item| Span::from(item.id)).chain(settled.spans()));
         assert_eq!(named, kept.intersection(&originally));

@@ -24,7 +24,7 @@ The API's `text` became the result, so a program that passes it to `settle` is m
 |---|---|---|
 | If no sentence has two versions, the rival's odd one is its wording | A line that the rival added where it had also deleted: seeds 193, 459 and 311002899 | Only in an old line, in mid-sentence, or with a word in common. Otherwise withheld. |
 | A deleted letter of the side comes back unless every side had it | A later delete, where the rival's wording was "…": 6 of 400 seeds | Only where a rival's wording is known. |
-| Any correction by hand withholds every choice | Nothing, but "58" made "52" could no longer be made "48" | A correction of a disputed word is one more rival. |
+| Any correction by hand withholds every choice | Nothing, but "58" made "52" could no longer be made "48" | A correction of a disputed word was one more rival for a while. It is withheld again: see below. |
 | All that a dispute covers may go | Added lines that a partial side left out: seed 901001415 | Withheld. |
 | Two sentences that go on beyond the passage are rivals | The first word of an added line: seed 880300260 | Withheld if that tears one insertion. |
 | Every side is a rival of every other | A later edit whose author had published a side: seed 5361 | A sentence that has all of a side's additions is later, and stays. |
@@ -42,7 +42,25 @@ Most of those lost are a delete against lines that the rival typed anew: no publ
 | `--crossings` | 21 | 2 |
 | `--corrections` | 17 | 0 |
 
-So the aim of none is [missed](bugs/a-rare-choice-takes-more-than-a-rival.md). `latest.rs` also stays: an author still publishes its latest wording. To take it out was not tried.
+`latest.rs` stays: an author still publishes its latest wording. To take it out was not tried.
+
+## The editor's own word
+
+[What was left](bugs/a-rare-choice-takes-more-than-a-rival.md) had one root: a reader had to guess which edits came after the meeting. Whoever makes one knows.
+
+| Proof that an edit is later | Result |
+|---|---|
+| The rival names a higher id of the same stream, so it had the deleted letter | Exact, but by reasoning it fails for any number that was once corrected, which is the commonest conflict. Not built. |
+| Each seal lists the ids that it deleted | Exact, but every seal grows, and stored ones lack it. Not built. |
+| **The editor says so** (`seals/since.rs`) | Chosen. An edit that touches a broken seal sets one bit in its own, and a delete already leaves a mark that names the passage as it stood. |
+
+A last test by ids then withholds any choice that drops a letter of a later seal, or revives one that a mark names. It cannot know of an edit whose author did not yet see the conflict.
+
+The oracle had let a choice delete a correction of the disputed word. It no longer does, so after "58" is made "52" the panel quotes both sides and offers Edit and Keep.
+
+NUMBERS
+
+Four more failures in 6,000 fresh seeds were not of choices at all: [a returning edit had split a word](bugs/a-returning-edit-split-a-word.md).
 
 ## Undo
 

@@ -1,18 +1,17 @@
-# In about one crossing in 1,000, a choice takes more than a rival wording
+# In about one crossing in 1,000, a choice took more than a rival wording
 
 - Class: lost
-- State: open
+- State: mended
 - Found by: `fuzz --crossings`
 - Cases: none
-- Test: none
+- Test: `several_changes_by_both_leave_true_sides_and_no_undone_delete` and `a_correction_of_the_disputed_word_outlasts_every_choice`
 
-**How it shows.** Each takes several edits by both sides, or an edit after the meeting. The preview shows what goes, and the settlement can be undone.
+| Seed | What a choice did | Cause | Fix |
+|---|---|---|---|
+| 771202392 | Deleted a line that the rival had added and then corrected. | A line was old unless a seal of the conflict had added its break. | It is old only if the chosen side has that break too, by id. |
+| 1583471600 | Deleted a later word whose author had a side. | No seal said that its author had seen the conflict. | It says so, and no choice deletes what it added. |
+| 771201281 | Brought back a word that was deleted later. | Nothing said who had deleted it. | The deleter's mark names it, so it never comes back. |
+| 1583471664 | Nothing: it was withheld. | [An edit that was issued again split the rival's word](a-returning-edit-split-a-word.md). | See there. |
+| None, since the oracle allowed it | Deleted a later correction of the disputed word. | That counted as one more rival. | No choice is offered after it. |
 
-| Seed | What a choice does |
-|---|---|
-| 771202392 | Deletes a line that the rival added in the place of one that it had deleted, and then corrected. |
-| 1583471600 | Deletes a later word, whose author then deleted the garbled word beside it, and so has a side. |
-| 771201281 | Brings back a word that was deleted later from a pasted line. |
-| 1583471664 | Nothing: it is withheld, though both changes were within a word. One was issued again after a removal. |
-
-**Cause**, by reading. A published seal says neither which lines it replaced nor which conflicts its author had seen. See [choosing a side](../choosing-a-side.md).
+See [choosing a side](../choosing-a-side.md#the-editors-own-word).

@@ -15,3 +15,15 @@ A side used to be both a quotation and the text that a choice applies. [Those ar
 | `the_side_of_a_rival_who_only_added_shows_without_an_answer` | Demands exactly one answer, where it demanded none | The side still shows first. But a side that readers work out has later text in it too, so no choice may delete it. |
 | `fuzz/settlements.rs`, which is new | A letter that is typed into a disputed word is a rival wording, as one that replaces a letter is | Seed 1583474305. Backspace and a digit make one correction, and the panel's tests demand a choice after it. |
 | Browser tests that click Use this | Also click Apply | The page asks. |
+
+## Second reading of the oracle's exception
+
+A reader who had not written it found that it went too far: a choice must keep a later correction, of the disputed word too.
+
+| Check | Change | Why |
+|---|---|---|
+| `fuzz/settlements.rs` | The exception for a correction of a disputed word is gone | Stricter. |
+| `fuzz --crossings`, "nobody had a whole side" | A side must be in a text of its own author's | Stricter. |
+| `the_first_seeds_of_crossings_pass` | Also demands two choices in 35% of conflicts, and one in 45% of those that were edited | Stricter. |
+| `a correction by hand leaves both wordings in the panel` | Demands both wordings, no Use this, and that Keep leaves "52". It demanded that a choice turn "52" into "48" | That choice undid a later correction. |
+| `stranded_edits_are_reissued_as_the_model_does` | The model's anchor also passes the rest of typing that the old copy has in part. It still demands one exact anchor | [A returning edit split a word](../bugs/a-returning-edit-split-a-word.md). |

@@ -3,7 +3,8 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Conflict } from "../src/peer/types";
-import { comesToSay, comesToShow, isUsable, newProfile, openDoc, PHONE } from "./support/browser";
+import { previewLink } from "../src/route";
+import { comesToSay, comesToShow, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
 import { type Peer, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
@@ -164,15 +165,35 @@ test("Keep and Use this, chosen apart, are a new conflict", async () => {
   await comesToSay(ashore, "bo had");
 });
 
-test("a correction by hand leaves both wordings in the panel", async () => {
+test("a correction by hand leaves both wordings in the panel, and no choice that would undo it", async () => {
   const { station } = await with58Psi();
   const page = await openDoc(station, DOC);
   for (const key of [...Array<string>(5).fill("ArrowLeft"), "Backspace", "2"]) await page.keyboard.press(key);
   await station.comesToShow(DOC, "Set 52 psi.");
   await expect.poll(() => page.locator(".conflict mark").textContent()).toBe("52");
-  await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
-  await page.getByRole("button", { name: "Apply" }).click();
-  await comesToShow(page, "Set 48 psi.");
+  await expect.poll(() => page.locator(".conflict dl").textContent()).toMatch(/ada had.*48/);
+  expect(await page.locator(".conflict dl").textContent()).toMatch(/bo had.*55/);
+  expect(await page.getByRole("button", { name: "Use this wording" }).count()).toBe(0);
+  await page.getByRole("button", { name: "Keep it as it reads" }).click();
+  await expect.poll(() => sides(station)).toEqual([]);
+  await comesToShow(page, "Set 52 psi.");
+});
+
+test("the preview marks both versions of a step, though the conflict begins far above them", async () => {
+  const steps = (minutes: number, limit: string) => `2. Vent for ${minutes} minutes.\n3. Oxygen above ${limit} %.\n`;
+  const [old, revised] = [
+    `Revision 5\n\n1. Tell the bridge.\n${steps(30, "19.5")}`,
+    `Revision 6\n\n1. Tell the bridge.\n${steps(60, "20.9")}`,
+  ];
+  const { station, ship, apart } = await sharing(`${old}4. Enter.\n`);
+  await apart(async () => {
+    await change(station, old, revised);
+    await change(ship, "3. Oxygen above 19.5 %.\n", "3. Oxygen above 20.0 %.\n");
+  });
+  const page = await visit(station, previewLink(DOC));
+  await expect
+    .poll(() => page.locator(".preview [data-conflict]").allTextContents())
+    .toEqual(expect.arrayContaining(["Revision 6", "Oxygen above 20.9 %.", "Oxygen above 20.0 %."]));
 });
 
 test("a wording that is being typed outlasts a rename of its document", async () => {

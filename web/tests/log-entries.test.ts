@@ -2,7 +2,7 @@
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { becomesSaved, comesToShow, openDoc, testInChromium } from "./support/browser";
+import { becomesSaved, comesToSay, comesToShow, openDoc, testInChromium } from "./support/browser";
 import { lonePeer, type Peer, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
@@ -45,7 +45,7 @@ async function onWatch(text?: string) {
     for (const peer of peers) expect(await peer.ask("GET", "/conflicts")).toEqual([]);
     return timeless(station);
   };
-  return { ...pages, pages, link, part, meet };
+  return { ...pages, pages, station, ship, link, part, meet };
 }
 
 async function enter(page: Page, text: string): Promise<void> {
@@ -66,6 +66,29 @@ test.each([
   await pages[one].keyboard.type(" closing.");
   await enter(pages[other], "Runway is open.");
   expect(await meet()).toBe(`Day 1.\n\n## ${one}\n\nPack ice is closing.\n\n## ${other}\n\nRunway is open.\n`);
+});
+
+test("an entry whose peer is killed part-way is finished from its draft, beside a colleague's", async () => {
+  const { ada, bo, station, ship } = await onWatch("Day 1.\n");
+  await enter(bo, "Pack ice is");
+  await expect.poll(() => station.text(DOC)).toContain("Pack ice is");
+  await becomesSaved(bo);
+  await ship.kill();
+  await bo.keyboard.type(" closing.");
+  await comesToSay(bo, "This browser keeps your typing");
+  await bo.close();
+  await enter(ada, "Runway is open.");
+  await becomesSaved(ada);
+  await ship.start();
+  await expect.poll(() => ship.text(DOC)).toContain("Runway is open.");
+  await openDoc(ship, DOC, bo.context());
+  for (const peer of [station, ship]) {
+    await expect
+      .poll(() => timeless(peer))
+      .toBe("Day 1.\n\n## bo\n\nPack ice is closing.\n\n## ada\n\nRunway is open.\n");
+    await expect.poll(async () => (await peer.status()).reach).toBe("everyone");
+    expect(await peer.ask("GET", "/conflicts")).toEqual([]);
+  }
 });
 
 test.each(["ada", "bo"] as const)("a line that %s types below their own entry stays under its heading", async (one) => {

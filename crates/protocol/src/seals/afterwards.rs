@@ -24,11 +24,12 @@ pub fn seal(env: &mut Env, documents: &mut Documents, doc: DocId, stream: Stream
     if changes.is_empty() {
         return Vec::new();
     }
-    look_at(env, documents, doc, |text| seals_of(text, &changes)).unwrap_or_default()
+    let cut = cut.clone();
+    look_at(env, documents, doc, |text| seals_of(text, &changes, &cut)).unwrap_or_default()
 }
 
-/// `changes` is not empty.
-fn seals_of(text: Text, changes: &[Change]) -> Vec<Seal> {
+/// `changes` is not empty, and the `cut` has none of them.
+fn seals_of(text: Text, changes: &[Change], cut: &Version) -> Vec<Seal> {
     let seen = changes.iter().map(|change| change.basis).min().expect("there are some");
     let last = changes.iter().map(Change::span).max().map(|ids| ids.start.plus(ids.len - 1)).expect("there are some");
     let origins = Origins { typed: Version::from_iter(changes.iter().map(Change::span)), ..Origins::default() };
@@ -49,7 +50,14 @@ fn seals_of(text: Text, changes: &[Change]) -> Vec<Seal> {
         }
     }
     let mut seals = sealing::seals_over(text, parts, &origins, Occasion::Edit, last, seen);
-    seals.retain(|seal| seal.demand != Demand::Appended || !seal.passage.ends_its_line());
+    // Lines were appended if all that follows them may have been written since.
+    let is_appended = |seal: &Seal| match seal.demand {
+        Demand::Lines => {
+            seal.place(text).is_some_and(|it| !text.ids(it.end..text.len()).iter().any(|&it| cut.touches(it)))
+        }
+        _ => seal.demand == Demand::Appended,
+    };
+    seals.retain(|seal| !is_appended(seal) || !seal.passage.ends_its_line());
     // Its author may type on without having seen the seal, and nobody else can come into an entry.
     let is_in_an_entry =
         |seal: &Seal| seal.place(text).is_some_and(|it| entries::ends_an_own_entry(text, seal.author(), it.end));

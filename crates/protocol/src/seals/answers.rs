@@ -2,9 +2,9 @@
 
 use super::conflicts::Clash;
 use super::kept::UNCUT;
-use super::passage::{Origin, Run, stand_in_a_row};
+use super::passage::{Origin, Run, stand_in_a_row, stand_in_order};
 use super::retyping::{Gone, dispute_over_the_end};
-use super::seal::{Demand, Seal, Verdict};
+use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::text::{Text, covers, touch};
 use super::twins::AddedLines;
 use super::{latest, moves, neighbours, pairs, wording};
@@ -200,7 +200,8 @@ fn due(
             }
             Due::Objection(seal) => objection(seal),
         });
-        due.extend(new.map(|new| (ours.clone(), new)));
+        let is_later = |new: Seal| Seal { bounds: Bounds { is_later: true, ..new.bounds }, ..new };
+        due.extend(new.map(|new| (ours.clone(), if ours.bounds.is_later { is_later(new) } else { new })));
     }
     let lines = LazyCell::new(|| moves::Lines::of(text));
     marked.extend(due.iter().filter(|(_, it)| !it.is_answer).filter_map(|(_, it)| it.place(text)));
@@ -300,7 +301,7 @@ impl Candidate<'_> {
             None => {
                 let is_informed =
                     seals.clone().any(|it| it.author() != self.ours.author() && self.ours.has_seen(it.edit));
-                self.ours.passage.still_stands(text)
+                self.stands_among(text, seals.clone())
                     && (self.is_broken
                         || self.extent.is_empty()
                         || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end)
@@ -312,6 +313,16 @@ impl Candidate<'_> {
                     })
             }
         }
+    }
+
+    /// Whether all that it added stands, with nothing inside but what has crossed it. An edit that is issued again can land there.
+    fn stands_among<'a>(&self, text: Text, seals: impl Iterator<Item = &'a Seal>) -> bool {
+        let crossed =
+            Version::from_iter(seals.filter(|it| self.may_have_crossed(it)).flat_map(|it| it.passage.added()));
+        let has_crossed =
+            |gap: Range<usize>| gap.start <= gap.end && text.ids(gap).into_iter().all(|ids| crossed.covers(ids));
+        let mut added = self.ours.passage.runs.iter().filter(|run| run.is_added());
+        added.all(|run| stand_in_order(text, [run], None, has_crossed))
     }
 
     /// A seal that has lost a neighbour cannot say how far its passage reached, so only this wording would mark that word.

@@ -7,7 +7,8 @@
 use super::letters::{self, Letter, Place, Word, line_breaks, spell};
 use super::seal::{Demand, Seal};
 use super::sentences::{self, Sentence};
-use super::text::{Text, ends_word, touch};
+use super::since::Since;
+use super::text::{Text, covers, touch};
 use super::wording::Wording;
 use crate::api::Side;
 use crate::identity::PeerId;
@@ -45,7 +46,7 @@ pub struct Choices {
 
 impl Choices {
     /// For the conflict that these `seals` make in this `extent`.
-    pub fn of(text: Text, extent: Range<usize>, seals: &[&Seal], quotations: &[Quotation]) -> Choices {
+    pub fn of(text: Text, extent: Range<usize>, seals: &[&Seal], quotations: &[Quotation], since: &Since) -> Choices {
         let sides = Vec::from_iter(quotations.iter().map(Quotation::side));
         if extent.len() > LONGEST_PASSAGE {
             return Choices { results: vec![None; sides.len()], sides, later: Vec::new() };
@@ -55,7 +56,8 @@ impl Choices {
         let place =
             |run: Range<usize>| Some(words[run.start].places().next()?..words[run.end - 1].places().last()? + 1);
         let later = runs(&words, |word| word.places().all(|at| !merged.is_named[at])).into_iter().filter_map(place);
-        Choices { results: (0..sides.len()).map(|side| merged.choose(side)).collect(), sides, later: later.collect() }
+        let results = (0..sides.len()).map(|side| merged.choose(side, since)).collect();
+        Choices { results, sides, later: later.collect() }
     }
 
     /// The sides as they are quoted, for a new dispute. One counts as partial unless to choose it gives just that.
@@ -77,16 +79,10 @@ impl Choices {
     }
 }
 
-/// The carried `sides` of a dispute whose passage an edit has changed from `old` to `new`. A correction of the very words in
-/// dispute is one more rival wording. Any other would be undone by a choice, so none is offered.
+/// The carried `sides` of a dispute whose passage an edit has changed from `old` to `new`. A choice would undo that edit, so none
+/// is offered.
 pub fn after_an_edit(mut sides: Vec<Side>, old: &str, new: &str) -> Vec<Side> {
-    let [old, new] = [old, new].map(|text| Vec::from_iter(text.split(ends_word)));
-    let is_disputed = |word: &str| sides.iter().any(|side| !side.text.split(ends_word).any(|it| it == word));
-    if old.len() != new.len()
-        || old.iter().zip(new).any(|(&old, new)| old != new && (old.is_empty() || !is_disputed(old)))
-    {
-        sides.iter_mut().for_each(|side| side.is_partial = true);
-    }
+    sides.iter_mut().for_each(|side| side.is_partial |= old != new);
     sides
 }
 
@@ -202,7 +198,7 @@ impl<'a> Merged<'a> {
         (0..self.sides.len()).filter(move |&it| it != side)
     }
 
-    fn choose(&self, side: usize) -> Option<String> {
+    fn choose(&self, side: usize, since: &Since) -> Option<String> {
         let Quotation { author, wording, .. } = &self.quotations[side];
         let own = self.without_later_deletes(side);
         let is_whole = if wording.pieces.is_some() { own.iter().all(Letter::is_known) } else { !wording.is_partial };
@@ -221,8 +217,14 @@ impl<'a> Merged<'a> {
         let mut may_go = self.is_disputed.clone();
         let result = self.with_undisputed(side, &own_words, &mut may_go)?;
         let result = self.with_later(result, &all, &may_go)?;
-        let stays = |at: usize| result.iter().flat_map(|it| it.word.places()).any(|it| it == at);
-        if !self.cut_at.iter().all(|&at| stays(at)) {
+        let stays = BTreeSet::from_iter(result.iter().flat_map(|it| it.word.places()));
+        let later = all.iter().flat_map(Word::places).filter(|&at| since.added.contains(self.ids[at]));
+        let undoes_a_delete =
+            |it: &Letter| matches!(it.place, Place::Deleted(Some(id)) if since.outlasted.contains(id));
+        if since.has_a_side
+            || !self.cut_at.iter().copied().chain(later).all(|at| stays.contains(&at))
+            || result.iter().flat_map(|it| it.word.letters).any(undoes_a_delete)
+        {
             return None;
         }
         // What seems later may be the wording of a rival who has yet to answer.
@@ -280,6 +282,7 @@ impl<'a> Merged<'a> {
         let mut taken = BTreeSet::from_iter(own.iter().flat_map(Word::places));
         let mut added = vec![Vec::new(); own.len() + 1];
         let mut yielded = self.deleted_beside(side, own);
+        let mut unclaimed = self.deleted_lines(own);
         for rival in self.rivals(side) {
             let words = letters::words(&self.sides[rival]);
             let mut all = sentences::pair(own, &words, self.is_open);
@@ -291,6 +294,7 @@ impl<'a> Merged<'a> {
                 it.ours.is_some()
                     || words[it.words.clone()].iter().flat_map(Word::places).any(|at| !taken.contains(&at))
             });
+            unclaimed.retain(|line| !all.iter().filter_map(|it| it.ours.as_ref()).any(|it| covers(line, it)));
             let is_reworded =
                 |it: &Sentence| it.ours.is_none() && self.has_deleted_from(side, &words[it.words.clone()]);
             let is_explained = all.iter().any(|it| differs(it) || is_reworded(it));
@@ -304,7 +308,7 @@ impl<'a> Merged<'a> {
                 [] => false,
                 [only] if self.is_a_fragment(&words, only.words.clone()) => true,
                 _ if self.quotations[rival].only_adds && !self.is_a_fragment(&words, 0..words.len()) => false,
-                [only] if self.is_in_an_old_line(&words[only.words.clone()]) => true,
+                [only] if self.is_in_an_old_line(side, &words[only.words.clone()]) => true,
                 [only] if odd.is_some_and(|it| sentences::share_a_word(it, &words[only.words.clone()])) => true,
                 _ => return None,
             };
@@ -338,6 +342,9 @@ impl<'a> Merged<'a> {
                     added[next].push(Placed { word, source: Source::Rival });
                 }
             }
+        }
+        if unclaimed.into_iter().flatten().any(|word| !yielded.contains(&word)) {
+            return None;
         }
         let chosen = |(at, &word)| (!yielded.contains(&at)).then_some(Placed { word, source: Source::Chosen });
         let own = own.iter().enumerate().map(chosen).chain([None]);
@@ -386,6 +393,22 @@ impl<'a> Merged<'a> {
         all.into_iter().filter(|it| own[it.clone()].iter().flat_map(Word::places).next().is_none()).flatten().collect()
     }
 
+    /// Among a side's `own` words, the lines that are gone, and show no change by anyone. Unless a rival has another version of
+    /// one, it may have been moved, and to bring it back would double it.
+    fn deleted_lines(&self, own: &[Word]) -> Vec<Range<usize>> {
+        let lines = own.chunk_by(|word, _| line_breaks(word.after) == 0);
+        let lines = lines.scan(0, |at, line| Some(std::mem::replace(at, *at + line.len())..*at));
+        let is_deleted = |line: &Range<usize>| {
+            let (words, last) = (&own[line.clone()], &own[line.end - 1]);
+            let letters = words.iter().flat_map(|it| it.letters.iter().chain(it.after));
+            let letters = letters.take_while(|it| it.c != '\n').map(|it| self.id(it).filter(|_| it.at().is_none()));
+            line_breaks(words[0].before) > 0
+                && line_breaks(last.after) > 0
+                && letters.collect::<Option<Vec<_>>>().is_some_and(|ids| ids.is_sorted_by(|a, b| a.plus(1) == *b))
+        };
+        lines.filter(is_deleted).collect()
+    }
+
     /// Whether a rival's `sentence` has a letter that is gone, and that this `side` lacks.
     fn has_deleted_from(&self, side: usize, sentence: &[Word]) -> bool {
         let mut letters = sentence.iter().flat_map(|word| word.letters).filter(|it| it.c.is_alphanumeric());
@@ -399,11 +422,12 @@ impl<'a> Merged<'a> {
             || part.end == words.len() && self.is_open[1] && line_breaks(words[part.end - 1].after) == 0
     }
 
-    /// Whether no seal's author has added a line break for this `sentence`.
-    fn is_in_an_old_line(&self, sentence: &[Word]) -> bool {
-        let mut spaces = sentence.iter().flat_map(|word| word.before.iter().chain(word.after));
-        let is_known = sentence.iter().flat_map(|word| word.letters).all(Letter::is_known);
-        is_known && !spaces.any(|it| it.c == '\n' && self.id(it).is_some_and(|id| self.added.contains(id)))
+    /// Whether this `side` has each line break around a rival's `sentence` too, so that the line is not the rival's own.
+    fn is_in_an_old_line(&self, side: usize, sentence: &[Word]) -> bool {
+        let spaces = sentence.iter().flat_map(|word| word.before.iter().chain(word.after));
+        let mut breaks = spaces.filter(|it| it.c == '\n' && self.id(it).is_some());
+        sentence.iter().flat_map(|word| word.letters).all(Letter::is_known)
+            && breaks.all(|it| self.sides[side].contains(it))
     }
 
     /// Adds to the words that are `kept` those among `all` of the passage that have any other letter which must stay.

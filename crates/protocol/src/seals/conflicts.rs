@@ -4,6 +4,7 @@ use super::choices::{Choices, Quotation};
 use super::kept::UNCUT;
 use super::passage::stand_in_a_row;
 use super::seal::{Demand, Seal, Verdict};
+use super::since::Since;
 use super::text::{IdSet, Text, covers, hull, touch};
 use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
@@ -93,9 +94,11 @@ impl Clash {
 
     /// Those, and what choosing each would do.
     pub fn choices(&self, text: Text, seals: &[&Seal]) -> Choices {
-        let parties = Vec::from_iter(self.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
+        let parties = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
+        let since = Since::of(&parties, seals);
+        let parties = Vec::from_iter(parties.into_iter().filter(|seal| !seal.only_marks()));
         text.for_judging(self.seals.len(), |text| {
-            Choices::of(text, self.extent.clone(), &parties, &self.quotations(text, seals))
+            Choices::of(text, self.extent.clone(), &parties, &self.quotations(text, seals), &since)
         })
     }
 

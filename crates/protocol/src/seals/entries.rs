@@ -4,7 +4,7 @@
 //! were appended, typed at the end of the text, or headed with a time of day. Any others mean what they do by the line or the
 //! heading above them, and a merge can change that.
 
-use super::passage::{Passage, Run, stand_in_a_row};
+use super::passage::{Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
 use crate::identity::PeerId;
 use driftline_text::Id;
@@ -46,6 +46,19 @@ pub fn below_others(text: Text, passage: &Passage, author: PeerId) -> Option<Ran
         && (closing().is_some_and(|at| ends_an_own_entry(text, author, at)) || is_headed())
         && stand_in_a_row(text, passage.runs.iter().chain(&passage.right), None))
     .then_some(words)
+}
+
+/// The words of a `passage` that only adds, if nothing has happened but that whole lines have come between its `author`'s entries.
+pub fn among_others(text: Text, passage: &Passage, author: PeerId) -> Option<Range<usize>> {
+    let is_between_entries = |gap: Range<usize>| {
+        gap.start == gap.end
+            || gap.start < gap.end
+                && text.is_line_start(gap.start)
+                && text.is_line_start(gap.end)
+                && (ends_an_own_entry(text, author, gap.start) || has_part_of_one(text, passage, author))
+    };
+    let start = passage.left.is_none().then_some(0);
+    passage.remains(text).filter(|_| stand_in_order(text, passage.all_runs(), start, is_between_entries))
 }
 
 pub fn is_under_a_time(text: Text, position: usize) -> bool {

@@ -50,7 +50,8 @@ pub fn after(ours: &Seal, later: &Seal) -> Option<Seal> {
     let (left, right) = (range.start.saturating_sub(1)..range.start, range.end..range.end + 1);
     let context = [found(0..left.start), found(right.end..len)];
     let passage = Passage { left: found(left).pop(), runs: part(range, &origins), right: found(right).pop() };
-    let bounds = Bounds { has_text_ends, has_cut_its_last_line: ours.has_cut_a_line(), ..ours.bounds };
+    let is_later = ours.bounds.is_later || later.bounds.is_later;
+    let bounds = Bounds { has_text_ends, has_cut_its_last_line: ours.has_cut_a_line(), is_later, ..ours.bounds };
     Some(Seal { demand, edit, passage, context, bounds, ..ours.clone() })
 }
 

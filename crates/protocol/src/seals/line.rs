@@ -135,6 +135,7 @@ pub fn write(seal: &Seal) -> String {
         has_sequel,
         has_cut_its_last_line,
         is_entry,
+        is_later,
     } = seal.bounds;
     let flags = [
         seal.was_unique,
@@ -146,6 +147,7 @@ pub fn write(seal: &Seal) -> String {
         has_sequel,
         has_cut_its_last_line,
         is_entry,
+        is_later,
     ];
     let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
     out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
@@ -195,6 +197,7 @@ pub fn read(line: &str) -> Option<Seal> {
         has_sequel,
         has_cut_its_last_line,
         is_entry,
+        is_later,
     ] = std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
@@ -212,6 +215,7 @@ pub fn read(line: &str) -> Option<Seal> {
             has_sequel,
             has_cut_its_last_line,
             is_entry,
+            is_later,
         },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })

@@ -43,6 +43,7 @@ mod sealing;
 mod sections;
 mod sentences;
 mod settling;
+mod since;
 mod sketch;
 mod stand_in;
 mod state;

@@ -252,6 +252,7 @@ impl Own {
         };
         let had = Version::from_iter(passage.runs.iter().filter(|run| run.text.is_some()).map(|run| run.ids));
         let mut seal = Seal::new(text, range, &origins, demand, edit, seen);
+        seal.bounds.is_later = self.seal.bounds.is_later;
         // What others have put into it is theirs to keep a copy of.
         seal.passage
             .runs

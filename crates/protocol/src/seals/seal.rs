@@ -80,6 +80,8 @@ pub struct Bounds {
     pub has_cut_its_last_line: bool,
     /// Its lines are an entry of a log, which may stand beside any other: see [`entries`].
     pub is_entry: bool,
+    /// Its author made it in or right beside a conflict that it could see. So it is no rival wording, and no choice may undo it.
+    pub is_later: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -335,6 +337,10 @@ impl Seal {
             return Some(Verdict::Intact(place));
         } else if self.demand != Demand::Settled
             && let Some(words) = entries::below_others(text, passage, self.author())
+        {
+            return Some(Verdict::Intact(words));
+        } else if self.demand == Demand::Inserted
+            && let Some(words) = entries::among_others(text, passage, self.author())
         {
             return Some(Verdict::Intact(words));
         }

@@ -8,7 +8,7 @@ use super::disputes::Touched;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
-use super::text::{IdSet, Text, hull};
+use super::text::{IdSet, Text, hull, touch};
 use super::{conflicts, entering, moves};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
@@ -71,6 +71,8 @@ pub struct Sealing {
     cuts: Vec<usize>,
     is_first_text: bool,
     has_cut_the_end: bool,
+    /// Where in the new text it has touched a conflict, or gone on with an edit that did.
+    later: Vec<Range<usize>>,
     origins: Origins,
     /// What the continued seals had found, if another seal may call it pasted.
     found: Version,
@@ -164,7 +166,11 @@ impl Sealing {
         let intact = near
             .iter()
             .filter_map(|(at, it)| if let Verdict::Intact(it) = it { Some((published[*at], it)) } else { None });
-        let cuts = cuts(text, &changed, continued.iter().map(|it| (pending[it.at], &it.range)).chain(intact));
+        let earlier = continued.iter().map(|it| (pending[it.at], &it.range)).chain(intact);
+        let cuts = cuts(text, &changed, earlier.clone());
+        let broken = near.iter().filter_map(|(_, it)| if let Verdict::Broken(it) = it { Some(it) } else { None });
+        let later = earlier.filter(|(seal, _)| seal.bounds.is_later).map(|(_, place)| place).chain(broken);
+        let later = later.flat_map(|place| changed.touching(place)).map(|it| it.new.clone()).collect();
         Sealing {
             changed,
             only_adds,
@@ -172,6 +178,7 @@ impl Sealing {
             cuts,
             is_first_text,
             has_cut_the_end,
+            later,
             origins,
             found,
             continued,
@@ -189,6 +196,7 @@ impl Sealing {
             cuts,
             is_first_text,
             mut has_cut_the_end,
+            later,
             mut origins,
             found,
             continued,
@@ -293,6 +301,9 @@ impl Sealing {
                     let line = text.line_around(place.end..place.end).start;
                     place.start < line && cuts.iter().any(|cut| (line..=place.end).contains(cut))
                 });
+            seal.bounds.is_later = !later.is_empty()
+                && occasion != Occasion::Settlement
+                && seal.place(text).is_some_and(|place| later.iter().any(|it| touch(it, &place)));
             if seal.passage.right.is_none() && (has_cut_the_end && !seal.demand.only_adds() || is_anew) {
                 seal.bounds.has_cut_the_end = true;
                 seal.allow_repetition(text);

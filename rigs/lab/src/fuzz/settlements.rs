@@ -1,7 +1,6 @@
 //! People who are in contact go on editing in and beside a document's conflicts, and then settle one.
 //!
-//! 1. A choice deletes nothing that was written since, and brings back no word that was deleted since. The one exception is a
-//!    correction of a word on which the sides disagree, which is one more rival wording.
+//! 1. A choice deletes nothing that was written since, and brings back no word that was deleted since.
 //! 2. A settlement of a passage that has changed since it was shown is refused, and changes nothing.
 //! 3. Any other gives exactly the text that was shown, on every peer.
 //! 4. Undoing it brings back the text and its conflict, of which the first rule still holds.
@@ -103,13 +102,6 @@ impl Sitting<'_> {
             ..text.len() - text[at..].trim_start_matches(|c: char| !c.is_whitespace()).len();
         let line_end = text[at..].find('\n').map_or(text.len(), |it| at + it);
         let line_start = text[..at].rfind('\n').map_or(0, |it| it + 1);
-        let has_it = |wording: &str| wording.split_whitespace().any(|it| it == &text[word.clone()]);
-        let mut wordings =
-            conflict.choices.iter().zip(&conflict.sides).map(|(it, side)| it.as_ref().unwrap_or(&side.text));
-        let is_disputed = start <= word.start
-            && word.end <= end
-            && !text[word.clone()].contains(char::is_uppercase)
-            && (conflict.sides.len() < 2 || !wordings.all(|it| has_it(it)));
         let new = format!("NEW{}", char::from(b'A' + number));
         let (old, new) = match self.rng.random_range(0..7) {
             0 => (word.end..word.end, format!(" {new}")),
@@ -120,11 +112,9 @@ impl Sitting<'_> {
             5 if !word.is_empty() => (word.clone(), String::new()),
             _ => (word.clone(), new),
         };
-        let is_a_rival = is_disputed && !word.is_empty() && !new.contains(char::is_whitespace);
-        if !is_a_rival && old.len() >= SHORTEST_TRACED {
+        if old.len() >= SHORTEST_TRACED {
             self.deleted.push(text[old.clone()].into());
         }
-        let new = if is_a_rival { new.to_lowercase() } else { new };
         let (peer, is_typed) = (self.anyone(), self.rng.random());
         self.story += &format!(", {peer} makes {old:?} {new:?}{}", if is_typed { " by keys" } else { "" });
         if is_typed {

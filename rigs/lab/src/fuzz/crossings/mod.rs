@@ -249,9 +249,10 @@ impl Crossing {
         Ok(())
     }
 
-    /// Each author's, after each of its changes.
-    fn texts(&self) -> Vec<String> {
-        let deeds = std::iter::zip(&self.deeds, &self.sequels).map(|(first, rest)| [first].into_iter().chain(rest));
+    /// Those of this `author` after each of its changes, or of either if a side names none.
+    fn texts(&self, author: Option<usize>) -> Vec<String> {
+        let authors = (0..AUTHORS.len()).filter(|&at| author.is_none_or(|it| it == AUTHORS[at]));
+        let deeds = authors.map(|at| [&self.deeds[at]].into_iter().chain(&self.sequels[at]));
         let done = |text: &mut String, deed: &Deed| {
             *text = deed.done_to(text);
             Some(text.clone())
@@ -270,7 +271,8 @@ impl Crossing {
         let whole = Vec::from_iter(conflict.choices.iter().flatten());
         for (side, choice) in conflict.sides.iter().zip(&conflict.choices) {
             require(
-                side.is_partial || self.texts().iter().any(|it| it.contains(&side.text)),
+                side.is_partial
+                    || self.texts(side.author.map(|it| it.0.into())).iter().any(|it| it.contains(&side.text)),
                 "nobody had a whole side",
             )?;
             let Some(choice) = choice else { continue };

@@ -328,6 +328,10 @@ fn the_first_seeds_of_crossings_pass() {
     let tally = fuzz::run(0..300, fuzz::run_crossings, &AtomicU64::new(0));
     assert!(tally.failures.is_empty() && tally.counts["crossings: conflicts"].1 > 100, "{tally}");
     assert!(tally.counts["crossings: held back by a metered link"].1 > 0, "{tally}");
+    // To withhold every choice would pass all the other rules.
+    let share = |part: &str, all: &str| 100 * tally.counts[part].1 / tally.counts[all].1;
+    assert!(share("crossings: conflicts with two whole sides", "crossings: conflicts") >= 35, "{tally}");
+    assert!(share("settlements: those with a choice", "settlements: conflicts that were edited") >= 45, "{tally}");
 }
 
 #[test]

@@ -8,6 +8,14 @@ fn the_first_seeds_of_logs_pass() {
     assert!(tally.failures.is_empty() && tally.counts["logs: entries that an outage interrupts"].0 > 5, "{tally}");
 }
 
+#[test]
+fn entries_do_not_conflict_though_one_is_resumed_or_sealed_by_a_shipmate() {
+    for seed in [16602087425, 16602088234, 16602089150, 16602089415, 16602089461] {
+        let tally = fuzz::run_logs(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}
+
 fn make(fleet: &mut Fleet, peer: usize, text: &str) {
     fleet.create(peer, "day");
     let now = fleet.read(peer, "day").unwrap();

@@ -71,7 +71,8 @@ fn several_changes_by_both_leave_true_sides_and_no_undone_delete() {
     let seeds = [
         311001594, 311002899, 311003878, 594498436, 849747587, 849748455, 849749386, 849750399, 849751550, 849757050,
         849760295, 849762155, 849762880, 849763467, 849765605, 849766320, 634002497, 901000532, 901001415, 193, 325,
-        459, 489, 5361, 880300260, 1583471809, 1583472798, 1583474305,
+        459, 489, 5361, 880300260, 1583471809, 1583472798, 1583474305, 771202392, 771201281, 1583471600, 1583471664,
+        85001826, 85002573, 85003299, 85003945,
     ];
     for seed in seeds {
         let tally = fuzz::run_crossings(seed, false);
@@ -289,4 +290,66 @@ fn a_choice_keeps_the_rivals_change_to_a_sentence_that_its_author_left_alone() {
 fn a_choice_keeps_what_is_typed_where_a_passage_in_conflict_was_deleted() {
     let tally = fuzz::run_corrections(880210147, false);
     assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn a_correction_of_the_disputed_word_outlasts_every_choice() {
+    for edits in [&[(4..6, "52")][..], &[(5..6, ""), (5..5, "2")], &[(4..5, "6")], &[(5..5, "0")]] {
+        let mut fleet = corrected_apart(|_| {});
+        edits.iter().cloned().for_each(|(old, new)| fleet.splice(READER, old, new));
+        meet(&mut fleet);
+        for conflict in fleet.conflicts(READER).unwrap() {
+            assert!(conflict.choices.iter().flatten().all(|it| *it == conflict.text), "{conflict:?}");
+        }
+    }
+}
+
+#[test]
+fn no_choice_doubles_or_deletes_a_line_that_was_moved_from_under_an_imported_one() {
+    const TEXT: &str =
+        "Stop.\nWait.\nOpen the fuel cap.\nFill to 80 litres.\nClose the cap.\nWipe up.\nLock it.\nGo in.\n";
+    for (mover, corrector, are_both_late) in [(SHIP, SHORE, false), (SHORE, SHIP, false), (SHIP, SHORE, true)] {
+        let mut fleet = apart(TEXT, |fleet| {
+            if are_both_late {
+                fleet.isolate(&[SHORE]);
+            }
+            let end = TEXT.find("Go in").unwrap();
+            fleet.import_lines(mover, end..end, &TEXT[31..50]);
+            fleet.import_lines(mover, 31..50, "");
+            fleet.import_lines(corrector, 12..31, "Open the fuel lid.\n");
+        });
+        assert_eq!(fleet.text(READER).matches("Fill").count(), 1);
+        for conflict in fleet.conflicts(READER).unwrap() {
+            assert!(conflict.choices.iter().flatten().all(|it| *it == conflict.text), "{conflict:?}");
+        }
+    }
+}
+
+#[test]
+fn both_versions_of_a_line_are_marked_whatever_else_one_author_has_changed_above_it() {
+    const TEXT: &str =
+        "Revision 5\n\n1. Tell the bridge.\n2. Vent for 30 minutes.\n3. Oxygen above 19.5 %.\n4. Enter.\n";
+    let change = |fleet: &mut Fleet, peer: usize, way: usize, old: &str, new: &str| {
+        let text = fleet.text(peer);
+        let at = text.find(old).unwrap();
+        let line = text[..at].rfind('\n').map_or(0, |it| it + 1)..at + text[at..].find('\n').unwrap() + 1;
+        match way {
+            0 => fleet.splice(peer, at..at + old.len(), new),
+            1 => fleet.splice(peer, line.clone(), &text[line].replace(old, new)),
+            _ => fleet.import_lines(peer, line.clone(), &text[line].replace(old, new)),
+        }
+        fleet.run_for(20 * SECOND);
+    };
+    for case in 0..36 {
+        let ([busy, other], ways) = ([[SHORE, SHIP], [SHIP, SHORE]][case % 2], [case / 2 % 3, case / 6 % 3]);
+        let mut changes = [("Revision 5", "Revision 6"), ("30", "60"), ("19.5", "20.9")];
+        changes.rotate_left(2 * (case / 18));
+        let mut fleet = apart(TEXT, |fleet| {
+            changes.iter().for_each(|(old, new)| change(fleet, busy, ways[0], old, new));
+            change(fleet, other, ways[1], "19.5", "20.0");
+        });
+        let conflicts = fleet.conflicts(READER).unwrap();
+        let is_marked = |limit| conflicts.iter().any(|it| it.text.contains(limit));
+        assert!(is_marked("20.9") && is_marked("20.0"), "{case}: {conflicts:?}");
+    }
 }

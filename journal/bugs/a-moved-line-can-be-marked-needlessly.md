@@ -1,0 +1,10 @@
+# A moved line can be marked needlessly
+
+- Class: promise
+- State: open
+- Found by: an independent test under `mirror`
+- Test: none
+
+**How it shows.** Apart, one moves a line, and another corrects the line above its old place. The merge is right, but both places show a conflict. [No choice changes the text](a-moved-line-has-a-false-side.md), and **Keep** ends each.
+
+**Cause.** Once the mover has mended the corrector's seal, that covers the line's old place just as a delete of it would (`seals/moves.rs`). To exempt mended seals would unmark some real deletes.

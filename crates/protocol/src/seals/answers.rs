@@ -304,7 +304,8 @@ impl Candidate<'_> {
                 self.stands_among(text, seals.clone())
                     && (self.is_broken
                         || self.extent.is_empty()
-                        || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end)
+                        || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end
+                        || seals.clone().any(|seal| self.has_displaced(text, seal)))
                     && !self.is_superseded(text, clash, all)
                     && seals.any(|seal| {
                         self.may_have_crossed(seal)
@@ -313,6 +314,21 @@ impl Candidate<'_> {
                     })
             }
         }
+    }
+
+    /// Whether it has replaced text beside a `rival` replacement, which has lost its neighbour on that side. Its own seal can be
+    /// intact, though it has another version of the rival's lines.
+    fn has_displaced(&self, text: Text, rival: &Seal) -> bool {
+        let Seal { passage, demand, .. } = rival;
+        let has_lost_it = |place: Range<usize>| match self.extent.end <= place.start {
+            true => passage.start(text).is_none(),
+            false => passage.right.is_some() && passage.end(text).is_none(),
+        };
+        !self.ours.demand.only_adds()
+            && !demand.only_adds()
+            && self.ours.passage.added().next().is_some()
+            && (self.may_have_crossed(rival) || is_an_objection(rival))
+            && passage.remains(text).is_some_and(has_lost_it)
     }
 
     /// Whether all that it added stands, with nothing inside but what has crossed it. An edit that is issued again can land there.

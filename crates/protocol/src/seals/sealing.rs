@@ -168,8 +168,12 @@ impl Sealing {
             .filter_map(|(at, it)| if let Verdict::Intact(it) = it { Some((published[*at], it)) } else { None });
         let earlier = continued.iter().map(|it| (pending[it.at], &it.range)).chain(intact);
         let cuts = cuts(text, &changed, earlier.clone());
-        let broken = near.iter().filter_map(|(_, it)| if let Verdict::Broken(it) = it { Some(it) } else { None });
-        let later = earlier.filter(|(seal, _)| seal.bounds.is_later).map(|(_, place)| place).chain(broken);
+        let marked = near.iter().filter_map(|(at, verdict)| match verdict {
+            Verdict::Broken(extent) => Some(extent),
+            Verdict::Intact(extent) if published[*at].is_answer => Some(extent),
+            _ => None,
+        });
+        let later = earlier.filter(|(seal, _)| seal.bounds.is_later).map(|(_, place)| place).chain(marked);
         let later = later.flat_map(|place| changed.touching(place)).map(|it| it.new.clone()).collect();
         Sealing {
             changed,

@@ -384,16 +384,17 @@ fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sea
 
 #[test]
 fn a_side_with_thousands_of_scattered_later_keys_is_read_in_good_time() {
-    let [mut ship, _] = apart("Set 45");
+    let [mut ship, mut shore] = apart("Set 45 psi.\n");
     ship.change("4", "5");
-    let mut rng = SmallRng::seed_from_u64(1);
+    shore.change("5", "8");
+    let (mut reader, mut rng) = (ship.meet(&shore, true), SmallRng::seed_from_u64(1));
     for (count, key) in ["a", "b", "c", " "].iter().cycle().take(20_000).enumerate() {
-        ship.next = ship.document.insert(ship.next, 6 + rng.random_range(0..=count), key).unwrap().span().end();
+        reader.next = reader.document.insert(reader.next, 7 + rng.random_range(0..=count), key).unwrap().span().end();
     }
-    let began = std::time::Instant::now();
-    let clash = super::conflicts::Clash { extent: 4..ship.text().len(), seals: vec![0] };
-    let choices = clash.choices(ship.text(), &[&ship.pending[0]]);
-    assert!(choices.sides[0].text.starts_with("55") && !choices.later.is_empty());
+    let (began, text, seals) = (std::time::Instant::now(), reader.text(), Vec::from_iter(&reader.published));
+    let clash = super::conflicts::Clash { extent: 4..text.len() - 1, seals: (0..seals.len()).collect() };
+    let due = ["55", "48"].map(|it| Some(it.to_owned() + &text.slice(6..text.len() - 1)));
+    assert!(clash.choices(text, &seals).results == due);
     assert!(began.elapsed().as_secs() < 30, "{:?}", began.elapsed());
 }
 

@@ -2,7 +2,7 @@
 //!
 //! 1. Every peer lists the same conflicts.
 //! 2. With no conflict, the text is just what the one change and then the other would give.
-//! 3. A line that neither author had lies under a conflict.
+//! 3. A line that neither author had lies under a conflict, and so does each copy of a word that both have typed anew.
 //! 4. Changes with whole lines between them, and entries that both append, raise none.
 //! 5. A whole side is a text that its author had, and choosing it loses no word of its author's, and no line that anyone added.
 //! 6. Two changes by hand within one line give two whole sides.
@@ -215,6 +215,10 @@ impl Crossing {
             let start = line.as_ptr().addr() - text.as_ptr().addr();
             let marks = |it: &Conflict| it.position <= start + line.len() && start <= it.position + it.text.len();
             require(conflicts.iter().any(marks), "a line that nobody had has no conflict")?;
+        }
+        for word in self.base.split_whitespace().filter(|word| text.matches(word).count() > 1) {
+            let is_marked = |at| conflicts.iter().any(|it| (it.position..it.position + it.text.len()).contains(&at));
+            require(text.match_indices(word).all(|(at, _)| is_marked(at)), &format!("a copy of {word} has no mark"))?;
         }
         let is_due = |word| text.matches(word).count() <= usize::from(self.had.iter().all(|had| had.contains(word)));
         require(!conflicts.is_empty() || self.base.split_whitespace().all(is_due), "a word is back, with no conflict")

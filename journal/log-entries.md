@@ -24,7 +24,7 @@ so were two first entries, and so was a colleague's addition to a log made just 
 | And no gateway seals within an entry, two seals over the same characters are no twins, and an entry may be resumed | 4 of 700 |
 | And other entries may come above the first words of one | 1 of 400 |
 | And above a timed heading, on fresh seeds | [5 of 3,000](bugs/entries-can-still-conflict.md) |
-| And between the entries of one seal, and a gateway knows what was appended | LOGS |
+| And between the entries of one seal, and a gateway knows what was appended | 0 of 3,000 |
 
 ## Options
 

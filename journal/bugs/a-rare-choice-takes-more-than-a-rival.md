@@ -10,7 +10,7 @@
 |---|---|---|---|
 | 771202392 | Deleted a line that the rival had added and then corrected. | A line was old unless a seal of the conflict had added its break. | It is old only if the chosen side has that break too, by id. |
 | 1583471600 | Deleted a later word whose author had a side. | No seal said that its author had seen the conflict. | It says so, and no choice deletes what it added. |
-| 771201281 | Brought back a word that was deleted later. | Nothing said who had deleted it. | The deleter's mark names it, so it never comes back. |
+| 771201281 | Brought back a word that was deleted later. | Nothing said who had deleted it. | A letter that a mark names never comes back. Nor does one by the side's own author, unless a rival's ids show that it had seen it. |
 | 1583471664 | Nothing: it was withheld. | [An edit that was issued again split the rival's word](a-returning-edit-split-a-word.md). | See there. |
 | None, since the oracle allowed it | Deleted a later correction of the disputed word. | That counted as one more rival. | No choice is offered after it. |
 

@@ -24,6 +24,8 @@ A reader who had not written it found that it went too far: a choice must keep a
 |---|---|---|
 | `fuzz/settlements.rs` | The exception for a correction of a disputed word is gone | Stricter. |
 | `fuzz --crossings`, "nobody had a whole side" | A side must be in a text of its own author's | Stricter. |
+| `fuzz --crossings` | Also demands a mark on each copy of a word that both have typed anew | Stricter. |
+| `a_side_with_thousands_of_scattered_later_keys_is_read_in_good_time` | Has a rival, and demands both whole choices | Stricter. |
 | `the_first_seeds_of_crossings_pass` | Also demands two choices in 35% of conflicts, and one in 45% of those that were edited | Stricter. |
 | `a correction by hand leaves both wordings in the panel` | Demands both wordings, no Use this, and that Keep leaves "52". It demanded that a choice turn "52" into "48" | That choice undid a later correction. |
 | `stranded_edits_are_reissued_as_the_model_does` | The model's anchor also passes the rest of typing that the old copy has in part. It still demands one exact anchor | [A returning edit split a word](../bugs/a-returning-edit-split-a-word.md). |

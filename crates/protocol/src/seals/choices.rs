@@ -219,8 +219,10 @@ impl<'a> Merged<'a> {
         let result = self.with_later(result, &all, &may_go)?;
         let stays = BTreeSet::from_iter(result.iter().flat_map(|it| it.word.places()));
         let later = all.iter().flat_map(Word::places).filter(|&at| since.added.contains(self.ids[at]));
-        let undoes_a_delete =
-            |it: &Letter| matches!(it.place, Place::Deleted(Some(id)) if since.outlasted.contains(id));
+        let undoes_a_delete = |it: &Letter| match it.place {
+            Place::Deleted(Some(id)) => since.outlasted.contains(id) || self.may_be_unseen(side, id),
+            _ => false,
+        };
         if since.has_a_side
             || !self.cut_at.iter().copied().chain(later).all(|at| stays.contains(&at))
             || result.iter().flat_map(|it| it.word.letters).any(undoes_a_delete)
@@ -233,6 +235,15 @@ impl<'a> Merged<'a> {
             return None;
         }
         Some(self.spell_out(&result, &own))
+    }
+
+    /// Whether a `side`'s author wrote this letter, and no rival names it or a later one. Then no rival need have deleted it.
+    fn may_be_unseen(&self, side: usize, id: Id) -> bool {
+        let has_had_it =
+            |rival: usize| self.sealed[rival].spans().any(|it| it.start.stream == id.stream && it.end() > id);
+        let is_another = |&rival: &usize| self.quotations[rival].author != self.quotations[side].author;
+        self.quotations[side].author == Some(PeerId::author_of(id.stream))
+            && !self.rivals(side).filter(is_another).any(has_had_it)
     }
 
     /// Whether a dispute has a line, among `all` its words, of which no side has anything. One word may be a garbled one.

@@ -1,7 +1,7 @@
 //! What people have done to a conflict since they could see it, by their own word. No choice may undo any of that.
 //!
 //! Live text does not say who deleted a character, nor whether an author had seen the conflict. So whoever edits one says so:
-//! their seals are [later](super::seal::Bounds::is_later), and a delete leaves a mark that names the passage as it stood.
+//! their seals are [later](super::seal::Bounds::is_later), and the mark that a delete leaves names text that still stood.
 
 use super::seal::Seal;
 use driftline_text::Version;

@@ -58,6 +58,20 @@ steps, as before, and judging by the first and last id would credit the middle o
 A conflict's side is named after the edits in its seals. We first thought of the newest characters that the laptop has in the passage. That names the author of the
 old text when a side has only deleted.
 
+## Protected folders
+
+A stray key on a ship changed the fleet's procedure. The invariant: **a peer that has heard of a protection saves no client's change against it, and no saved edit is dropped.**
+
+| Option | Verdict |
+|---|---|
+| Receivers drop others' edits | Peers hear at different times, so they would disagree about the text, and a saved edit would be lost. |
+| A motion of the council | It would wait for a majority, and change the ledger's format, for a rule that only its reader's own clients obey. |
+| Check in the daemon | A name can change between the check and the edit, a conflict's id names no folder, and programs that embed a peer would have no check. |
+| A table, read where the core answers a request | **Chosen.** One cached list, and one call each for edits, creations, filings, settlements and attachments. |
+
+The retry of an edit that was saved before the protection is still answered as saved, since receipts are looked up first. A damaged table refuses nothing until it is
+fetched again, as to refuse everything would stop a ship's logs.
+
 ## Proxies
 
 The page's own files no longer get the `Origin` check: they are public, and without them nothing could say what is wrong. One `OPTIONS` request shows

@@ -26,6 +26,8 @@ pub enum Code {
     Revoked,
     /// This peer was invited only to read, or the person may only read.
     ReadOnly,
+    /// The folder is protected, and this peer is not one of its editors.
+    Protected,
     /// Only an operator may ask that.
     NotOperator,
     /// This peer knows no document of that name.
@@ -90,7 +92,7 @@ impl Code {
         match self {
             Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
-            BadHost | BadOrigin | Revoked | ReadOnly | NotOperator => StatusCode::FORBIDDEN,
+            BadHost | BadOrigin | Revoked | ReadOnly | Protected | NotOperator => StatusCode::FORBIDDEN,
             NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchFile | NoSuchMember | NoSuchPerson
             | NotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
@@ -179,6 +181,7 @@ impl From<Rejection> for Problem {
             Rejection::EditLost => Code::EditLost,
             Rejection::InDoubt(ref otherwise) => Problem::from(Rejection::clone(otherwise)).code,
             Rejection::Revoked => Code::Revoked,
+            Rejection::Protected(_) | Rejection::StaysProtected(_) => Code::Protected,
             Rejection::ReadOnly => Code::ReadOnly,
             Rejection::Damaged | Rejection::NamesDamaged => Code::Damaged,
         };

@@ -9,6 +9,7 @@
 mod filing;
 mod forks;
 mod parcels;
+mod protection;
 mod revoked;
 mod saved;
 mod tables;
@@ -16,6 +17,7 @@ mod tables;
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 pub use forks::{AbandonedCopy, Brought};
 pub use parcels::{BadParcel, Correspondence, MAX_PARCEL_BYTES, Packed, Unpacked};
+pub use protection::Protection;
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
 pub use tables::{Rewrite, Table, TableLine};
@@ -375,6 +377,12 @@ pub enum Rejection {
     /// The peer has [`Rights::Read`](crate::ledger::Rights::Read).
     #[error("this peer was invited only to read; to write, it must join anew with another ticket")]
     ReadOnly,
+    /// This peer is none of the editors of that [protected](Protection) folder.
+    #[error("{0} is protected, and this laptop is not one of its editors")]
+    Protected(String),
+    /// A move would take the name from that protected folder.
+    #[error("{0} is protected under that name; an operator must unprotect it before it is moved")]
+    StaysProtected(String),
     /// The document cannot be read from this disk.
     #[error("the document is damaged on this disk, and is being fetched again from other peers")]
     Damaged,

@@ -5,7 +5,7 @@ import { number } from "../format";
 import { Empty } from "../parts/empty";
 import { useAction, useShortcut, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
-import { mayWrite } from "../peer/status";
+import { isProtected, mayWrite } from "../peer/status";
 import type { Conflict } from "../peer/types";
 import { docLink } from "../route";
 import { ConflictCard } from "./card";
@@ -45,7 +45,7 @@ export function ConflictsPage() {
         <div class="card" key={`${conflict.doc} ${conflict.after}`}>
           <ConflictCard
             conflict={conflict}
-            isReadOnly={isReadOnly}
+            isReadOnly={isReadOnly || isProtected(conflict.doc)}
             rowsAbove={rowsOf(shown.slice(0, index))}
             onSettled={() => setSettled((all) => [...all, conflict])}
           >

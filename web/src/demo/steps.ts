@@ -57,7 +57,7 @@ export const STEPS: Record<StepName, Step> = {
   removed: {
     title: "The fleet moves on",
     text: "With the ship out of the roster, the markers go. The place where the ship wrote its note no longer exists anywhere but on board.",
-    pages: { station: "#/fleet" },
+    pages: { station: "#/fleet?details" },
     button: "Bring the ship back",
     act: ({ ship }) => command(ship, "return"),
     waitingFor: ({ station }) => station.peers[0].markers !== 0 && "The markers are about to go…",

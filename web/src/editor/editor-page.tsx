@@ -13,13 +13,13 @@ import { NameTools, useName } from "../names/open-document";
 import { download } from "../parts/download";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
-import { contact, isCutOff, mayWrite, writer } from "../peer/status";
+import { contact, isCutOff, isProtected, mayWrite, writer } from "../peer/status";
 import { docLink, folderLink, historyLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
 import { isHoldingBack } from "./composition";
-import { createEditor, makeReadOnly, scrollToTop, topOffset } from "./editor";
+import { createEditor, setReadOnly, scrollToTop, topOffset } from "./editor";
 import { isPreviewLate } from "./follower";
 import { linkedRange } from "./linked";
 import { addLogEntry } from "./log-entry";
@@ -44,7 +44,10 @@ export function EditorPage(props: { name: string }) {
   const isPreview = query.has("preview");
   const top = useRef<() => number>(() => 0);
   const isGone = useFiling(session.isTrashed.value ? session.identity : undefined)?.place === "deleted for good";
-  const isReadOnly = useComputed(() => session.isRevoked.value || !mayWrite.value || !!failure.value).value || isGone;
+  const isReadOnly =
+    useComputed(() => session.isRevoked.value || !mayWrite.value || !!failure.value).value ||
+    isGone ||
+    isProtected(name);
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
   useShortcut("F2", newEntry);
@@ -93,7 +96,7 @@ export function EditorPage(props: { name: string }) {
   }, [view, isPreview]);
 
   useLayoutEffect(() => {
-    if (view && isReadOnly) makeReadOnly(view);
+    if (view && isReadOnly !== view.state.readOnly) setReadOnly(view, isReadOnly);
   }, [view, isReadOnly]);
 
   const isStale = !session.isFresh.value || isCutOff.value || contact.value !== "answering" || isHoldingBack.value;
@@ -114,7 +117,7 @@ export function EditorPage(props: { name: string }) {
           </span>
         )}
         {session.isGuarded.value && <span class="tag stale">No selecting or deleting until your typing is back</span>}
-        {view && isReadOnly && <span class="tag">Read only</span>}
+        {view && isReadOnly && <span class="tag">{isProtected(name) ? "Protected" : "Read only"}</span>}
         {session.isTrashed.value && <span class="tag stale">{isGone ? "Deleted for good" : "In the trash"}</span>}
         {view && session.identity && <Unseen view={view} identity={session.identity} />}
         <PrintedWhen />

@@ -150,8 +150,8 @@ function behindOwnTyping(view: EditorView, session: Session, changes: ChangeSet)
   return selection;
 }
 
-export function makeReadOnly(view: EditorView): void {
-  view.dispatch({ effects: access.reconfigure(EditorState.readOnly.of(true)) });
+export function setReadOnly(view: EditorView, isOn: boolean): void {
+  view.dispatch({ effects: access.reconfigure(EditorState.readOnly.of(isOn)) });
 }
 
 /** Tells one listener of every change, whoever made it. Returns how to stop. */

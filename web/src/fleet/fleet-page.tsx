@@ -6,6 +6,7 @@ import { useTitle } from "../parts/hooks";
 import { usePolled } from "../peer/polling";
 import { mayManage, mayOperate, status } from "../peer/status";
 import type { Fleet, Sample } from "../peer/types";
+import { route } from "../route";
 import { Attempts } from "../status/attempts";
 import { NoAnswer } from "../status/no-answer";
 import { Waits } from "../status/waits";
@@ -24,7 +25,7 @@ export function FleetPage() {
   const samples = usePolled<Sample[]>("/history", 5000) ?? [];
   const [isInviting, setInviting] = useState(false);
   const [leaving, setLeaving] = useState<Leaving>();
-  const [isDetailed, setDetailed] = useRemembered("details", false);
+  const [isDetailed, setDetailed] = useRemembered("details", route.value.query.has("details"));
   useTitle("Fleet");
   if (!fleet) return <NoAnswer />;
   const members = fleet.members.filter(({ standing }) => standing === "member");

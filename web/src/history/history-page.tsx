@@ -9,7 +9,7 @@ import { Empty } from "../parts/empty";
 import { useLoaded, useTitle } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
 import { repeat } from "../peer/polling";
-import { mayWrite, status } from "../peer/status";
+import { isProtected, mayWrite, status } from "../peer/status";
 import type { Changes, Document, EarlierVersion } from "../peer/types";
 import { docLink, historyLink, replaceRoute, route } from "../route";
 import { EraseDialog, RestoreDialog, type Restoring, whenBegun } from "./dialogs";
@@ -152,7 +152,7 @@ interface ComparisonProps {
 function Comparison({ name, path, versions, chosen, round, isTrashed, onChanged }: ComparisonProps) {
   const [isWhole, setWhole] = useState(false);
   const [restoring, setRestoring] = useState<Restoring>();
-  const isReadOnly = !mayWrite.value || isTrashed;
+  const isReadOnly = !mayWrite.value || isTrashed || isProtected(name);
   const { query } = route.value;
   const at = chosen ? versions.indexOf(chosen) : -1;
   const rival = versionWith(versions, query.get("with"));

@@ -6,10 +6,11 @@ import { count, splitName } from "../format";
 import { GoBackDialog } from "../history/dialogs";
 import { ask, Problem } from "../peer/api";
 import { pollAgain } from "../peer/polling";
-import { mayManage, mayWrite } from "../peer/status";
+import { isProtected, mayManage, mayWrite } from "../peer/status";
 import type { Listed } from "../peer/types";
 import { folderLink } from "../route";
 import { DeleteDialog, RenameDialog } from "./dialogs";
+import { Protection } from "./protect";
 import "./names.css";
 
 /** `files` counts the folder's attachments. */
@@ -31,7 +32,8 @@ export function ListTools({ folder, listed, files = 0 }: { folder: string; liste
   }
   return (
     <div class="list-tools">
-      {folder && listed.length + files > 0 && mayWrite.value && (
+      {folder && <Protection folder={folder} />}
+      {folder && listed.length + files > 0 && mayWrite.value && !isProtected(`${folder}/`) && (
         <>
           <button class="quiet" onClick={() => setAsking("rename")}>
             Rename folder

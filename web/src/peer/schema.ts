@@ -17,6 +17,7 @@ export type Code =
   | "bad-origin"
   | "revoked"
   | "read-only"
+  | "protected"
   | "not-operator"
   | "no-such-document"
   | "not-held"
@@ -691,6 +692,17 @@ export interface Progress {
   shown: boolean;
 }
 
+export interface Protect {
+  editors: string[];
+}
+
+export interface ProtectedFolder {
+  folder: string;
+  is_editor: boolean;
+  members: string[];
+  sites: string[];
+}
+
 export interface Refiled {
   docs: Filed[];
   files?: number;
@@ -876,6 +888,7 @@ export interface Status {
   operator: boolean;
   person: string | null;
   problem: string | null;
+  protected: string[];
   reach: "this-peer" | "another-site" | "everyone";
   read_only: boolean;
   reads_wait: boolean;

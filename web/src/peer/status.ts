@@ -47,6 +47,13 @@ export const mayWrite = computed(
   () => !!status.value && !status.value.read_only && status.value.state !== "joining" && !isFinal(status.value.state),
 );
 
+const closedFolders = computed(() => JSON.stringify(status.value?.protected ?? []));
+
+/** Whether that name, or that folder with a slash at its end, lies in a folder that only others may change. */
+export function isProtected(name: string): boolean {
+  return (JSON.parse(closedFolders.value) as string[]).some((folder) => name.normalize().startsWith(`${folder}/`));
+}
+
 /** By the peer's clock, which may differ from the browser's. */
 export function secondsSince(moment: number): number {
   return status.peek()!.now - moment;

@@ -77,11 +77,14 @@ impl<'a> Changes<'a> {
     }
 
     fn table(&mut self, path: &str) -> &mut Rewrite {
-        self.by_folder.entry(folder_of(path).into()).or_insert_with_key(|folder| Rewrite {
+        let rewrite = self.by_folder.entry(folder_of(path).into()).or_insert_with_key(|folder| Rewrite {
             table: Table { name: TABLE, folder: Some(folder.clone()) },
             remove: Vec::new(),
             add: Vec::new(),
-        })
+            names: Vec::new(),
+        });
+        rewrite.names.push(path.into());
+        rewrite
     }
 
     /// Writes each of the file's entries anew, at that path and in that state.

@@ -275,7 +275,7 @@ impl Attachments {
         let path = composed(path).into_owned();
         driftline_protocol::check_name(&path)?;
         let table = Table { name: TABLE, folder: Some(folder_of(&path).into()) };
-        let rewrites = vec![Rewrite { table, remove: Vec::new(), add: Vec::new() }];
+        let rewrites = vec![Rewrite { table, remove: Vec::new(), add: Vec::new(), names: vec![path.clone()] }];
         self.0.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
         let is_a_document = move |node: &mut driftline_node::engine::NodeView| match node.peer.known(&path) {
             Some(doc) if !doc.is_trashed => Err(Code::NameTaken.because(format!("there is a document called {path}"))),

@@ -234,7 +234,7 @@ impl Fleet {
     }
 
     fn rewrite(&mut self, peer: usize, rewrites: Vec<Rewrite>) {
-        for Rewrite { table, remove, add } in rewrites {
+        for Rewrite { table, remove, add, .. } in rewrites {
             let table = self.peers[peer].tables.get_mut(&*table.folder.unwrap()).unwrap();
             table.removed.extend(table.added.iter().filter(|&&number| remove.contains(&self.lines[number].0)));
             table.added.extend(self.lines.len()..self.lines.len() + add.len());

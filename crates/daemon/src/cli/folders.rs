@@ -2,8 +2,10 @@
 
 use super::Format;
 use super::words::{bytes, harmless, table};
-use crate::client::Client;
+use crate::client::{Client, segment};
+use crate::http::documents::Listed;
 use crate::http::folders::{Choice, Hold, TopFolder, TopFolders};
+use crate::http::protections::{Protect, ProtectedFolder};
 use crate::http::status::Status;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
@@ -35,6 +37,15 @@ enum Action {
         #[arg(value_name = "FOLDER", value_parser = check, required = true)]
         folders: Vec<String>,
     },
+    /// Let only these sites or members change what is in a folder, or in a subfolder. For operators
+    Protect {
+        folder: String,
+        /// They replace any that it had
+        #[arg(long, value_name = "A,B", value_delimiter = ',', required = true)]
+        editors: Vec<String>,
+    },
+    /// Let everyone change a folder again. For operators
+    Unprotect { folder: String },
 }
 
 /// As people write a folder: perhaps with a slash at its end, or a space after the comma.
@@ -62,10 +73,35 @@ pub fn parse_list(words: &[String], is_known: impl Fn(&str) -> bool) -> Result<V
 impl Folders {
     pub async fn run(self, peer: &Client) -> Result<()> {
         let before: TopFolders = peer.get("/v1/folders").await?;
-        let Some(action) = self.action else { return self.format.print(&before, in_words) };
+        let Some(action) = self.action else {
+            let protected: Vec<ProtectedFolder> = peer.get("/v1/protections").await?;
+            return self
+                .format
+                .print(&before, |all| format!("{}\n{}", in_words(all).trim_end(), editors_of(&protected)));
+        };
+        let path = |folder: &str| format!("/v1/protections/{}", segment(folder));
         let exists = |name: &String| before.folders.iter().any(|it| it.name == *name && it.documents != Some(0));
         let named = |words: &[String]| parse_list(words, |name| before.folders.iter().any(|it| it.name == name));
         let (chosen, note) = match action {
+            Action::Protect { folder, editors } => {
+                let editors = editors.iter().map(|it| it.trim().into()).collect();
+                let all: Vec<ProtectedFolder> = peer.put(&path(&folder), &Protect { editors }).await?;
+                let prefix = format!("{}/", composed(folder.trim_end_matches('/')));
+                let is_known = peer
+                    .get::<Vec<Listed>>("/v1/docs")
+                    .await
+                    .map(|all| all.iter().any(|it| it.name.starts_with(&prefix)));
+                if is_known.is_ok_and(|is_known| !is_known) {
+                    eprintln!("This peer has no document in {}, so check its spelling.", harmless(&prefix));
+                }
+                return self
+                    .format
+                    .print(&all, |all| editors_of(all) + "Each laptop obeys this from when it hears of it.");
+            }
+            Action::Unprotect { folder } => {
+                let all: Vec<ProtectedFolder> = peer.delete(&path(&folder)).await?;
+                return self.format.print(&all, |all| format!("{folder} is no longer protected.\n{}", editors_of(all)));
+            }
             Action::Add { all: true, .. } => (None, String::new()),
             Action::Add { folders, .. } => {
                 let folders = named(&folders)?;
@@ -104,6 +140,13 @@ impl Folders {
         });
         self.format.print(&after, |after| note + &in_words(after))
     }
+}
+
+fn editors_of(all: &[ProtectedFolder]) -> String {
+    let line = |it: &ProtectedFolder| {
+        format!("Only {} may change {}/\n", [&it.sites[..], &it.members].concat().join(", "), it.folder)
+    };
+    all.iter().map(line).collect()
 }
 
 fn in_words(all: &TopFolders) -> String {

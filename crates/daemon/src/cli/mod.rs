@@ -111,7 +111,7 @@ enum Command {
     Trash(names::Trash),
     /// List the renames and deletions that have crossed
     Collisions(Format),
-    /// List the fleet's top-level folders, or choose those that this peer holds
+    /// List the fleet's top-level folders, choose those that this peer holds, or protect one
     Folders(folders::Folders),
     /// Find documents by their words
     Search {

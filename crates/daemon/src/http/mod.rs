@@ -25,6 +25,7 @@ pub mod parcels;
 pub mod people;
 mod previews;
 pub(crate) mod proof;
+pub mod protections;
 pub mod reorderings;
 pub mod reports;
 pub mod restore;
@@ -165,6 +166,8 @@ fn api() -> Routes {
         .write(routes!(names::rename))
         .read(routes!(folders::folders))
         .operate(routes!(folders::choose))
+        .read(routes!(protections::protections))
+        .operate(routes!(protections::protect, protections::unprotect))
         .write(routes!(names::rename_folder))
         .write(routes!(names::discard_folder))
         .read(routes!(names::trash))

@@ -38,6 +38,10 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub read_only: bool,
+    /// The protected folders that it may not change.
+    #[serde(default)]
+    #[schema(required)]
+    pub protected: Vec<String>,
     /// The top-level folders that it has chosen. Null for all.
     #[serde(default)]
     pub folders: Option<Vec<String>>,
@@ -171,6 +175,8 @@ pub(super) async fn status(
 
 impl Status {
     pub(super) fn of(node: &mut NodeView, with_members: bool) -> Status {
+        let protections = driftline_protocol::protections(&mut node.peer).into_iter();
+        let protected = protections.filter(|(_, is_editor)| !is_editor).map(|(it, _)| it.folder).collect();
         let collisions = Registry::of(&mut node.peer).collisions().len();
         let (count, losses) = (node.peer.report_count(), node.peer.losses().count());
         let (reports, dropped) = (count.all, count.dropped);
@@ -204,6 +210,7 @@ impl Status {
             site: node.profile.site.clone(),
             key: hex(&node.profile.key.0),
             person: None,
+            protected,
             operator: me.is_some_and(|me| me.is_operator()),
             read_only: me.is_some_and(|me| me.is_reader()),
             version: env!("CARGO_PKG_VERSION").into(),

@@ -37,6 +37,7 @@ mod parcels;
 mod paths;
 mod people;
 mod privacy;
+mod protection;
 mod readers;
 mod restores;
 mod retries;

@@ -21,6 +21,8 @@ pub struct Rewrite {
     pub remove: Vec<String>,
     /// None may have a line end in it.
     pub add: Vec<String>,
+    /// Of whatever it changes in folders. It is refused if one is [protected](crate::api::Protection), unless it takes an operator.
+    pub names: Vec<String>,
 }
 
 /// One line of a table. Damage or a faulty member can leave any text, so skip a line that does not parse.

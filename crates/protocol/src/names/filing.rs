@@ -22,6 +22,8 @@ pub struct Plan {
     pub splices: Vec<Splice>,
     /// The documents that it is about.
     pub docs: Vec<DocId>,
+    /// The names that it takes from documents or gives to them. Emptying the trash does neither.
+    pub changed: Vec<Arc<str>>,
 }
 
 /// Documents, each with the name that it is to have.
@@ -66,6 +68,8 @@ pub fn plan(
     // To trash it a second time would pass over what has been written in it since.
     moves.retain(|&(doc, _)| state != State::Trashed || names.state(documents.identity(doc)) == State::Live);
 
+    let both_names = |(doc, name): &(DocId, Arc<str>)| [names.name_of(documents.identity(*doc)).into(), name.clone()];
+    let changed = moves.iter().filter(|_| state != State::Emptying).flat_map(both_names).collect();
     let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
     let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.identity(doc).clone()));
     let renamed = renamed_folder(documents, names, filing).map(|folder| names.with_former_names(&folder));
@@ -88,7 +92,7 @@ pub fn plan(
     let is_replaced = |line: &Line| {
         Entry::parse(&line.text).is_some_and(|entry| identities.contains(names.closings().current(&entry.identity)))
     };
-    Ok(Plan { splices: hidden::splices_for(env, documents, source, is_replaced, &lines)?, docs })
+    Ok(Plan { splices: hidden::splices_for(env, documents, source, is_replaced, &lines)?, docs, changed })
 }
 
 /// The top-level folder that this gives a new name. To move it into another, or to merge two, is no renaming.

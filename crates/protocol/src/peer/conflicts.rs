@@ -76,8 +76,10 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
 pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Result<Reply, Rejection> {
     super::filing::require_standing(peer, false)?;
     advance(peer, Before::Edit);
+    let Replica { documents, seals, .. } = &mut peer.replica;
+    let Settlement { doc, splices, place, lines } = seals.reader.settlement(&mut peer.env, documents, id, text)?;
+    super::protection::require_editor_of(peer, doc)?;
     let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
-    let Settlement { doc, splices, place, lines } = seals.reader.settlement(env, documents, id, text)?;
     if let Some(place) = &place {
         let revision = documents.catalog[doc].revision;
         let (id, draft) = (format!("settle-{:016x}", revision.0), Draft::Patches(Some(revision), splices));
@@ -91,8 +93,9 @@ pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Res
 pub(super) fn reopen(peer: &mut Peer, conflict: ConflictId) -> Result<Reply, Rejection> {
     super::filing::require_standing(peer, false)?;
     advance(peer, Before::Edit);
+    let made = peer.replica.seals.reader.settlements.find(conflict)?;
+    super::protection::require_editor_of(peer, made.doc)?;
     let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
-    let made = seals.reader.settlements.find(conflict)?;
     let (splices, place) = made.reversal(env, documents)?;
     let revision = documents.catalog[made.doc].revision;
     let (id, draft) = (format!("reopen-{:016x}", revision.0), Draft::Patches(Some(revision), splices));

@@ -1,8 +1,8 @@
 //! Answering the requests that make documents and change their names.
 
-use super::Peer;
 use super::access::{self, Use, put_off_if_on_its_way};
 use super::replica::Replica;
+use super::{Peer, protection};
 use crate::api::{Filing, Rejection, Reply};
 use crate::change::{DocId, Index, MAX_NAME_BYTES};
 use crate::clients::edit::{self, Draft};
@@ -51,6 +51,7 @@ pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
         Err(Rejection::NoSuchDocument) => access::await_successor(peer, &identity)?,
         found => return found.map(|doc| filed(peer, &[doc])),
     }
+    protection::require_editor(peer, &[String::from(peer.replica.names.name_of(&identity))])?;
     let Replica { documents, recovery, names, .. } = &mut peer.replica;
     // A document that a client, a line or the ledger knows by its identity is not new. This disk only lacks it.
     if unpinned(name).is_none() && !names.is_expected(&identity) {
@@ -87,8 +88,11 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     if !peer.readiness.is_settled(&peer.situation()) {
         access::await_names(peer, Use::Read)?;
     }
-    let (env, Replica { documents, reports, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
-    let Plan { splices, docs } = filing::plan(env, documents, names, source, filing)?;
+    protection::require_no_escape(peer, filing)?;
+    let Replica { documents, names, .. } = &mut peer.replica;
+    let Plan { splices, docs, changed } = filing::plan(&mut peer.env, documents, names, source, filing)?;
+    protection::require_editor(peer, &changed)?;
+    let (env, Replica { documents, reports, recovery, .. }) = (&mut peer.env, &mut peer.replica);
     if !splices.is_empty() {
         // Without a base it leaves a stub, by which its retry is known after a lost disk.
         let draft = Draft::Patches((!may_be_retried).then_some(documents.catalog[source].revision), splices);

@@ -1,5 +1,6 @@
 //! The documents that are tables, so that looking for a change need not go through the whole catalog.
 
+use crate::api::{Protection, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::naming::table_of;
@@ -19,4 +20,11 @@ impl KnownTables {
         self.numbers = documents.catalog.numbers();
         &self.docs
     }
+}
+
+/// The table of protections as it was last read. While it is damaged here, that goes on counting.
+#[derive(Default)]
+pub(super) struct KnownProtections {
+    pub read: Option<(DocId, Revision)>,
+    pub all: Vec<Protection>,
 }

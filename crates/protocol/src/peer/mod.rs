@@ -33,6 +33,7 @@ mod own_tickets;
 mod parcels;
 mod poll;
 mod profile;
+mod protection;
 mod readiness;
 mod recent_reads;
 mod registry;
@@ -64,6 +65,7 @@ pub use inspector::Inspector;
 pub use listed::Listed;
 pub use overload::{FleetLoad, review_load};
 pub use parcels::{are_seals_due, correspondence};
+pub use protection::protections;
 pub use registry::Registry;
 pub use revoked::{revoked_edits, unconfirmed_docs};
 pub use space::Space;
@@ -132,6 +134,7 @@ pub struct Peer {
     links_deadline: Time,
     strain: strain::Strain,
     tables: known_tables::KnownTables,
+    protections: known_tables::KnownProtections,
     /// What waits for the disk.
     pub gate: Gate,
     observation_sink: Option<ObservationSink>,

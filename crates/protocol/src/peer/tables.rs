@@ -33,7 +33,8 @@ pub(super) fn rewrite(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: boo
     }
     let most = MOST_BYTES_IN_A_CHANGE.min(peer.env.thresholds.limits.most_deleted());
     let mut docs = Vec::new();
-    for Rewrite { table, add, .. } in rewrites {
+    for Rewrite { table, add, names, .. } in rewrites {
+        super::protection::require_editor(peer, if needs_operator { &[] } else { &names[..] })?;
         let identity = Identity::parse(&identity(peer, table)).ok_or(Rejection::BadName)?;
         if add.iter().any(|line| line.len() >= most || line.contains('\n')) {
             return Err(Rejection::TooLarge);

@@ -17,6 +17,7 @@ use driftline_attachments::catalog::{self, Catalog, Entry, Refusal};
 use driftline_attachments::{Blob, MAX_BYTES, driver};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Rejection;
+use driftline_protocol::api::{Request, Rewrite};
 use driftline_protocol::naming::composed;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -216,9 +217,15 @@ async fn along_with<T>(
     let trial = plan.clone();
     let count = app.attachments.look(move |state, standing| {
         let catalog = state.keeper.catalog();
-        trial(&mut catalog::Changes::new(catalog, standing.stamp), catalog)
+        let mut changes = catalog::Changes::new(catalog, standing.stamp);
+        Ok((trial(&mut changes, catalog)?, changes.rewrites()))
     });
-    let count = count.await?;
+    let (count, rewrites) = count.await?;
+    if count > 0 {
+        // A protected folder must refuse the attachments before any document has changed.
+        let rewrites = rewrites.into_iter().map(|it| Rewrite { remove: Vec::new(), add: Vec::new(), ..it }).collect();
+        app.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
+    }
     let documents = match documents.await {
         Err(problem) if problem.code == Code::NoSuchDocument && count > 0 => Vec::new(),
         documents => documents?,

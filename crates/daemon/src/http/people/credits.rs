@@ -192,7 +192,7 @@ fn rewrites(node: &mut NodeView, credits: Vec<Credit>) -> Vec<Rewrite> {
     let rewrite = |(table, credits): (Table, Vec<Credit>)| {
         let lines = Tables(&mut node.peer).lines(&table).unwrap_or_default();
         let (remove, add) = changes(&lines, &credits);
-        Rewrite { table, remove, add }
+        Rewrite { table, remove, add, names: Vec::new() }
     };
     by_table.into_iter().map(rewrite).collect()
 }

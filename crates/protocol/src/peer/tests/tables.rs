@@ -9,7 +9,7 @@ fn table() -> Table {
 }
 
 fn rewrite(site: &mut Site, peer: usize, remove: &[String], add: &[String]) {
-    let rewrites = vec![Rewrite { table: table(), remove: remove.into(), add: add.into() }];
+    let rewrites = vec![Rewrite { table: table(), remove: remove.into(), add: add.into(), names: Vec::new() }];
     site.peers[peer].handle_request(site.now, RequestId(0), Request::RewriteTables { rewrites, needs_operator: false });
 }
 

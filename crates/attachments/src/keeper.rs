@@ -42,7 +42,8 @@ pub struct Keeper<D> {
     catalog: Catalog,
     store: Store<D>,
     exchange: Exchange,
-    tariff: Tariff,
+    /// None until it is told.
+    tariff: Option<Tariff>,
     /// Every table that this peer should have could be read.
     is_complete: bool,
     are_aims_stale: bool,
@@ -86,9 +87,15 @@ impl<D: Disk> Keeper<D> {
         (self.is_complete, self.are_aims_stale) = (are_complete, true);
     }
 
+    /// It holds until the first [`Keeper::set_neighbours`], which may come after the first files are listed.
+    pub fn presume_metered(&mut self, is_metered: bool) {
+        self.are_aims_stale |= self.tariff.is_none();
+        self.tariff.get_or_insert(Tariff { is_metered, is_near_budget: false });
+    }
+
     /// All that this peer has now.
     pub fn set_neighbours(&mut self, neighbours: &[Neighbour], tariff: Tariff) {
-        self.are_aims_stale |= std::mem::replace(&mut self.tariff, tariff) != tariff;
+        self.are_aims_stale |= self.tariff.replace(tariff) != Some(tariff);
         // The link is called metered only once the roster says so, and this site may know it sooner.
         let priced =
             |&it: &Neighbour| Neighbour { is_metered: it.is_metered || tariff.is_metered && !it.is_local, ..it };
@@ -217,7 +224,7 @@ impl<D: Disk> Keeper<D> {
         let mut aims = Aims::default();
         let (spare, first) =
             (Want { urgency: Urgency::Spare, over: Over::Unmetered }, |urgency| Want { urgency, over: Over::Any });
-        let over = if self.tariff.is_metered { Over::Unmetered } else { Over::Any };
+        let over = if self.tariff.unwrap_or_default().is_metered { Over::Unmetered } else { Over::Any };
         for entry in self.catalog.live().values().chain(self.catalog.trash().values()).flat_map(|file| file.entries()) {
             for blob in entry.contents.blobs().filter(|blob| blob.size() > 0) {
                 if self.store.is_whole(blob) {

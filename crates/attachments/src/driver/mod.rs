@@ -85,6 +85,7 @@ pub struct Standing {
     /// For a change that is made now.
     pub stamp: Stamp,
     has_tables: bool,
+    is_metered: bool,
 }
 
 /// A file that a client is adding.
@@ -173,9 +174,13 @@ impl Attachments {
                 let stamp = Stamp { by: node.peer.me().unwrap_or(PeerId(0)), at: node.clock.wall().unix_seconds };
                 let (chosen, is_complete) =
                     (Folders(&node.peer).chosen().clone(), !Folders(&node.peer).awaits_chosen());
+                let is_metered = node.profile.metered || node.peer.network().is_metered();
                 let mut all = Tables(&mut node.peer);
                 let (held, is_joining) = (tables::held(&mut all), all.are_arriving());
-                Ok((Standing { chosen, is_joining, is_complete, stamp, has_tables: !held.is_empty() }, held))
+                Ok((
+                    Standing { chosen, is_joining, is_complete, stamp, has_tables: !held.is_empty(), is_metered },
+                    held,
+                ))
             });
             let (mut standing, held) = look.await?;
             let mut news = None;
@@ -185,11 +190,12 @@ impl Attachments {
                 (*bookmark, news) = (read.bookmark, Some((read.readings, read.names)));
             }
             standing.is_complete &= !standing.is_joining && bookmark.values().all(Option::is_some);
-            let is_complete = standing.is_complete;
+            let Standing { is_complete, is_metered, .. } = standing;
             let has_changed = std::mem::replace(was_complete, is_complete) != is_complete;
             if has_changed && standing.has_tables || news.is_some() {
                 let take_in = move |state: &mut State| {
                     let readings = news.map(|(readings, names)| (readings, state.names = names).0);
+                    state.keeper.presume_metered(is_metered);
                     state.keeper.read_tables(readings.unwrap_or_default(), is_complete);
                 };
                 this.step(take_in).await;

@@ -78,3 +78,10 @@ A session stops guarding text with parities during any long transfer, so a lost 
 
 Its first 200 seeds passed, and 25 of the next 3,000 did not. If a blob's tree was damaged while the disk was full, no new tree could be written, and the only copy was demoted to a part with no
 range that could be verified. No byte was gone, but nothing would have read them before a restart. The bytes are now hashed with no tree, and a blob that is intact stays whole.
+
+## What real fleets showed
+
+At first attachments stopped where the site is *near its budget*, at 90%. One large file then took a ship to exactly that mark, where text too is exchanged only once a day. They now stop at 75%.
+
+In two of four runs a camp's parent was a ship and not the shore, and the ship's link carried a file twice: in, and out again. Refusing to relay through a metered site would save that.
+It would also leave the only copy stranded wherever such a site is the only way, so we relay.

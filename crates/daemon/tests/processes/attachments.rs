@@ -277,3 +277,23 @@ async fn a_small_disk_refuses_attachments_and_takes_text() {
     bo.append("2", " two").await.unwrap();
     ada.shows("one two").await;
 }
+
+#[tokio::test]
+async fn a_file_is_billed_and_leaves_the_last_of_the_budget_to_text() {
+    let [ada, bo] = fleet(["ada", "bo"], "one").await;
+    bo.says("budget 20MB");
+    let manual = make(&ada, "manual", 16_000_000);
+    put(&ada, "manual", "manual", IfTaken::Refuse).await.unwrap();
+    lists(&bo, "manual", |_| true).await;
+    bo.says("files fetch manual --no-wait");
+    let used = async || bo.client().get::<serde_json::Value>("/v1/usage").await.unwrap()["month"].as_u64().unwrap();
+    until("three quarters are used", async || (used().await >= 15_000_000).then_some(())).await;
+    let stopped = lists(&bo, "manual", |file| file.state == FileState::Waiting).await;
+    assert!(used().await > stopped.received);
+
+    ada.append("2", " two").await.unwrap();
+    bo.shows("one two").await;
+    assert!(bo.status().await.silence.is_none());
+    bo.says("budget 200MB");
+    gets(&bo, "manual", &manual).await;
+}

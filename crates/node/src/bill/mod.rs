@@ -35,6 +35,8 @@ use utoipa::ToSchema;
 const WARNS_AT: u64 = 75;
 /// From here on the site catches up once a day.
 const NEAR_AT: u64 = 90;
+/// Beyond this percentage only text crosses, so that a large file cannot bring the site to one contact a day.
+const ONLY_TEXT_AT: u64 = 75;
 /// The forecast goes by so many days, today included.
 const RECENT_DAYS: i16 = 7;
 
@@ -180,6 +182,11 @@ impl Bill {
     /// Whether the site is in contact only once a day, or not at all.
     pub fn is_near_budget(&self, wall: Wall) -> bool {
         self.has_used(NEAR_AT, wall)
+    }
+
+    /// Whether what is left of the budget is kept for text.
+    pub fn is_only_for_text(&self, wall: Wall) -> bool {
+        self.has_used(ONLY_TEXT_AT, wall)
     }
 
     /// The day on which the budget will be used up at the recent pace, if that is in this month.

@@ -408,7 +408,7 @@ impl Engine {
         }
         let spending = || Spending {
             is_metered: self.billing.is_metered(),
-            is_near_budget: self.billing.bill.is_near_budget(self.clock.wall()),
+            is_near_budget: self.billing.bill.is_only_for_text(self.clock.wall()),
         };
         self.features.tell_listener(&mut self.supervisor, spending);
         self.wire.flush();

@@ -37,6 +37,8 @@ const LATER: Duration = Duration::from_secs(30);
 const JUST_NOW: Duration = Duration::from_secs(5);
 /// Out of contact nothing has served, and only shipmates can be waiting for an answer. So a rest lasts so many times as long.
 const RESTS_APART: u32 = 10;
+/// Once people have stopped editing there is time to spare, and cleanup cannot end while answers follow each other.
+const QUICKER_AFTER_EDITS: u32 = 8;
 /// No checkpoint shortens a journal then, and to load the document replays all of it.
 const JOURNAL_BYTES_FOR_A_SECOND_APART: u64 = 100;
 /// In a companion, roughly.
@@ -165,7 +167,8 @@ impl Reviews {
             let rest = published::rest_after(editor.documents, doc, judged);
             self.budget.spend(now, rest);
             self.yields_until.insert(doc, now + self.budget.wait(now).min(LONGEST_REST));
-            let rests_until = now + rest;
+            let is_quiet = self.last_edit.is_some() && now >= busy_until && is_fresh(doc);
+            let rests_until = now + if is_quiet { rest / QUICKER_AFTER_EDITS } else { rest };
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
             let again =

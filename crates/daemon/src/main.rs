@@ -4,5 +4,6 @@
 static HEAP: driftline_node::heap::Counting = driftline_node::heap::Counting;
 
 fn main() -> std::process::ExitCode {
+    driftline_node::heap::keep_compact();
     driftline::cli::main()
 }

@@ -24,6 +24,19 @@ pub fn peak_bytes() -> usize {
     PEAK_BYTES.load(Relaxed).max(PEAK_SINCE_TRIM_BYTES.load(Relaxed))
 }
 
+/// Has all threads share one heap, and keeps large blocks out of it. Call it before any thread is started.
+///
+/// By default glibc gives each thread a heap of its own, so the resident size is the sum of their peaks.
+pub fn keep_compact() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    for (option, value) in
+        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 128 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
+    {
+        // SAFETY: no other thread is allocating yet.
+        let _only_a_hint = unsafe { libc::mallopt(option, value) };
+    }
+}
+
 /// glibc keeps freed pages for itself unless asked, so without this one catch-up would set the resident size for good.
 pub fn trim() {
     if PEAK_SINCE_TRIM_BYTES.load(Relaxed) > bytes() + WORTH_TRIMMING_BYTES {

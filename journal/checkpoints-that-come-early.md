@@ -5,7 +5,7 @@ All figures are **simulated**, one run for each seed.
 ## The problems
 
 **The test of a link too thin for the load passed by chance.** It allows 30 in `stability_bytes_per_s`, and other seeds gave up to 43.5.
-We [had taken](the-peak-and-the-disk.md#two-other-scenarios) the cause to be messages that are sent again. They are not: one entry goes to each of four voters, and one of those is two links away.
+We had taken the cause to be messages that are sent again. They are not: one entry goes to each of four voters, and one of those is two links away.
 A list of every message showed two causes.
 
 - **A checkpoint every four seconds.** Once only seals had changed since the last checkpoint, the next came in two seconds, for the sake of cleanup. But seals trickle in for 40 s after a surge. Seed 1 had nine such checkpoints in a row, each with its poll, rows and ledger updates.

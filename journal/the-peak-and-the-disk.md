@@ -65,23 +65,54 @@ Two things differ from cfa235d0's way of letting packets pass. If anything sprea
 | No whole text in history's first chapter | A gap would then take all of a document's history. |
 | Unmapping the program's pages after a start | It would lower the resident size, and free no memory that the kernel cannot take anyway. |
 
+## A second round
+
+**Commits were already few.** In a simulated fleet at the peak's rate for each peer, 73% of 62,000 commits showed text, 26% were saves, 1.4% were other promises, and 0.1% served nobody.
+Showing already rests for longer as the disk slows, so in the surge the saves are what is left. So we went for bytes, and for the waits.
+
+`strace` of one laptop in `leaf-of-600`, at 4,000 edits a second, found 7 commits and 454 kB a second: 204 in the two logs, 133 of zeros ahead of them, and 117 of history.
+
+| Change | By itself |
+|---|---|
+| The logs are changed on their own thread, and the table's thread waits for that | A flush no longer stops the peer for three syncs. Those were 457 of 613 long turns, counting other waits for a commit. Not timed apart. |
+| No zeros ahead of commits that usually have three pages | Up to 133 kB a second. It sets in only once the disk has slowed to about five commits a second. |
+| A document's stamps share a frame | 43 bytes for each become under 16, in a unit test. |
+| Deferred changes wait in blocks of 8 kB | Their buffers were 17 of a hub's 69 MiB of heap, in a real fleet of 136 that was starved of processor. What they are now was not measured. |
+| A silent parent is given both ends' lags once, and not twice | With lags of 7 s, a hub is replaced within 11 s, simulated. |
+| One heap for all threads, and blocks over 128 kB mapped apart | Side by side in one real fleet, the largest resident size of a laptop was 48 MiB as it was, 47 with the second alone, 45 with the first alone, and 43 with both. Three to six laptops each. |
+| Reviews of seals rest an eighth as long once editing has stopped | Not measured apart. The first run below ended with 198 markers, which we take for late answers. |
+| [Checkpoints that come early](checkpoints-that-come-early.md) | `hub-of-93` passes, simulated. |
+
+One run each, with no profiler:
+
+| | With all but three of those | With all |
+|---|--:|--:|
+| Waited for the host, s | **682** | 81 |
+| Gates | **198 markers left** | passed |
+| `delay_p99`, s | 9.8 | 3.8 |
+| Its worst five seconds, as the hub fails | 13.4 | 6.5 |
+| `save_p99`, s | 2.0 | 2.0 |
+| Written in the surge, MB a second | 144 to 213 | 159 to 217 |
+| Median and largest peer, MiB | 80, 126 | 74, 107 |
+| Processor, with the lab's, s | 5,650 | 5,780 |
+
+The first lacks the lags, the heap and the reviews. **The surge writes two fifths less, and the delay is no better for it** than the 3.5 s above.
+
+**The edits that are rejected**, 19 and 17, were all `base_too_old`, as the report now says. No peer answered `busy`. We take them for edits that were unanswered when their peers were killed: the lab sends each again with its base, which a new start does not know.
+
 ## What is left
 
-- **Turns still wait for the disk.** In the minute of the surge, 613 turns took over 300 ms, and a second on average. 260 were emptying a log, 197 syncing before a flush or a commit, and 186 reading the table. Changing logs on the log's own thread would end the first two.
-- **The overload rule still fires**, as the surge ends, and then holds saves for up to 2 s during 40 s more. That is the `save_p99`. We take the cause to be the hubs, each of which counts for its third of the fleet.
-- A hub that has lost power shows others' edits 6 s after its start. That is an eighth of the slowest hundredth.
-- History writes 40 bytes for each edit as it comes, which by arithmetic is over a quarter of the surge's bytes. Many stamps could share one packed frame.
-
-## Two other scenarios
-
-**`hub-of-93`**, one real run at e29bc120 with three times as many runnable threads as cores: no edit rejected, `delay_p99` 5.2 s, 156 MiB. **It still fails.** It has 30 s to settle, which is one interval between checkpoints, and ends with markers.
-Peers also lack spans of 266 and 283 ids that no client saved. The checker says that of any id which one peer holds at the end and another does not. Their size is a seal's line, so we take them for seals on their way. We did not confirm that by a longer run.
-
-**The test of a link too thin for the load passes by chance.** It allows 30 in `stability_bytes_per_s`. Its own seed gave 29.4 at e29bc120, and 33.1 and 43.8 on two nearby builds. Other seeds gave 26.7 to 33.5 at e0289637, 25.7 to 34.6 with the changes above, and 43.5 at e29bc120.
-The figure rises with the number of checkpoints. Most of the routed bytes are messages of 600 to 1,900 bytes that go out five times, which we take for entries whose evidence has gaps.
+- **A hub's failure sets the 99th percentile.** Each second in which its third of the fleet is cut off in the surge holds up about 0.7% of all pairs. So the next step is to log each orphan's lags, and the times of its suspicion, its offer and its first change.
+- **Saves still take a second in the surge, and the overload rule still fires.** The peers then use 23 cores, and the lab some more, with 5 to 7 idle. So the processors may now matter as much as the disk.
+- **A hub has two peaks of private memory**: 74 MiB in the surge, and 72 in the cleanup. The program's own pages add 31. `make release` builds a program that is a third smaller, which was not run.
+- The scrub still reads the disk on the peer's thread, unless that is known to be swamped.
+- A hub that has lost power shows others' edits 6 s after its start.
+- **`hub-of-93` has not been run on real peers since it passed in the simulator.** At e29bc120 it rejected nothing, took 156 MiB, and ended with markers.
+- **Seals take about three fifths of simulated `thin-surge-quick`**, in a test build. Sealing each key takes up to 42%, in equal parts before and after the edit. Following others' changes takes 9%, and reviews 7%. `Text::stretches`, which finds where ids stand, is 15% in all. Nothing was changed there.
 
 ## Wrong guesses
 
 - **That the run was bound by processor.** It used 5,300 s of the 11,500 that it had.
 - **That the largest peer stood for all.** "50 MiB on each peer" was three hubs.
 - **That letting packets pass would end the long turns.** A status then stopped each peer every five seconds instead.
+- **That a swamped disk came of too many commits.** Hardly any could go.

@@ -32,3 +32,5 @@ The newer build had the seals of 82022313, and so not the last two cuts of their
 **One cause since cfa235d0.** [History shelved every document's text during the cleanup](../history-during-cleanup.md), on the same disk. It now waits. The small form never ended with markers, so it cannot show that this is enough.
 
 **It was not enough.** [Cleanup wrote 95 MB on each peer](../the-peak-and-the-disk.md), and read every base again. With both mended, three real runs of three passed, each of another build. A slower disk would still miss the bound.
+
+**One run on a busy host ended with 198 markers**, which we take for those of late answers. Reviews now [rest less once editing has stopped](../the-peak-and-the-disk.md#a-second-round), and the one run since has passed.

@@ -48,6 +48,8 @@ const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 /// A rush has so many ids in two checkpoints. It is over once edits pause, and then cleanup need not wait out the interval:
 /// a further checkpoint costs little beside those.
 const RUSH_IDS: u64 = 20_000;
+/// One paste is no rush, however long. It may still be on its way over a thin link, which a checkpoint would have to share.
+const MOST_IDS_IN_A_ROW: u64 = RUSH_IDS / 3 + 1;
 const RUSH_LULL: Duration = Duration::from_secs(2);
 
 /// Seals that have paused for so long are taken to have ended.
@@ -309,7 +311,7 @@ impl Checkpoints {
 }
 
 fn uncut_ids(ids: &Version, ledger: &Ledger) -> u64 {
-    ids.spans_not_in(&ledger.newest().cut).fold(0, |sum, span| sum.saturating_add(span.len))
+    ids.spans_not_in(&ledger.newest().cut).map(|span| span.len.min(MOST_IDS_IN_A_ROW)).sum()
 }
 
 fn spaced(least: Duration, turn: &Turn) -> Duration {

@@ -37,12 +37,12 @@ fn seals_that_trickle_in_hold_up_no_edit_and_share_one_checkpoint_soon_after_the
 }
 
 #[test]
-fn the_end_of_a_rush_brings_a_checkpoint_and_a_pause_in_typing_does_not() {
-    for (edits, is_hurried) in [(20_000, true), (200, false)] {
+fn the_end_of_a_rush_brings_a_checkpoint_and_a_pause_in_typing_or_a_paste_does_not() {
+    for (authors, ids_each, is_hurried) in [(3, 7_000, true), (3, 70, false), (1, 21_000, false)] {
         let mut fleet = after_a_checkpoint();
-        let last = (0..edits).map(|_| edit(&mut fleet)).max().unwrap();
+        let last = (0..authors * ids_each).map(|it| fleet.edit(it % authors).unwrap()).max().unwrap();
         fleet.only_seals = fleet.now..fleet.now;
-        fleet.run(SECOND * 12);
+        fleet.run(SECOND * 15);
         assert_eq!(is_cut(&fleet, last), is_hurried);
     }
 }

@@ -31,6 +31,7 @@ A list of every message showed two causes.
 
 | | |
 |---|---|
+| Counting one long paste as a rush | It was so at first, and [showed a fault on very thin links](bugs/a-checkpoint-delays-the-warning-of-a-paste.md). A run of ids now counts for a third of a rush at most. |
 | A poll after every pause in typing | At a human rate nearly every burst would get a checkpoint, and a metered site pays for each. |
 | Doubling the interval with each early checkpoint | It bounds their number too, but the one that matters is the last, which would wait longest. |
 | Leaving the cut out of a voter's ledger update, since its entry had it | It would save up to a quarter here, and nothing in a fleet with many more sites than voters. |

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-715 mended, 40 partly mended, 39 open, and 11 that no program can mend.
+715 mended, 40 partly mended, 40 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -18,6 +18,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
+| [On a very thin link, a checkpoint delays the warning that a paste is on its way](a-checkpoint-delays-the-warning-of-a-paste.md) | promise | open | see its file |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | promise | open | see its file |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | promise | open | see its file |

@@ -187,9 +187,11 @@ impl Watch {
         }
         let is_text = |path: &Path| self.files.get(path).is_some_and(|it| it.is_imported && it.stamp.is_some());
         self.attachments.take_from(&mut walk.files, &bases, is_text);
-        let notes = HashSet::from_iter(walk.notes());
-        notes.difference(&self.notes).for_each(|note| tell(note));
-        self.notes = notes;
+        if !self.attachments.is_in_a_pass.get() {
+            let notes = HashSet::from_iter(walk.notes());
+            notes.difference(&self.notes).for_each(|note| tell(note));
+            self.notes = notes;
+        }
         for path in &walk.files {
             self.files.entry(path.clone()).or_insert_with(|| File { was_gone: self.has_looked, ..File::default() });
         }

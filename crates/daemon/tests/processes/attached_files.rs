@@ -115,6 +115,7 @@ async fn mirrors_carry_an_attachment_through_a_replacement_a_rename_and_the_tras
     ada.client().delete::<Value>(&url("b.txt")).await.unwrap();
     has(&bo, "work/b.txt", None).await;
     assert_eq!(bo.client().get::<Vec<Value>>("/v1/docs").await.unwrap().len(), 1);
+    assert!(!fs::read_to_string(bo.path("stderr")).unwrap().contains("left out"));
 }
 
 #[tokio::test]

@@ -26,6 +26,8 @@ pub struct Mirror {
     sorter: RefCell<Sorter>,
     files: RefCell<BTreeSet<PathBuf>>,
     has_looked: Cell<bool>,
+    /// A file may then have stepped aside for a moment.
+    pub is_in_a_pass: Cell<bool>,
 }
 
 type Stamps = BTreeMap<PathBuf, Option<Stamp>>;
@@ -92,7 +94,11 @@ impl Mirror {
             let still = now.iter().filter(is_still).map(|(file, stamp)| (file.clone(), *stamp)).collect::<Stamps>();
             if !now.is_empty() || !listing.files.is_empty() {
                 let restless = now.keys().filter(|it| !still.contains_key(*it)).collect();
-                self.pass(peer, &open()?, &still, &restless, memory).await?;
+                let root = open()?;
+                self.is_in_a_pass.set(true);
+                let passed = self.pass(peer, &root, &still, &restless, memory).await;
+                self.is_in_a_pass.set(false);
+                passed?;
             }
             let is_at_rest = still.len() == now.len();
             last = now;

@@ -41,3 +41,15 @@ Each was imported on one peer, read in Chromium on another, and exported there. 
 
 IOTstack names its places with `<a name>`, which we dropped: 101 links led to the top of the right page. With that mended, 346 lead to their place.
 The vault's formulas stay as their source, [on purpose](handbooks-markdown.md).
+
+## Under load
+
+These ran on a machine with a load of 100 to 300, in a debug build.
+
+| Trial | Result |
+|---|---|
+| 1 GB through `mirror`, in and out again | The mirror peaked at 20 MB. A log's lines went in meanwhile, the slowest in 1.7 s. |
+| Two mirrors, 127 saves of three pictures and 80 kills in 80 s | Both folders ended alike. Of the 29 saves that nobody had saved over, none was lost. |
+| The random test of saves, imports, exports, renames and lost records | 300 fresh seeds passed. |
+
+A mirror that is killed between an upload and its record takes the next save for a rival of its own last one, and keeps both.

@@ -3,7 +3,7 @@
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect } from "vitest";
-import { docPath, freshId } from "../../src/peer/api";
+import { docPath, freshId, Problem } from "../../src/peer/api";
 import type { Patch } from "../../src/peer/types";
 import { Chance } from "../support/chance";
 import type { Peer } from "../support/fleet";
@@ -154,7 +154,14 @@ export class Run {
     const [position, count] = patch;
     const covered = new Set(this.text.slice(position, position + count).map(({ label }) => label));
     const paste = (this.paste = { id: freshId(), before: [] as Character[], after: [] as Character[] });
-    await this.station.ask("POST", `${docPath(doc)}/edits`, { id: paste.id, base: this.version, patches: [patch] });
+    try {
+      await this.station.ask("POST", `${docPath(doc)}/edits`, { id: paste.id, base: this.version, patches: [patch] });
+    } catch (error) {
+      if (!(error instanceof Problem && error.code === "base-too-old")) throw error;
+      // That is right only if it would have typed over a delete that had just come.
+      const standing = () => this.text.filter(({ label }) => covered.has(label)).length;
+      return expect.poll(standing).toBeLessThan(covered.size);
+    }
     await expect.poll(() => paste.after.length).toBeGreaterThan(0);
     const [before, after] = [paste.before, paste.after].map((text) => new Set(text.map(({ label }) => label)));
     for (const label of before) if (!after.has(label) && covered.has(label)) record.deleted.add(label);

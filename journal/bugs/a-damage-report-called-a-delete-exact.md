@@ -12,4 +12,4 @@
 
 **Cause.** A delete is `absent` while a write-off has brought its text back, and that is read from the text each time. The stored outcome was `exact`, since no rival had deleted that text. When somebody deleted it again, the stored outcome showed.
 
-**Fix.** A look that finds such a delete undone writes that down (`Entry::Undone`). From then on it is `absent` or `unchecked`.
+**Fix.** A look that finds such a delete undone writes that down (`Entry::Undone`). From then on it is `absent` or `unchecked`. That leaves out a delete that its own peer makes anew, which is rightly `exact`: the first fix overlooked that, and seed 84 of `fuzz --folders` failed.

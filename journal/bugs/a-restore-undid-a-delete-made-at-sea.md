@@ -30,4 +30,4 @@ Cleanup can take the markers within seconds, and 106 of 20,000 seeds of `fuzz --
 | In a short outage, a key took over the published seal of a paste, and published nothing. | That key is late too. |
 | A returning ship dropped the seal of its delete before the rival had seen it. | It stays once a newer checkpoint has come. |
 | A seal was mended over a neighbouring line, though one author had also deleted by keys in the line that the other had typed anew. 38 of 96 such crossings were unmarked. | It stays broken if a seal or a wording shows such a delete (`have_changed_one_line` in `seals/neighbours.rs`). Wordings that have been published as answers count too. |
-| The delete was beside lines that its author had just added. Those kept its wording in place, away from the new text. | A wording counts as gone if only its author's own text is left of it, and that text is passed over. |
+| The delete was beside lines that its author had just added. Those kept its wording in place, away from the new text. | A wording counts as gone if its words are, and only its author's own text is left beside them. That text is passed over. Without the first condition, a delete within the added lines was disputed too. |

@@ -6,6 +6,7 @@
 
 use super::log::ReportLog;
 use super::losses::Losses;
+use super::rivalled::Rivalled;
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
@@ -44,7 +45,14 @@ impl Kept {
     }
 
     /// It loads only the documents in which a report or a retry would otherwise be in doubt.
-    pub(super) fn look(&mut self, env: &mut Env, documents: &mut Documents, log: &mut ReportLog, losses: &Losses) {
+    pub(super) fn look(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        log: &mut ReportLog,
+        losses: &Losses,
+        rivalled: &Rivalled,
+    ) {
         let passed = documents.progress.write_offs(self.through, documents.progress.held().index);
         let Some(through) = passed.last().map(|it| it.index) else { return };
         let own = Version::from_iter(passed.iter().flat_map(|it| it.ids.spans()).filter(|&it| documents.is_ours(it)));
@@ -60,7 +68,7 @@ impl Kept {
             characters.merge(&First(characters_of(documents, &copy).0.intersection(&first.0)));
             let deletes = reports.iter().filter(|it| it.text.is_empty() && it.doc == **documents.identity(doc));
             let deletes = deletes.map(|it| (First(it.ids), &it.targets[..]));
-            log.note_undone(&mut env.store, documents, (doc, &copy), deletes);
+            log.note_undone(&mut env.store, documents, rivalled, (doc, &copy), deletes);
         }
         *self = Kept { through, characters };
         env.store.save(SLOT, self);

@@ -4,6 +4,7 @@ use super::cases::Case;
 use super::judge::{Verdict, is_in_a_write_off, is_undone};
 use super::place::Landmarks;
 use super::receipts::Receipts;
+use super::rivalled::Rivalled;
 use crate::api::{Cause, Outcome, Report};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
@@ -153,18 +154,20 @@ impl ReportLog {
         }
     }
 
-    /// Notes each of these `deletes`, with its targets, that a write-off has undone in the fleet's `copy` of `doc`.
+    /// Notes each of these `deletes`, with its targets, that a write-off has undone in the fleet's `copy` of `doc`. One that is
+    /// `rivalled` is left out, since this peer makes it anew.
     pub(super) fn note_undone<'a>(
         &mut self,
         store: &mut Store,
         documents: &Documents,
+        rivalled: &Rivalled,
         (doc, copy): (DocId, &Document),
         deletes: impl Iterator<Item = (First<Span>, &'a [Span])>,
     ) {
         let undone = deletes.filter(|&(ids, targets)| {
             is_in_a_write_off(documents, doc, ids) && is_undone(documents, copy, ids, false, targets)
         });
-        let ids = Version::from_iter(undone.map(|(ids, _)| ids.0));
+        let ids = Version::from_iter(undone.filter(|it| !rivalled.is_made_anew(store, it.0)).map(|(ids, _)| ids.0));
         if !ids.is_empty() {
             self.count = None;
             store.push(SLOT, &Entry::Undone(ids));

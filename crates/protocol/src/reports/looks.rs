@@ -132,7 +132,7 @@ impl Reports {
 
     /// Takes the looks that are due, even if the peer has been removed again. One that can never return goes by what it has.
     pub fn take_looks(&mut self, env: &mut Env, documents: &mut Documents) {
-        self.kept.look(env, documents, &mut self.log, &self.losses);
+        self.kept.look(env, documents, &mut self.log, &self.losses, &self.rivalled);
         self.open_carried(&mut env.store, documents);
         let due = if self.absence.for_good.is_some() { self.cases.docs().collect() } else { self.cases.due(documents) };
         if !due.is_empty() {
@@ -198,7 +198,7 @@ impl Reports {
             };
             let intent = receipt.as_ref().and_then(|it| it.intent.as_ref());
             let delete = intent.filter(|it| has_markers && it.inserts.is_empty()).map(|it| (case.ids, &it.targets[..]));
-            self.log.note_undone(store, documents, (doc, &copy), delete.into_iter());
+            self.log.note_undone(store, documents, &self.rivalled, (doc, &copy), delete.into_iter());
             // What was typed on from an edit that has moved has gone along with it, and is not kept quiet either.
             let mut anchors =
                 receipt.iter().flat_map(|it| &it.intent).flat_map(|it| &it.inserts).flat_map(|it| it.anchor);

@@ -30,21 +30,17 @@ impl<'a> Gone<'a> {
             .then(|| Gone { seal, at: seal.passage.all_runs().find_map(|run| text.marker_position(run.ids.start)) })
     }
 
-    /// The same for a seal of which nothing is left but text that its own author had added beside it.
+    /// The same for a seal whose words are gone, of which nothing is left but its own author's text on one side.
     pub fn but_for_own_text(text: Text, seal: &'a Seal) -> Option<Gone<'a>> {
         let (passage, is_own) = (&seal.passage, |run: &Run| PeerId::author_of(run.ids.start.stream) == seal.author());
         let is_gone = |run: &Run| text.stretches(run.ids).is_empty();
-        // Its author may have written the whole text. Then the rest of the line that it has cut must be gone.
-        let has_lost_a_side = || {
-            let mut sides = [&passage.left, &passage.right].into_iter().zip(&seal.context);
-            !passage.runs.is_empty()
-                && passage.runs.iter().all(is_gone)
-                && sides.any(|(next, rest)| next.iter().chain(rest).all(is_gone))
-        };
+        let mut sides = [&passage.left, &passage.right].into_iter().zip(&seal.context);
         (seal.demand == Demand::Words
             && seal.newest().is_none()
-            && seal.all_runs().all(|run| is_own(run) || is_gone(run))
-            && (!seal.all_runs().all(is_own) || has_lost_a_side()))
+            && !passage.runs.is_empty()
+            && passage.runs.iter().all(is_gone)
+            && sides.any(|(next, rest)| next.iter().chain(rest).all(is_gone))
+            && seal.all_runs().all(|run| is_own(run) || is_gone(run)))
         .then(|| Gone {
             seal,
             at: seal.all_runs().filter(|run| is_gone(run)).find_map(|run| text.marker_position(run.ids.start)),

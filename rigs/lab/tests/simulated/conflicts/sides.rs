@@ -181,6 +181,12 @@ fn a_paste_undoes_no_delete_unmarked_after_several_changes() {
 }
 
 #[test]
+fn a_delete_in_ones_own_new_line_is_not_taken_for_undone_by_a_restore_above_it() {
+    let tally = fuzz::run_crossings(613000349, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
 fn one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it() {
     const TEXT: &str =
         "Stop.\nOpen the fuel cap.\nFill to 80 litres.\nClose the cap.\nWipe up any spill.\nLock the door.\nGo in.\n";

@@ -14,7 +14,8 @@ The walk left out `firmware-1.2.zip` as a rotated log. A packed log must now hav
 
 ## No second protocol of bases
 
-Documents' bases are written ahead and synced, since a wrong one deletes text. Attachments need none of that: a file is destroyed only if the fleet has its very hash, listed or in the trash.
+Documents' bases are written ahead and synced, since a wrong one deletes text. Attachments need none of that: a file is destroyed only if this peer holds its very bytes, listed or in the trash.
+We first asked only that the hash be listed, and [that lost a file](bugs/mirror-took-a-listed-hash-for-a-copy.md).
 So a record is written without a sync, and a lost one costs a refusal or a second copy. The random test removes them at will.
 The old file steps aside before the new one takes its place, and is hashed again there. A swap would leave no moment without a file, but a kill would then leave a last-moment save under a draft's name.
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-715 mended, 40 partly mended, 41 open, and 11 that no program can mend.
+716 mended, 40 partly mended, 41 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -165,6 +165,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A listener that edited or threw made a bound editor lose typing, while it said saved](listeners-put-a-bound-editor-out-of-step.md) | lost | mended | `a bound editor goes on saving after an onUnsaved that %s` |
 | [`mirror` assumed too much of inotify, leases and renames](mirror-assumed-too-much-of-the-system.md) | lost | mended | `without_inotify_a_line_that_follows_a_save_stays` |
 | [Under `mirror`, a stale save deleted a colleague's lines](mirror-guessed-what-an-editor-had.md) | lost | mended | `no_line_of_a_colleagues_shows_that_an_editor_had_their_others` |
+| [`mirror` destroyed a file whose bytes its peer only knew of](mirror-took-a-listed-hash-for-a-copy.md) | lost | mended | `a_file_whose_bytes_the_peer_only_knows_of_is_never_destroyed_and_an_import_gives_them` |
 | [A leader that had joined again without a document pieced it together from a base that was too old](old-base-passed-for-a-missing-one.md) | lost | mended | `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` |
 | [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | mended | `copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
 | [An old emptying deleted a returning ship's new document](old-emptying-took-a-new-document.md) | lost | mended | `an_old_emptying_spares_a_new_document_with_the_same_name_and_text` |

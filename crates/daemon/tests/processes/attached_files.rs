@@ -2,7 +2,7 @@
 
 use crate::editors::{has, mirror};
 use crate::files::{put_file, warnings, write_and_close};
-use crate::station::{Station, fleet, until};
+use crate::station::{Station, fleet, found, until};
 use driftline::client::segment;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
@@ -97,6 +97,39 @@ async fn a_stale_file_undoes_no_replacement_or_deletion_and_the_only_copy_stays(
     }
     ada.refuses("export old", "may be its only copy");
     assert_eq!(contents(&ada, "old"), ["first", "deleted"].map(String::from).into());
+}
+
+#[tokio::test]
+async fn a_file_whose_bytes_the_peer_only_knows_of_is_never_destroyed_and_an_import_gives_them() {
+    let [mut ada, mut bo] = found(["ada", "bo"], Vec::new());
+    bo.settings.metered = true;
+    bo.folder.save_settings(&bo.settings).unwrap();
+    ada.start().await;
+    bo.start().await;
+    let [replaced, deleted, brought] = ["replaced", "deleted", "brought"].map(|it| it.repeat(10_000));
+    for (file, text) in [("a.pdf", &replaced), ("b.pdf", &deleted), ("c.pdf", &brought)] {
+        put_file(&ada, &format!("one/{file}"), text);
+    }
+    ada.says("import one");
+    ada.says("export carried");
+    put_file(&ada, "one/a.pdf", "second");
+    ada.says("import one");
+    ada.client().delete::<Value>(&url("b.pdf")).await.unwrap();
+    until("the trash has crossed", async || (entries(&bo, "/v1/file-trash").await.len() == 2).then_some(())).await;
+    bo.says("files fetch a.pdf");
+
+    put_file(&bo, "stick/c.pdf", &brought);
+    assert!(bo.says("import stick").ends_with("Imported 1 attachment.\n"));
+    assert!(bo.says("files cat c.pdf") == brought);
+
+    fs::rename(ada.path("carried"), bo.path("work")).unwrap();
+    bo.refuses("export work", "may be its only copy");
+    let _mirror = mirror(&bo);
+    until("the mirror has said so", async || {
+        fs::read_to_string(bo.path("stderr")).unwrap().contains("had bytes that this peer lacks").then_some(())
+    })
+    .await;
+    assert!(contents(&bo, "work") == [replaced, deleted, brought, "second".into()].into());
 }
 
 #[tokio::test]

@@ -36,7 +36,7 @@ impl Attached<'_> {
                 "{} has changes that were not imported; import it first, or overwrite it with --replace",
                 file.display()
             );
-            spare = spare.filter(|_| self.known.contains(old));
+            spare = spare.filter(|_| self.held.contains(old));
             ensure!(
                 spare.is_some() || self.manner == Manner::Mirror,
                 "this peer lacks what {} has, and that may be its only copy, so it is left as it was; \
@@ -81,7 +81,7 @@ impl Attached<'_> {
         let listed_hashes = HashSet::<_>::from_iter(self.listed.values().map(|it| &it.hash));
         let is_spare = |hash: &String| {
             placed_hashes.contains(hash)
-                || self.manner == Manner::Mirror && self.known.contains(hash) && !listed_hashes.contains(hash)
+                || self.manner == Manner::Mirror && self.held.contains(hash) && !listed_hashes.contains(hash)
         };
         let mut results = Vec::new();
         for record in others.iter().filter(|it| !self.listed.contains_key(&it.name) || placed_names.contains(&it.name))

@@ -19,9 +19,14 @@ impl Attached<'_> {
         let name = record.as_ref().map_or(name, |it| &it.name);
         let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
         let there = self.listed.get(name);
-        if there.is_some_and(|it| it.hash == hash) {
+        let send = async |if_taken| upload(self.peer, name, self.root.open(file)?.into_std(), if_taken).await;
+        if let Some(same) = there.filter(|it| it.hash == hash) {
+            if !same.here {
+                // So a backup or a stick gives the peer bytes that it only knows of. No entry changes.
+                send(IfTaken::Refuse).await?;
+            }
             self.records.set(file, name, &[&hash])?;
-            return Ok(Outcome::Unchanged);
+            return Ok(if same.here { Outcome::Unchanged } else { Outcome::Changed });
         }
         let mut replaces = there.map(|it| &it.hash).filter(|it| bases.contains(it)).or(bases.first());
         if self.manner == Manner::Replace {
@@ -38,7 +43,6 @@ impl Attached<'_> {
                 "it is empty, as after a save on a full disk; `import --replace` brings it in all the same"
             );
         }
-        let send = async |if_taken| upload(self.peer, name, self.root.open(file)?.into_std(), if_taken).await;
         let stored = match send(replaces.map_or(IfTaken::Refuse, |it| IfTaken::Replace(it))).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NameTaken) => {
                 ensure!(

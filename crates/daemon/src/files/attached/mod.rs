@@ -1,6 +1,6 @@
 //! Attachments in a folder of files: pictures, PDFs and whatever else is no text. They are replaced whole.
 //!
-//! A file is overwritten or removed only if the fleet has its very bytes, in its list or in its trash. So the
+//! A file is overwritten or removed only if this peer holds its very bytes, listed or in the trash. So the
 //! [records](records) only tell who has changed what, and one that is lost costs a refusal or a second copy.
 
 mod exporting;
@@ -44,6 +44,8 @@ pub struct Attached<'a> {
     pub is_complete: bool,
     /// The hashes of those, and of the files in the trash.
     known: HashSet<String>,
+    /// Those of them whose bytes are on this peer. Of any other, a file in the folder may be the last copy.
+    held: HashSet<String>,
 }
 
 impl Attached<'_> {
@@ -53,9 +55,11 @@ impl Attached<'_> {
         let records = Records::take_turn(root, has_bases, id).await?;
         let Files { files, complete: is_complete, .. } = crate::attachments::list(peer, None).await?;
         let FileTrash { files: trash } = peer.get("/v1/file-trash").await?;
-        let known = files.iter().map(|it| it.hash.clone()).chain(trash.into_iter().map(|it| it.hash)).collect();
+        let all = files.iter().map(|it| (&it.hash, it.here)).chain(trash.iter().map(|it| (&it.hash, it.here)));
+        let known = all.clone().map(|(hash, _)| hash.clone()).collect();
+        let held = all.filter(|&(_, is_here)| is_here).map(|(hash, _)| hash.clone()).collect();
         let listed = files.into_iter().map(|it| (it.path.clone(), it)).collect();
-        Ok(Attached { peer, root, manner, records, listed, is_complete, known })
+        Ok(Attached { peer, root, manner, records, listed, is_complete, known, held })
     }
 
     /// None if there is no such file. On another thread, so that a mirror's documents do not wait for it.

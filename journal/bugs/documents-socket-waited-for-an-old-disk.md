@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients
 - Cases: none
-- Test: `on_an_old_disk_a_sockets_watch_waits_as_a_read_does_and_its_edits_do_not` in `crates/daemon/tests/processes/files.rs`
+- Test: `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` in `crates/daemon/tests/processes/files.rs`
 
 **How it showed.** With two copied disks in contact and nobody to vouch for them, `/v1/docs/log/live` got 503 for minutes, though sockets never wait for that. `/v1/live` worked.
 
@@ -15,5 +15,3 @@
 **Cost.** None.
 
 **Independent test.** With two old disks in contact, the socket gave the text as not `confirmed`, saved an edit, and brought the missing line once its holder was back. A document that the disk lacked, and an empty disk, got 503. No finding.
-
-**Later.** That promise was withdrawn, since it let [an old disk answer before it had caught up](old-disk-passed-for-current.md). Both sockets now wait alike.

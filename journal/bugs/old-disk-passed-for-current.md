@@ -18,7 +18,7 @@ Its four minutes begin again with each member that it meets. Before, copies of t
 (`backups_of_three_days` 767530332; `copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes`). In three more runs, every old answer came before the ship did.
 
 **Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
-others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits do not wait. The formats of the disk and the wire change.
+others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits and the page do not wait. The formats of the disk and the wire change.
 
 **Tried.** Three parts of the promise cannot be kept.
 
@@ -42,8 +42,10 @@ Its only choices are how long to wait, and what to claim. It claims neither `con
 
 A second reader has accepted that proof. It found [two cases that it does not cover](../changed-checks/since-1018d544-second-reading.md).
 
-**Sockets** got an old disk's text at once. That is mended: a watch waits just as a read does (`a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader`), and the outside judge holds a socket's `text` to F2.
-So the page opens a document on a restored laptop only when a read would answer. Edits still do not wait.
+**Sockets** get an old disk's text at once, marked as neither `confirmed` nor `fresh`. That is not mended.
+06ee9291 and 11063c55 made a watch wait as a read does, and were taken back. The page needs a text to write in, so its user could not write for the rest of an outage.
+`two_voters_that_lose_what_they_had_cut` then turned away 6,400 edits where it had 1,140, and allows 3,000. It also broke the promise that sockets never wait.
+A cure must let the page write without presenting the text as an answer, such as a wait of a few seconds while newer text is arriving.
 
 **A confirmed text that lacks what was once shown, and its proof.** Let the peer be confirmed without a word that it showed before its disk was lost or put back. Where is that word now?
 
@@ -57,4 +59,4 @@ In the last two rows, no peer in contact has had the word. If none has had a cut
 In the second history nothing is missing, and the peer must be confirmed in the end: by F1 in the second row, and by S6 in the third, since only cleanup may wait for a silent member. So it is confirmed in the first too.
 If one of them does know the id from a cut, the peer is behind, and is not confirmed until the word has come or has been written off, which is announced.
 
-The judge excuses only the second row, character by character (`is_destroyed`). Sixteen fresh runs of `lost_cut` had no other breach. This proof is model-labelled, and has had no second reader. Nothing else keeps this bug from being closed.
+The judge excuses only the second row, character by character (`is_destroyed`). Sixteen fresh runs of `lost_cut` had no other breach. This proof is model-labelled, and has had no second reader.

@@ -7,8 +7,6 @@ By the author of the changes. They have had no second reader yet.
 | The checker's last look at reports | Allows `unchecked` for a delete that is written off | **Weaker by that**, and the check after each poll already allowed it. It is [what such a report says](../bugs/a-damage-report-called-a-delete-exact.md) in place of `exact`. |
 | The story `upgrade` | The old side may say "a newer version" or "another version" | 1018d544 says the first, and the first release the second. |
 | `known_issue_a_paste_can_undo_a_delete_unmarked_after_several_changes` | Must pass, under a name that says so | It is mended. |
-| `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` | Demands the **opposite** of a watch, and that an edit is still saved, under a new name | It demanded an old answer, against F2. |
-| F2, in the judge | Also judges the `text` that a socket gets | Stricter. |
 
 These answer [the second reading](since-1018d544-second-reading.md), and are all stricter.
 

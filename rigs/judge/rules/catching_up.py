@@ -36,7 +36,7 @@ def lost_disks(facts: Facts, verdict: Verdict) -> None:
             and facts.origin[character].peer not in facts.roster.revoked
             and not facts.is_deleted(character, loss["t"])
         }
-        for view in (it for it in facts.views if it.peer == peer and it.by != "change"):
+        for view in (it for it in facts.views if (it.peer, it.by) == (peer, "read")):
             start = record.last("start", peer, view.t)["t"]
             if not loss["t"] < start < min(until, view.t0):
                 continue

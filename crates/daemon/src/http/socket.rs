@@ -43,8 +43,17 @@ pub(super) async fn follow_one(
     upgrade: Upgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
-    app.engine.request(Request::Read { doc: name.clone() }).await?;
+    match app.engine.request(Request::Read { doc: name.clone() }).await {
+        Err(problem) if problem.code != Code::Joining || !is_here(&app.engine, &name).await => return Err(problem),
+        _ => {}
+    }
     Ok(accept(upgrade, permit, caller, app, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
+}
+
+/// A read also waits while an old disk catches up. A recall, like a socket, needs only some copy of the document.
+async fn is_here(engine: &Handle, doc: &Arc<str>) -> bool {
+    let answer = engine.request(Request::Recall { doc: doc.clone(), id: "-".into() }).await;
+    !answer.is_err_and(|problem| matches!(problem.code, Code::Joining | Code::NoSuchDocument))
 }
 
 /// Follow, edit and await any documents, over a WebSocket

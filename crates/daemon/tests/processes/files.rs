@@ -327,7 +327,7 @@ async fn with_an_old_disk() -> [Station; 2] {
 }
 
 #[tokio::test]
-async fn on_an_old_disk_a_sockets_watch_waits_as_a_read_does_and_its_edits_do_not() {
+async fn a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up() {
     let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "Day 1.\n").await;
     cy.stop();
     // Neither of two copies can vouch for the other.
@@ -340,11 +340,7 @@ async fn on_an_old_disk_a_sockets_watch_waits_as_a_read_does_and_its_edits_do_no
     bo.start().await;
     ada.start().await;
     until("reads wait", async || ada.read("log").await.err()).await;
-    let mut socket = Socket::open(&ada, "/v1/live");
-    socket.send(json!({"type": "watch", "doc": "log"}));
-    assert_eq!(socket.next("error")["code"], "joining");
-    socket.send(json!({"type": "append", "doc": "log", "id": "day-2", "text": "Day 2.\n"}));
-    assert_eq!(socket.next("saved")["id"], "day-2");
+    assert_eq!(Socket::open(&ada, "/v1/docs/log/live").next("text")["text"], "Day 1.\n");
 }
 
 #[tokio::test]

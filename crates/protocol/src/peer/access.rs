@@ -14,7 +14,7 @@ const MAX_AWAITED: usize = 32;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Use {
     Read,
-    Edit,
+    EditOrWatch,
 }
 
 /// The identity that a client means. A name means nothing yet if this peer is new, or its disk is old, and the names are on

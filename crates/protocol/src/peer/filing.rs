@@ -44,7 +44,7 @@ fn filed(peer: &mut Peer, docs: &[DocId]) -> Reply {
 /// Unless the name, or the identity, is a document's already.
 pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
     require_standing(peer, false)?;
-    let identity = access::resolve(peer, name, Use::Edit)?;
+    let identity = access::resolve(peer, name, Use::EditOrWatch)?;
     match access::present(peer, &identity) {
         // A peer that is cut off must be able to go on writing under that name.
         Err(Rejection::NoSuchDocument) if !peer.situation().has_a_source() => {}

@@ -16,7 +16,7 @@ pub(super) fn bring_home(peer: &mut Peer, copy: &AbandonedCopy) -> Result<Reply,
     if copy.obstacle(peer.council.ledger().ok_or(Rejection::Joining)?).is_some() {
         return Err(Rejection::OutOfRange);
     }
-    let identity = access::resolve(peer, &copy.identity, Use::Edit)?;
+    let identity = access::resolve(peer, &copy.identity, Use::EditOrWatch)?;
     let arrivals = Identity::recorded(peer.replica.names.closings().current(FORKS));
     let docs @ [doc, _] = [&identity, &arrivals].map(|it| peer.replica.documents.intern(&mut peer.env, it));
     // A peer that is behind would not see what another has brought home.

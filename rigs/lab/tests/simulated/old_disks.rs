@@ -2,7 +2,7 @@
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Rejection, Reply, Request};
+use driftline_protocol::api::{Lost, Reply, Request};
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
 use std::time::Duration;
@@ -308,30 +308,6 @@ fn a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing() {
     assert_eq!(current, old);
     assert_eq!(old.last(), Some(&Some(("wind".into(), false))));
     assert!(old.iter().flatten().all(|(_, confirmed)| !confirmed));
-}
-
-#[test]
-fn a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader() {
-    for is_shore_in_reach in [false, true] {
-        let (mut fleet, [base, _, _, ship, mate]) = shore_and_ship();
-        let backup = fleet.backup(ship);
-        fleet.stop(mate);
-        fleet.append(base, " 40 kn");
-        fleet.settle();
-        fleet.isolate(&[ship, mate]);
-        fleet.restore_copy(ship, &backup);
-        [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
-        fleet.run_for(A_MINUTE);
-        assert_eq!(reading(&mut fleet, ship), None);
-        let watch = Request::Watch { doc: Fleet::LOG.into(), open: true };
-        assert!(matches!(fleet.ask(ship, &watch), Some(Err(Rejection::Joining))));
-        if is_shore_in_reach {
-            fleet.heal();
-        }
-        assert!(fleet.run_until(|fleet| reading(fleet, ship).is_some()));
-        let Some(Ok(Reply::Text { text, .. })) = fleet.ask(ship, &watch) else { panic!("the watch is refused") };
-        assert_eq!(text, if is_shore_in_reach { "wind 40 kn" } else { "wind" });
-    }
 }
 
 #[test]

@@ -15,6 +15,8 @@ test("an operator protects a folder, which locks a ship's open editor until that
   await isUsable(office);
   await office.getByRole("button", { name: "Save" }).click();
   await comesToSay(office, "Only rothera may change sms/");
+  await office.setViewportSize({ width: 900, height: 600 });
+  await office.getByRole("link", { name: "Trash" }).click({ trial: true });
   await comesToSay(aboard, /^Protected$/);
   await aboard.locator('.cm-content[aria-readonly="true"]').press("x");
 

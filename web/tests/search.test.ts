@@ -41,3 +41,19 @@ test("Enter opens a phrase where it was found, though the same words have since 
   const selected = () => [getSelection()!.toString(), getSelection()!.anchorNode?.textContent];
   await expect.poll(() => page.evaluate(selected)).toEqual(["Dense swarm", "Dense swarm at 40 m."]);
 });
+
+test("an Enter that comes before the results opens their best hit, and not one of earlier words", async () => {
+  const peer = await lonePeer();
+  await peer.create("birds.md", "Petrels.");
+  await peer.create("huts.md", "Stove.");
+  const page = await visit(peer);
+  await page.locator("#search").fill("petrels");
+  await page.locator('[data-words="petrels"]').waitFor();
+  let release!: () => void;
+  const pressed = new Promise<void>((resolve) => (release = resolve));
+  await page.route("**/v1/search*", (route) => pressed.then(() => route.continue()));
+  await page.locator("#search").fill("stove");
+  await page.keyboard.press("Enter");
+  release();
+  await expect.poll(() => page.locator(".cm-content").allTextContents()).toEqual(["Stove."]);
+});

@@ -104,6 +104,8 @@ function Laptop({ site, role, step, page }: { site: Site; role: string; step: St
     () => void (isLoaded && frame.current!.contentWindow!.location.replace(`${url}/${page}`)),
     [step, page, isLoaded],
   );
+  // On a phone the ship's laptop is more than a screen below the button.
+  useEffect(() => void (page === "#/report" && frame.current!.scrollIntoView({ block: "nearest" })), [page]);
   return (
     <section class="laptop">
       <div class="heading">

@@ -19,7 +19,7 @@ import { NoAnswer } from "../status/no-answer";
 import { FolderTree } from "./folder-tree";
 import { HeldFolders } from "./held-folders";
 import { useOrder } from "./order";
-import { SearchResults } from "./search-results";
+import { SearchResults, wordsToOpen } from "./search-results";
 import "./documents.css";
 
 export function focusSearch(preventScroll = false): void {
@@ -40,6 +40,7 @@ export function DocumentsPage() {
   useLayoutEffect(() => focusSearch(true), []);
 
   function search(words: string) {
+    wordsToOpen.value = undefined;
     replaceRoute(words ? `#/?q=${encodeURIComponent(words)}` : "#/");
   }
 
@@ -84,11 +85,8 @@ function isNamedBy(words: string, path: string): boolean {
     .every((word) => path.toLowerCase().includes(word));
 }
 
-/** Enter does nothing while the results are still those of earlier words. */
 function openBestResult(event: KeyboardEvent) {
-  const results = document.querySelector<HTMLElement>("[data-words]");
-  const isCurrent = results?.dataset.words === (event.target as HTMLInputElement).value;
-  if (event.key === "Enter" && !event.isComposing && isCurrent) results.querySelector("a")!.click();
+  if (event.key === "Enter" && !event.isComposing) wordsToOpen.value = (event.target as HTMLInputElement).value;
 }
 
 /** The arrow keys lead from the search box down the list, and back. */

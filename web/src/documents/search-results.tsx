@@ -1,3 +1,4 @@
+import { signal } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, splitName } from "../format";
 import { Empty } from "../parts/empty";
@@ -15,6 +16,9 @@ const CATCHING_UP = "This laptop must catch up first. The results will come by t
 
 const isTooEarly = (error: unknown) => error instanceof Problem && error.code === "joining";
 const ellipsis = (context: string) => (countCodePoints(context) < CONTEXT ? "" : "…");
+
+/** Enter was pressed on these words. Their best hit opens once their own results are drawn. */
+export const wordsToOpen = signal<string>();
 
 export function SearchResults({ words }: { words: string }) {
   const [limit, setLimit] = useRemembered("results", AT_FIRST);
@@ -41,6 +45,14 @@ export function SearchResults({ words }: { words: string }) {
     const timer = setTimeout(() => setAnswer({ ...answer, words: "" }), RETRY_MS);
     return () => clearTimeout(timer);
   }, [answer]);
+
+  const isToOpen = answer !== undefined && answer.words === wordsToOpen.value;
+  useLayoutEffect(() => {
+    if (!isToOpen) return;
+    wordsToOpen.value = undefined;
+    document.querySelector<HTMLElement>("[data-words] a")?.click();
+  }, [isToOpen]);
+  useLayoutEffect(() => () => void (wordsToOpen.value = undefined), []);
 
   if (!answer) return null;
   const { error } = answer;

@@ -7,7 +7,7 @@ import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
 import { useAction, useTitle } from "../parts/hooks";
 import { ask } from "../peer/api";
-import { mayWrite } from "../peer/status";
+import { isProtected, mayWrite } from "../peer/status";
 import type { Attachment } from "../peer/types";
 import { fileLink, folderLink, replaceRoute, route } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -67,7 +67,7 @@ function Shown({ file, all }: { file: Attachment; all: Attachment[] }) {
             tool("Print", () => frame.current!.contentWindow!.print())}
           {file.here && isPicture(file.path) && tool("Print", () => print())}
           {file.here && tool("Download", () => action.run(() => save(file)))}
-          {mayWrite.value && <Changes file={file} />}
+          {mayWrite.value && !isProtected(file.path) && <Changes file={file} />}
         </div>
       </div>
       <p class="facts faint">

@@ -43,7 +43,7 @@ export function ListTools({ folder, listed, files = 0 }: { folder: string; liste
           </button>
         </>
       )}
-      {mayWrite.value && <ChooseFiles onChosen={add}>Add files</ChooseFiles>}
+      {mayWrite.value && !isProtected(`${folder}/`) && <ChooseFiles onChosen={add}>Add files</ChooseFiles>}
       <a href="#/trash">Trash</a>
       {!folder && mayWrite.value && mayManage.value && (
         <button class="quiet" onClick={() => setAsking("go-back")}>

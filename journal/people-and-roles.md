@@ -51,6 +51,9 @@ The site has its own listener and its own limit on connections, so tablets canno
 Those sizes are reckoned, not measured. A line has a stream, exact ranges of ids, and a name. One person typing alone makes one range. Ranges never bridge a gap, since the gap may be the
 owner's edit. The table is written a second after an edit, and then at most every ten, so no save waits for it. A clean stop writes it first.
 
+We first credited whatever ids an edit was answered with, and looked its document up when the table was written. An independent test broke both: a repeated edit id is answered with
+the first try's ids, which may be another's, and a rename in between lost the name. So a person's edit is now preceded by a recall of its id, and its table is chosen then.
+
 History stored only the peer of each step. It now stores the step's ids, as a third variant of what was an `Option`, so old chapters read unchanged. Looking the person up
 when a chapter is written would not do, as the name can come later than the text. Two steps are joined only if their ids are consecutive. Joining all of a laptop's neighbouring
 steps, as before, and judging by the first and last id would credit the middle of three log lines to the wrong person.

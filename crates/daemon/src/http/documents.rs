@@ -1,6 +1,7 @@
 //! Reading and editing documents.
 
 use super::names::{Filed, file, name_and_identity};
+use super::people::Claim;
 use super::roles::Caller;
 use super::{Answer, App, Body};
 use axum::extract::{Path, Query, State};
@@ -236,7 +237,8 @@ pub(super) async fn edit(
     Body(edit): Body<Edit>,
 ) -> Answer<Saved> {
     let (base, patches) = (edit.base.map(|base| base.0), edit.patches.into_iter().map(Into::into).collect());
-    let (doc, id) = (named.name.clone(), edit.id);
+    let (doc, id) = (named.name, edit.id);
+    let claim = Claim::of(&app.engine, &caller, doc.clone(), &id).await;
     let request = match edit.passages {
         None => Request::Edit { doc, id, base, patches },
         Some(passages) => {
@@ -244,7 +246,7 @@ pub(super) async fn edit(
             Request::LateEdit { doc, id, base, patches, passages: passages.into_iter().map(Into::into).collect() }
         }
     };
-    save(app.clone(), edit.run, request).await.inspect(|saved| app.credits.note(&caller, named.name, saved.ids.0))
+    save(app.clone(), edit.run, request).await.inspect(|saved| app.credits.note(claim, saved.ids.0))
 }
 
 /// Add text at the end. Answers once it is on disk
@@ -257,9 +259,10 @@ pub(super) async fn append(
     Path(named): Path<Named>,
     Body(it): Body<Append>,
 ) -> Answer<Saved> {
-    let (doc, Append { id, run, text, own_line }) = (named.name.clone(), it);
+    let (doc, Append { id, run, text, own_line }) = (named.name, it);
+    let claim = Claim::of(&app.engine, &caller, doc.clone(), &id).await;
     let request = if own_line { Request::AppendLines { doc, id, text } } else { Request::Append { doc, id, text } };
-    save(app.clone(), run, request).await.inspect(|saved| app.credits.note(&caller, named.name, saved.ids.0))
+    save(app.clone(), run, request).await.inspect(|saved| app.credits.note(claim, saved.ids.0))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -157,8 +157,9 @@ pub(super) async fn restore_one(
             });
             let (base, patches) = plan.await?;
             let unchanged = patches.is_empty();
-            let Json(saved) = apply(app, name.clone(), id, base, patches).await?;
-            app.credits.note(caller, name, saved.ids.0);
+            let claim = super::people::Claim::of(&app.engine, caller, name.clone(), &id).await;
+            let Json(saved) = apply(app, name, id, base, patches).await?;
+            app.credits.note(claim, saved.ids.0);
             Ok(Json(Restored { saved, unchanged }))
         }
     };

@@ -122,6 +122,7 @@ async fn read(
 ) {
     let own = first.as_ref().map(|(doc, _)| doc.clone());
     if let Some((doc, request)) = first {
+        credits.asked(engine, &doc, &request).await;
         engine.live_request(id, doc, request).await;
     }
     loop {
@@ -132,7 +133,7 @@ async fn read(
             Ok(FromClient { doc, request }) => {
                 match (doc.or_else(|| own.clone()), caller.may(Role::for_live(&request))) {
                     (Some(doc), Ok(())) => {
-                        credits.asked(&request);
+                        credits.asked(engine, &doc, &request).await;
                         engine.live_request(id, doc, request).await;
                         continue;
                     }

@@ -271,3 +271,27 @@ async fn a_conflict_names_the_person_and_the_laptop() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_name_outlasts_a_rename_and_is_not_won_by_repeating_anothers_id() {
+    let [mut ada] = fleet(["ada"], "o").await;
+    let cook = device(&ada, "cook").await;
+    let mut socket = Socket::open_as(&cook, "/v1/docs/log/live");
+    socket.next("text");
+    for id in ["first", "own"] {
+        cook.post::<Value>("/v1/docs/log/append", &json!({"id": id, "text": "c"})).await.unwrap();
+    }
+    socket.next("change");
+    ada.says("mv log menu");
+    socket.send(json!({"type": "append", "id": "first", "text": "o"}));
+    socket.next("saved");
+    socket.send(json!({"type": "append", "id": "late", "text": "c"}));
+    socket.next("change");
+    socket.next("saved");
+    cook.post::<Value>("/v1/docs/menu/files?name=soup.png", &"bytes").await.unwrap();
+    ada.stop();
+    ada.start().await;
+    let Authors { runs, .. } = ada.client().get("/v1/docs/menu/authors").await.unwrap();
+    let text = ada.read("menu").await.unwrap().text;
+    assert_eq!(runs, [("ada".into(), 1), ("cook on ada".into(), text.len() - 1)], "{text}");
+}

@@ -136,6 +136,7 @@ pub(in crate::http) struct Attaching {
 )]
 pub(in crate::http) async fn attach(
     State(app): State<App>,
+    axum::Extension(caller): axum::Extension<crate::http::roles::Caller>,
     Path(doc): Path<String>,
     Query(Attaching { name, id }): Query<Attaching>,
     Query(companions): Query<Companions>,
@@ -157,7 +158,10 @@ pub(in crate::http) async fn attach(
     let (file, (added, doc, gap)) = receive(&app, body, check).await?;
     let Json(file) = describe(&app, &app.attachments.add(file, added).await?).await?;
     let id = id.unwrap_or_else(|| driftline_node::hex(&driftline_node::random::<12>()));
-    app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}\n", link_to(&file)) }).await?;
+    let claim = crate::http::people::Claim::of(&app.engine, &caller, doc.clone(), &id).await;
+    let (_, ids) =
+        app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}\n", link_to(&file)) }).await?;
+    app.credits.note(claim, ids.0);
     Ok(Json(file))
 }
 

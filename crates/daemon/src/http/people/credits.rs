@@ -34,10 +34,26 @@ const MOST_UNWRITTEN: usize = 100_000;
 
 #[derive(Clone)]
 struct Credit {
-    /// As its client named it.
-    doc: Arc<str>,
+    table: Table,
     person: Arc<str>,
     ids: Span,
+}
+
+/// Whom to credit with an edit that is about to be asked for.
+pub(in crate::http) struct Claim {
+    table: Table,
+    person: Arc<str>,
+}
+
+impl Claim {
+    /// None for the peer's owner, and if an edit with this id is saved already: the answer would then have that one's ids,
+    /// and it may be somebody else's.
+    pub async fn of(engine: &Handle, caller: &Caller, doc: Arc<str>, id: &str) -> Option<Claim> {
+        let person = caller.person.as_ref()?.name.clone();
+        let earlier = engine.request(Request::Recall { doc: doc.clone(), id: id.into() });
+        let (earlier, table) = tokio::join!(earlier, engine.glance(move |node| Ok(table_of(node, &doc))));
+        Some(Claim { table: table.ok()??, person }).filter(|_| earlier.is_err())
+    }
 }
 
 #[derive(Default)]
@@ -48,10 +64,10 @@ pub(in crate::http) struct Credits {
 }
 
 impl Credits {
-    pub fn note(&self, caller: &Caller, doc: Arc<str>, ids: Span) {
+    pub fn note(&self, claim: Option<Claim>, ids: Span) {
         let mut unwritten = self.unwritten();
-        if let Some(person) = caller.person.as_ref().filter(|_| unwritten.len() < MOST_UNWRITTEN) {
-            unwritten.push(Credit { doc, person: person.name.clone(), ids });
+        if let Some(Claim { table, person }) = claim.filter(|_| unwritten.len() < MOST_UNWRITTEN) {
+            unwritten.push(Credit { table, person, ids });
             self.has_news.notify_one();
         }
     }
@@ -102,37 +118,59 @@ impl Credits {
     }
 }
 
-/// Credits one socket's edits. A recall is answered just as an edit is, so it goes by the ids that it has seen sent.
+/// Credits one socket's edits.
 pub(in crate::http) struct SocketCredits<'a> {
     credits: &'a Credits,
     caller: &'a Caller,
-    unanswered: Mutex<BTreeSet<String>>,
+    pending: Mutex<Pending>,
+}
+
+#[derive(Default)]
+struct Pending {
+    /// By the document, as the client names it, and the edit's id.
+    claims: BTreeMap<(Arc<str>, String), Claim>,
+    /// A socket goes on with the identity that it watches, whatever that is called by now.
+    watched: BTreeMap<Arc<str>, Arc<str>>,
 }
 
 impl<'a> SocketCredits<'a> {
     pub fn new(credits: &'a Credits, caller: &'a Caller) -> SocketCredits<'a> {
-        SocketCredits { credits, caller, unanswered: Mutex::default() }
+        SocketCredits { credits, caller, pending: Mutex::default() }
     }
 
-    fn unanswered(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.unanswered.lock().expect("nothing panics while holding this")
+    fn pending(&self) -> MutexGuard<'_, Pending> {
+        self.pending.lock().expect("nothing panics while holding this")
     }
 
-    pub fn asked(&self, request: &LiveRequest) {
-        self.unanswered().extend(self.caller.person.as_ref().and(request.edit_id()).map(String::from));
+    /// To be awaited before the request is passed on.
+    pub async fn asked(&self, engine: &Handle, doc: &Arc<str>, request: &LiveRequest) {
+        if self.caller.person.is_none() {
+            return;
+        }
+        let meant = self.pending().watched.get(doc).unwrap_or(doc).clone();
+        match (request, request.edit_id()) {
+            (LiveRequest::Watch { .. }, _) => {
+                let known = engine.glance(move |node| Ok(node.peer.known(&meant))).await.ok().flatten();
+                self.pending().watched.extend(known.map(|it| (doc.clone(), it.identity)));
+            }
+            (LiveRequest::Unwatch, _) => _ = self.pending().watched.remove(doc),
+            (_, Some(id)) => {
+                let claim = Claim::of(engine, self.caller, meant, id).await;
+                self.pending().claims.extend(claim.map(|it| ((doc.clone(), id.into()), it)));
+            }
+            _ => {}
+        }
     }
 
     /// `message` is a [`FromPeer`] in JSON.
     pub fn told(&self, message: &[u8]) {
-        let mut unanswered = self.unanswered();
-        if unanswered.is_empty() {
+        let claims = &mut self.pending().claims;
+        if claims.is_empty() {
             return;
         }
         match serde_json::from_slice(message) {
-            Ok(FromPeer::Saved { doc, id, ids, .. }) if unanswered.remove(&id) => {
-                self.credits.note(self.caller, doc, ids.0)
-            }
-            Ok(FromPeer::Error { id: Some(id), .. }) => _ = unanswered.remove(&id),
+            Ok(FromPeer::Saved { doc, id, ids, .. }) => self.credits.note(claims.remove(&(doc, id)), ids.0),
+            Ok(FromPeer::Error { doc: Some(doc), id: Some(id), .. }) => _ = claims.remove(&(doc, id)),
             _ => {}
         }
     }
@@ -184,11 +222,7 @@ fn table_of(node: &NodeView, doc: &str) -> Option<Table> {
 
 fn rewrites(node: &mut NodeView, credits: Vec<Credit>) -> Vec<Rewrite> {
     let mut by_table = BTreeMap::<Table, Vec<Credit>>::new();
-    for credits in credits.chunk_by(|a, b| a.doc == b.doc) {
-        table_of(node, &credits[0].doc)
-            .into_iter()
-            .for_each(|it| by_table.entry(it).or_default().extend_from_slice(credits));
-    }
+    credits.into_iter().for_each(|it| by_table.entry(it.table.clone()).or_default().push(it));
     let rewrite = |(table, credits): (Table, Vec<Credit>)| {
         let lines = Tables(&mut node.peer).lines(&table).unwrap_or_default();
         let (remove, add) = changes(&lines, &credits);
@@ -266,7 +300,7 @@ mod tests {
 
     fn credit(person: &str, counter: u64, len: u64) -> Credit {
         Credit {
-            doc: "log".into(),
+            table: Table { name: "typists", folder: None },
             person: person.into(),
             ids: Span { start: Id { stream: StreamId(7), counter }, len },
         }

@@ -4,7 +4,7 @@ mod credits;
 mod pairing;
 mod register;
 
-pub(super) use credits::{Credits, SocketCredits};
+pub(super) use credits::{Claim, Credits, SocketCredits};
 pub(super) use register::Register;
 
 use super::roles::{Caller, Role};

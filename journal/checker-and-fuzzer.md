@@ -104,7 +104,7 @@ wrote none of this, went through the diffs from 75517be on. Where reading left d
 | Only a proxy will do: nothing else is passed on, where nothing but TCP was to be offered (742789f) | By its author's account: it counted the router's own packets. That version was never committed. | A ship that wastes its own network on UDP. None of that can reach the link. | Kept. |
 | A real link has its rate before its first packet (1dd20f0) | Yes: the rig began at one byte a second. | Nothing: no bound or workload changed. | Kept. |
 | A proxy that refuses a password is named by where it is set (c8ef6eb) | Yes: it demanded an address that could hold part of the password. | Nothing: the diagnosis is still demanded, and a new test looks for the password. | Kept. |
-| After a failover an edit may wait 110 s, or up to 660 s at 2 kbit/s (79b1dfa) | There was none. | The bounds are what was measured and a margin, so they only keep [a stated limit](../docs/limits.md#links-and-load) from growing. | Kept. |
+| After a failover an edit may wait 110 s, or up to 660 s at 2 kbit/s (79b1dfa) | There was none. | The bounds are what was measured and a margin, so they only keep [a stated limit](../docs/network.md#limits) from growing. | Kept. |
 | Five more bytes in a handshake failed the test of sharing with TCP (7820241) | No: the pacer was mended. | Nothing: that test is as it was, and a new one tries ten moments. | Unchanged. |
 | Damage to the reports of losses no longer demands a newer report (8f9810c) | Yes: a report that had survived did not count. | A destroyed report that is not made again, if another that may be about that document has survived, and is no older than the blow to the edit. | Kept. It is laxer than 79ff482 in that spot, and as strict as the rule before that. It has no scripted test. |
 

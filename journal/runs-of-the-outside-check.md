@@ -174,7 +174,7 @@ hung on the typist's, and went along when that was issued again past the charact
 One peer showed both, with the deleted character on their other side, for less than a millisecond. It may have had the cause of 676129699. The judge is as it was. It also found corrected reports in that run, as that program had no `provisional`.
 
 **Seed 975918387 broke `reports-true`, and is not mended.** A ship was admitted again, cut off before it had caught up, and removed once more. Cleanup passed it, so no marker was left to say
-that the shore had deleted what the ship had deleted too. It called at least four such edits `exact`. Every text was right. That is [a stated limit](../docs/limits.md#absence), which the lab's checker knows.
+that the shore had deleted what the ship had deleted too. It called at least four such edits `exact`. Every text was right. That is [a stated limit](../docs/operating.md#limits-of-absence), which the lab's checker knows.
 The judge does not, and is as it was.
 
 **Seed 685739895 broke `reports-true`**, by the new rule that only a provisional `exact` may be corrected. A ship's edits entered a cut just after its second removal. So they were no longer provisional,

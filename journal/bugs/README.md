@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-716 mended, 40 partly mended, 41 open, and 11 that no program can mend.
+716 mended, 40 partly mended, 42 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -45,6 +45,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A return loads all the markers of a document](returns-load-all-markers.md) | promise | open | `known_issue_a_removed_ship_comes_home_without_loading_all_the_markers` |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | promise | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
+| [Smaller misses that have no file of their own](smaller-misses.md) | promise | open | see its file |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |

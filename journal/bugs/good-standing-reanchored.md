@@ -10,6 +10,6 @@
 
 **Cause.** Cleanup waited only 48 hours for members to hand in a removed peer's edits. Then those died, and with them all that built on them.
 
-**Fix.** It waits until every member has acknowledged the removal. The other ways in which a member's edit can die are in [the limits](../../docs/limits.md#absence).
+**Fix.** It waits until every member has acknowledged the removal. The other ways in which a member's edit can die are in [the limits](../../docs/operating.md#limits-of-absence).
 
 **Cost.** With someone always away, cleanup lags by up to 14 days where it lagged by 9: `churn` passes with 12.0 (simulated, at 037bdfb). The ledger's format.

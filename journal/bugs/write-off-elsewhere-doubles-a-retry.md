@@ -32,7 +32,7 @@ The two took effect once, and the third got its first ids. Without the fix it wa
 - A replacement whose text stood, and a delete from before the write-off's ids, got their first ids.
 - No first try was refused: 300 deletes, each with a retry, an old id in another document, and an old id with other patches.
 - A replacement that the write-off took was refused, where it had taken effect before. That is the cost. With the receipt still there, it took effect once, and the kept edits got their first ids.
-- The delete of one character with no `base` has no stub, and took a second character, with and without the refusal. That is [a known limit](../../docs/limits.md#disks).
+- The delete of one character with no `base` has no stub, and took a second character, with and without the refusal. That is [a known limit](../../docs/operating.md#limits-of-disks).
 
 With a lost disk and no write-off, none of these was refused. Not tried: load, several voters, or the same id and patches used again a day later, which by the code is refused while the old stub lasts.
 

@@ -15,7 +15,7 @@ Only the judge was also tried. The other verdicts come from reading, and no seed
 | [A search that a choice of folders overtakes](one-judge.md) | Yes: it demanded a document that had been dropped meanwhile. | A miss during any partial choice, which is a little more than was needed. |
 
 One change is the product's, and weakens F7 with no change to a check. If the same last pages of both logs are zeroed, and a power cut undoes the tally, [up to 15 commits](../what-a-commit-asks-of-the-disk.md#the-padded-commit) go unreported, where it was one.
-That takes three faults at once, and loses nothing that was kept before. The list and [the limits](../../docs/limits.md#disks) now say so.
+That takes three faults at once, and loses nothing that was kept before. The list and [the limits](../../docs/operating.md#limits-of-disks) now say so.
 
 ## As strict, or stricter
 

@@ -23,6 +23,7 @@ The options below were weighed by argument. Only the chosen ones were built, so 
 | May a parcel ask for a return before its writer knows of the removal? | No, so a return takes three exchanges. | Yes would save one, but a late parcel could then undo an operator's removal. |
 | How is the camp kept from being removed as silent? | The peer that read its parcel answers the policy's warnings for it, for three times the limit. | A flag in the profile changes what is signed and stored. One answer for each parcel is not enough: the warning ends when the row counts, and a weekly flight then meets the seven days exactly. |
 | Encryption | ChaCha20-Poly1305 from `ring`, under the X25519 keys that peers already share. 33 bytes for each reader. | `age` takes about 200 for each, which is 3 kB at a site of 15, and does not prove the sender. |
+| Which attachments go? | The previews of the table lines that the site has not acknowledged, and whatever its last word wishes for. The core sees only bytes. | Wishes alone would take a second exchange for every picture. All files would fill a mailbox. |
 | Which of two reports is newer? | A Lamport clock for each pair of sites. An old disk's jumps ahead at the first parcel that it reads. | A counter goes back with the disk, and wall clocks may be wrong. |
 
 ## The one new rule
@@ -56,6 +57,7 @@ On real peers, a camp stays in step for 30 exchanges with every third parcel los
 
 - Live links still speak their own format. The ledger's state, rows and motions travel as the bytes that were signed, so a new field there is not skipped. Nothing is frozen.
 - Joining a fleet, or a folder, by parcel.
-- A parcel cannot answer a lone voter that has restarted, so a fleet of one base laptop and one camp gets no cleanup after that.
+- A lone voter that restarts more often than two exchanges take is never confirmed, and a laptop answers it only in its own parcels.
+- An attachment that has crossed by parcel is not marked as delivered where it was added.
 - A site with no word on record, and no row, is sent the whole ledger and the whole cut. In an old fleet that is megabytes, once.
 - A base with many markers is coded within the request, and not as a job.

@@ -151,6 +151,13 @@ impl<D: Disk> Keeper<D> {
         is_retried
     }
 
+    /// Makes a blob of bytes that have come from another peer by no link, durably.
+    pub fn receive(&mut self, draft: &Draft) -> io::Result<()> {
+        self.are_aims_stale = true;
+        self.exchange.note_change(draft.blob);
+        self.store.adopt(draft)
+    }
+
     /// Has it fetched ahead of others, over any link, or withdraws that.
     pub fn request(&mut self, blob: Blob, is_wanted: bool) -> io::Result<()> {
         self.are_aims_stale = true;

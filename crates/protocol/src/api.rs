@@ -16,7 +16,7 @@ mod tables;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 pub use forks::{AbandonedCopy, Brought};
-pub use parcels::{BadParcel, Correspondence, MAX_PARCEL_BYTES, Packed, Unpacked};
+pub use parcels::{Awaited, BadParcel, Correspondence, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed, Unpacked};
 pub use protection::Protection;
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
@@ -211,6 +211,8 @@ pub enum Request {
         site: String,
         /// For each parcel.
         max_bytes: usize,
+        /// What goes along.
+        enclosures: Enclosures,
     },
     /// Reads one parcel, and answers `Unpacked`.
     Unpack(Arc<[u8]>),

@@ -39,6 +39,9 @@ pub struct Bundle {
     pub pieces: Vec<Piece>,
     #[prost(message, repeated, tag = "11")]
     pub receipts: Vec<Receipt>,
+    /// Bytes for the features above the core.
+    #[prost(bytes = "vec", repeated, tag = "12")]
+    pub enclosures: Vec<Vec<u8>>,
 }
 
 /// The repeated messages of a [`Bundle`], read without their contents. An empty one takes two bytes, and hundreds in memory.
@@ -129,6 +132,9 @@ pub struct Holdings {
     /// Those that only a whole copy will do for, with the oldest checkpoint that it may be at.
     #[prost(message, repeated, tag = "5")]
     pub lost: Vec<Levels>,
+    /// The names of the enclosures that it wants.
+    #[prost(fixed64, repeated, tag = "6")]
+    pub wishes: Vec<u64>,
 }
 
 /// Some documents, each by the start of its identity's hash, and one checkpoint.
@@ -148,6 +154,12 @@ pub struct Presence {
     /// The newest that the sender has read.
     #[prost(uint64, tag = "2")]
     pub epoch: u64,
+    /// From a voter that has started, and must hear from every member before it decides again.
+    #[prost(bytes = "vec", optional, tag = "3")]
+    pub question: Option<Vec<u8>>,
+    /// To the last such question that the sender has read from the reader's site.
+    #[prost(bytes = "vec", optional, tag = "4")]
+    pub answer: Option<Vec<u8>>,
 }
 
 /// All that the reader is taken to lack of one document.
@@ -256,7 +268,7 @@ mod tests {
 
     #[test]
     fn an_unknown_message_and_an_unknown_field_are_skipped() {
-        let presence = Presence { peers: vec![3], epoch: 7 };
+        let presence = Presence { peers: vec![3], epoch: 7, ..Presence::default() };
         // Field 15 of the presence is a number, and message 14 of the bundle has three bytes.
         let newer = [presence.encode_to_vec(), vec![15 << 3, 1]].concat();
         let bytes = [&[14 << 3 | 2, 3, 1, 2, 3, 5 << 3 | 2, newer.len() as u8][..], &newer].concat();

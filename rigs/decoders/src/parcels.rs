@@ -19,7 +19,7 @@ fn start(number: u8) -> Running {
 }
 
 fn pack(writer: &mut Running, reader: u8, max_bytes: usize) -> Vec<Vec<u8>> {
-    match writer.ask(Request::Pack { site: profile(reader).site, max_bytes }) {
+    match writer.ask(Request::Pack { site: profile(reader).site, max_bytes, enclosures: Default::default() }) {
         Reply::Packed(Ok(packed)) => packed.parcels,
         _ => Vec::new(),
     }

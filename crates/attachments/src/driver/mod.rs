@@ -4,6 +4,7 @@
 
 mod background;
 mod files;
+mod parcels;
 mod pictures;
 mod tables;
 mod upload;

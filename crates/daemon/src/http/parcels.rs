@@ -131,14 +131,15 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let sender = app.engine.glance(|node| Ok(node.profile.name.clone())).await?;
-    let packed = match app.engine.request(Request::Pack { site: site.clone(), max_bytes }).await? {
+    let enclosures = app.attachments.enclosures_for(&site).await?;
+    let packed = match app.engine.request(Request::Pack { site: site.clone(), max_bytes, enclosures }).await? {
         Reply::Packed(Err(BadParcel::TooSmall(least))) if text => {
             Err(BadParcel::TooSmall(parcel_text::text_bytes(least)))
         }
         Reply::Packed(packed) => packed,
         other => unreachable!("a pack was answered with {other:?}"),
     };
-    let api::Packed { number, parcels, documents, left_out, awaits_return } = packed.map_err(problem)?;
+    let api::Packed { number, parcels, documents, enclosed, left_out, awaits_return } = packed.map_err(problem)?;
     // A stick's file system and a mail's gateway both take these.
     let plain =
         |name: &str| String::from_iter(name.chars().take(40).map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }));
@@ -153,6 +154,7 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
     }));
     let news = match documents {
         _ if awaits_return => "One of the two sites is removed, so text goes only once this has been answered.".into(),
+        0 if enclosed > 0 => "There is no new text.".into(),
         0 => "There is no new text, but send it all the same: it acknowledges what has come.".into(),
         _ => format!(
             "It has news of {}, which counts as delivered once an answer is unpacked here.",
@@ -160,6 +162,9 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
         ),
     };
     let mut summary = format!("Packed {} for {site}, {} in all. {news}", count(parts, "parcel"), bytes(total));
+    if enclosed > 0 {
+        summary += &format!(" It encloses {}.", count(enclosed, "attachment"));
+    }
     if left_out > 0 {
         summary += &format!(" {} must wait for an answer.", count(left_out, "more document"));
     }
@@ -176,7 +181,11 @@ pub(super) async fn unpack(State(app): State<App>, body: axum::body::Body) -> An
     for parcel in parcel_text::parcels_in(&read_whole(body).await?) {
         results.push(match parcel {
             Ok(parcel) => match app.engine.request(Request::Unpack(parcel.into())).await? {
-                Reply::Unpacked(unpacked) => unpacked.map(|it| describe(*it)),
+                Reply::Unpacked(Ok(unpacked)) => {
+                    let stored = app.attachments.take_enclosures(&unpacked.enclosed).await;
+                    Ok(describe(*unpacked, stored))
+                }
+                Reply::Unpacked(Err(why)) => Err(why),
                 other => unreachable!("a parcel was answered with {other:?}"),
             },
             Err(why) => Err(why),
@@ -185,11 +194,13 @@ pub(super) async fn unpack(State(app): State<App>, body: axum::body::Body) -> An
     results.into_iter().collect::<Result<_, _>>().map(Json).map_err(problem)
 }
 
-fn describe(it: api::Unpacked) -> Unpacked {
+/// `stored` says how many of its attachments were new.
+fn describe(it: api::Unpacked, stored: Result<usize, Problem>) -> Unpacked {
     let ([part, parts], [come, all]) = (it.part, it.pieces);
     let documents = Vec::from_iter(it.documents.iter().map(|name| name.to_string()));
     let brought = [
         (!documents.is_empty()).then(|| format!("edits to {}", list(&documents))),
+        stored.as_ref().ok().filter(|&&new| new > 0).map(|&new| count(new, "attachment")),
         (it.acknowledgements > 0).then(|| count(it.acknowledgements, "acknowledgement")),
         it.has_ledger.then(|| "the fleet's latest decisions".into()),
         (all > 0).then(|| format!("{} of {} that cross in several parcels", bytes(come), bytes(all))),
@@ -202,6 +213,7 @@ fn describe(it: api::Unpacked) -> Unpacked {
         }),
         it.is_outdated
             .then(|| format!("Some of it cannot be taken until {} has had an answer, and sends it again.", it.site)),
+        stored.err().map(|why| format!("Its attachments were not kept, and will be asked for again: {why}.")),
         it.is_removed.then(|| "This laptop has been removed. Its next parcel asks to return.".into()),
         (!it.returning.is_empty()).then(|| format!("The council is asked to admit {} again.", list(&it.returning))),
         it.carries.then(|| "This laptop brings the edits home that were made during a removal.".into()),

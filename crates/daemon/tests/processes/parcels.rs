@@ -1,7 +1,9 @@
 //! A camp with no network, and the files that keep it in step.
 
 use crate::council::hears_of;
+use crate::hostile::http;
 use crate::station::{Station, fleet, until};
+use driftline::attachments;
 use driftline::http::documents::Created;
 use driftline::http::parcels::ParcelSite;
 use serde_json::Value;
@@ -162,4 +164,32 @@ async fn unpack_reads_mails_and_folders_and_names_each_file_that_it_refuses() {
     assert!(camp.says("unpack post").contains("edits to"));
     assert_eq!(text(&camp).await, format!("calm{noise}"));
     assert!(camp.read("plans").await.is_ok());
+}
+
+#[tokio::test]
+async fn a_preview_goes_with_its_entry_and_a_file_when_it_is_asked_for() {
+    let [ada, _bo, camp] = base_and_camp("").await;
+    let (mut photo, preview) = (vec![0; 30_000], b"a thumbnail".repeat(20));
+    blake3::Hasher::new().finalize_xof().fill(&mut photo);
+    let headers = format!("host: localhost\r\nauthorization: Bearer {}\r\n", camp.folder.token().unwrap());
+    let put = format!("PUT /v1/files/floe.jpg?preview={}", blake3::hash(&preview));
+    for (line, body) in [("POST /v1/uploads", &preview), (&put, &photo)] {
+        assert!(http(&camp, line, &headers, body).starts_with("HTTP/1.1 20"));
+    }
+    let listed = async || attachments::list(&ada.client(), None).await.unwrap().files.remove(0);
+
+    pack(&camp, &ada, "");
+    assert!(ada.says("unpack post").contains("1 attachment"));
+    let file = listed().await;
+    assert!(file.preview.unwrap().here && !file.here);
+    pack(&ada, &camp, "");
+    camp.says("unpack post");
+    pack(&camp, &ada, "");
+    assert!(fs::read_dir(ada.path("post")).unwrap().count() == 1 && !listed().await.here);
+
+    ada.client().post::<Value>("/v1/files/floe.jpg/fetch", &()).await.unwrap();
+    Post(0).exchange_until("the file has come", [&ada, &camp], async || listed().await.here).await;
+    let mut bytes = Vec::new();
+    attachments::download(&ada.client(), &listed().await, &mut bytes).await.unwrap();
+    assert!(bytes == photo);
 }

@@ -6,6 +6,33 @@ use std::sync::Arc;
 /// No parcel is larger.
 pub const MAX_PARCEL_BYTES: usize = 8 << 20;
 
+/// What a feature above the core has in a pack.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Enclosures {
+    /// They go in every pack that is given them. The reader gets them as [`Unpacked::enclosed`].
+    pub enclosed: Vec<Enclosure>,
+    /// The names of those that this peer wants, the most urgent first. The site gets the first few as [`Awaited::wishes`].
+    pub wishes: Vec<u64>,
+}
+
+/// Bytes that mean nothing to the core.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Enclosure {
+    /// The same in each pack, so that a large one goes on from where it was.
+    pub name: u64,
+    /// All of it.
+    pub bytes: Arc<[u8]>,
+}
+
+/// What a feature needs to choose its [`Enclosures`] for a site.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Awaited {
+    /// Those in its tables that the site has not acknowledged.
+    pub lines: Vec<String>,
+    /// By the site's last word.
+    pub wishes: Vec<u64>,
+}
+
 /// The parcels of one [`Request::Pack`](super::Request::Pack).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Packed {
@@ -15,6 +42,8 @@ pub struct Packed {
     pub parcels: Vec<Vec<u8>>,
     /// How many documents they bring something of.
     pub documents: usize,
+    /// How many enclosures they have.
+    pub enclosed: usize,
     /// How many more documents wait until the site has answered.
     pub left_out: usize,
     /// This peer or the site is removed, so no text goes until it has returned.
@@ -34,6 +63,8 @@ pub struct Unpacked {
     pub part: [u32; 2],
     /// The names of the documents that have gained something.
     pub documents: Vec<Arc<str>>,
+    /// See [`Enclosures`]. Nothing keeps these, so whoever fails to store one must wish for it.
+    pub enclosed: Vec<Arc<[u8]>>,
     /// How many members' acknowledgements it has.
     pub acknowledgements: usize,
     /// It has brought this peer's ledger further.

@@ -18,7 +18,7 @@ use super::message::{ConfirmReply, ConfirmRequest, Memory, Message};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::Position;
+use crate::ledger::{Ledger, Position};
 use crate::time::Time;
 use crate::wait::{Cause, Reason};
 use rand::Rng;
@@ -52,6 +52,10 @@ impl Confirmation {
             answers: BTreeMap::new(),
             asked: BTreeMap::new(),
         }
+    }
+
+    pub fn question(&self) -> ConfirmRequest {
+        self.ask
     }
 
     pub fn receive(&mut self, from: PeerId, answer: ConfirmReply) {
@@ -218,8 +222,10 @@ pub(super) fn memory_of(turn: &Turn, log: &RaftLog) -> Memory {
 }
 
 pub(super) fn answer_as_non_voter(turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
-    let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
-    let (memory, is_copy) = (Memory::Blank, turn.is_copy);
-    let answer = ConfirmReply { ask, term: last.term, last, voters, memory, is_copy };
-    turn.send(from, Message::ConfirmReply(answer, Fences::default()));
+    turn.send(from, Message::ConfirmReply(non_voters_answer(turn.ledger, turn.is_copy, ask), Fences::default()));
+}
+
+pub(super) fn non_voters_answer(ledger: &Ledger, is_copy: bool, ask: ConfirmRequest) -> ConfirmReply {
+    let (last, voters) = (ledger.position(), ledger.voters_index());
+    ConfirmReply { ask, term: last.term, last, voters, memory: Memory::Blank, is_copy }
 }

@@ -128,6 +128,11 @@ impl Voter {
         self.confirmation.is_none()
     }
 
+    /// What it is asking the others, until it is confirmed.
+    pub fn question(&self) -> Option<super::message::ConfirmRequest> {
+        self.confirmation.as_ref().map(Confirmation::question)
+    }
+
     pub fn needs_restoring(&self) -> bool {
         self.obstacle().is_some_and(|reason| reason.cause.remedy() == Remedy::RestoreCouncil)
     }

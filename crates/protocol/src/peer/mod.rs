@@ -64,7 +64,7 @@ pub use holders::SoleCopy;
 pub use inspector::Inspector;
 pub use listed::Listed;
 pub use overload::{FleetLoad, review_load};
-pub use parcels::{are_seals_due, correspondence};
+pub use parcels::{are_seals_due, awaited_by, correspondence};
 pub use protection::protections;
 pub use registry::Registry;
 pub use revoked::{revoked_edits, unconfirmed_docs};

@@ -5,12 +5,13 @@ use super::events::hear_of_revert;
 use super::replica::Replica;
 use super::submissions::Purpose;
 use super::{Inspector, Peer};
-use crate::api::{BadParcel, Correspondence, Packed, Unpacked};
+use crate::api::{Awaited, BadParcel, Correspondence, Enclosures, Packed, Unpacked};
 use crate::change::DocId;
 use crate::council::Council;
+use crate::hidden;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{BadUpdate, Ledger, Member, Motion, Standing};
-use crate::naming::is_hidden;
+use crate::naming::{is_hidden, table_of};
 use crate::replication::claims::is_a_barrier;
 use crate::replication::parcels::{self, Book, Greeting, Letter};
 use crate::store::Store;
@@ -28,6 +29,19 @@ pub fn correspondence(Inspector(peer, _): &mut Inspector) -> Vec<Correspondence>
     all
 }
 
+/// What that site awaits of the feature whose tables have this name.
+pub fn awaited_by(Inspector(peer, _): &mut Inspector, site: &str, table: &str) -> Awaited {
+    let Some(ledger) = peer.council.ledger() else { return Awaited::default() };
+    let (wishes, lacks) = parcels::awaited(&mut peer.replica.access(&mut peer.env), ledger, site);
+    let (documents, mut lines) = (&mut peer.replica.documents, Vec::new());
+    let is_its = |&doc: &DocId| table_of(documents.identity(doc)).is_some_and(|(name, _)| name == table);
+    for doc in Vec::from_iter(documents.catalog.docs().filter(is_its)) {
+        let all = hidden::lines(&mut peer.env, documents, doc).unwrap_or_default().into_iter();
+        lines.extend(all.filter(|line| lacks(documents.identity(doc), line.id)).map(|line| line.text));
+    }
+    Awaited { lines, wishes }
+}
+
 /// Whether edits that were just made here are about to get their [seals](crate::seals). A pack that leaves without those
 /// would show no conflict until the next one.
 pub fn are_seals_due(Inspector(peer, _): &Inspector) -> bool {
@@ -43,7 +57,7 @@ fn joined(peer: &Peer) -> Result<(&Ledger, &Member), BadParcel> {
     peer.council.ledger().zip(peer.me().filter(|me| !me.standing.is_final())).ok_or(BadParcel::NotJoined)
 }
 
-pub(super) fn pack(peer: &mut Peer, site: &str, max_bytes: usize) -> Result<Packed, BadParcel> {
+pub(super) fn pack(peer: &mut Peer, site: &str, max_bytes: usize, enclosures: Enclosures) -> Result<Packed, BadParcel> {
     let (ledger, me) = joined(peer)?;
     let neighbours =
         peer.links.iter().filter(|link| peer.network.is_alive(link.id())).filter_map(|link| link.neighbour);
@@ -51,7 +65,10 @@ pub(super) fn pack(peer: &mut Peer, site: &str, max_bytes: usize) -> Result<Pack
     present.retain(|&other| ledger.roster().get(other).is_some_and(|it| it.profile.site == me.profile.site));
     let (me, is_cut_off) = (me.clone(), !peer.council.status().quorum);
     let (rows, motions) = peer.council.for_a_parcel(peer.env.now, me.id);
-    let greeting = Greeting { present: present.into_iter().collect(), rows, motions, is_cut_off };
+    let (book, question) = (Book::load(&mut peer.env.store, site), peer.council.question());
+    let answer = book.question().and_then(|question| peer.council.answer(question));
+    let greeting =
+        Greeting { present: present.into_iter().collect(), rows, motions, is_cut_off, question, answer, enclosures };
     let ledger = peer.council.ledger().expect("it has joined");
     let docs = &mut peer.replica.access(&mut peer.env);
     parcels::pack(docs, (ledger, &me, &peer.config.secret), (site, max_bytes), greeting)
@@ -142,8 +159,9 @@ impl Reading<'_> {
         self.take_or_keep(from, letter, packed);
     }
 
-    fn take_or_keep(&mut self, from: PeerId, letter: Letter, packed: &[u8]) {
+    fn take_or_keep(&mut self, from: PeerId, mut letter: Letter, packed: &[u8]) {
         let stamp = letter.stamp;
+        self.unpacked.enclosed.extend(letter.enclosures.drain(..).map(Into::into));
         self.unpacked.acknowledgements += letter.rows.len();
         if !self.take(from, letter) {
             self.peer.env.counts.bump("parcel waits");
@@ -182,6 +200,7 @@ impl Reading<'_> {
         self.sponsor(from, &letter);
         let motions = letter.motions.take().filter(|batch| batch.from == from);
         self.peer.council.take_from_a_parcel(std::mem::take(&mut letter.rows), motions);
+        letter.presence.answer.iter().for_each(|answer| self.peer.council.take_answer(from, answer));
         self.unpacked.is_outdated |= has_text && !passes;
         !(has_text && passes) || self.take_documents(from, letter, &claimed)
     }

@@ -7,7 +7,9 @@ impl Fleet {
     /// For the site of the peer `to`. None unless `from` is awake, and lives to answer.
     pub fn pack(&mut self, from: usize, to: usize, max_bytes: usize) -> Option<Result<Packed, BadParcel>> {
         let site = self.setup.profiles[to].site.clone();
-        let [Ok(Reply::Packed(packed))] = self.call(from, [&Request::Pack { site, max_bytes }])? else {
+        let [Ok(Reply::Packed(packed))] =
+            self.call(from, [&Request::Pack { site, max_bytes, enclosures: Default::default() }])?
+        else {
             panic!("a pack is answered with parcels")
         };
         let sizes = packed.as_ref().map(|it| (it.number, Vec::from_iter(it.parcels.iter().map(Vec::len))));

@@ -18,7 +18,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The peers before this are linked, and vote.
+/// The peers before this are linked.
 const ASHORE: usize = 3;
 const DOCUMENTS: [&str; 3] = [Fleet::LOG, "notes", "ice"];
 const MOST_ROUNDS: usize = 60;
@@ -46,7 +46,8 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     let policy = Policy { awaits_hand_in: rng.random(), ..Policy::NEVER_REMOVE };
     let plan = Plan { seed, thresholds, policy, audit_chance: 0.3, trace, ..Plan::new(&sites, &writers.fresh_text(8)) };
     let mut fleet = Fleet::new(plan);
-    fleet.seat(0, &Vec::from_iter(0..ASHORE));
+    // A lone voter that restarts must be answered by parcel.
+    fleet.seat(0, &Vec::from_iter(0..if seed % 4 == 3 { 1 } else { ASHORE }));
     camps.iter().for_each(|camp| fleet.isolate(camp));
     let (parcels, backups, counts) = Default::default();
     let mut post = Post { rng, fleet, writers, camps, parcels, backups, counts };

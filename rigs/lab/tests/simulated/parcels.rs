@@ -79,6 +79,42 @@ fn only_an_answer_lets_markers_go() {
 }
 
 #[test]
+fn a_lone_voter_that_has_restarted_is_confirmed_by_parcel_but_not_by_an_old_one() {
+    let (mut fleet, camp) = (Fleet::new(Plan::new(&[0, 1], "wind 40 kn")), 1);
+    fleet.seat(BASE, &[BASE]);
+    fleet.isolate(&[camp]);
+    let is_confirmed = |fleet: &mut Fleet| fleet.inspect(BASE, |it| it.council().status().confirmed).unwrap();
+    let mut answers = Vec::<Vec<u8>>::new();
+    for word in [" 40", " kn"] {
+        fleet.stop(BASE);
+        fleet.start(BASE);
+        fleet.delete(BASE, word);
+        answers.iter().for_each(|parcel| _ = fleet.unpack(BASE, parcel));
+        fleet.settle();
+        assert!(!is_confirmed(&mut fleet));
+        for _ in 0..5 {
+            exchange(&mut fleet, camp);
+            answers.extend(pack(&mut fleet, camp, BASE, MAX_PARCEL_BYTES));
+        }
+        assert!(is_confirmed(&mut fleet));
+        assert_eq!([BASE, camp].map(|peer| fleet.markers(peer)), [0, 0]);
+    }
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn edits_cross_between_two_sites_that_have_no_council() {
+    let (mut fleet, [base, camp]) = Fleet::with_text([0, 1], "wind");
+    fleet.isolate(&[camp]);
+    for round in 0..3 {
+        [base, camp].into_iter().for_each(|peer| fleet.append(peer, &format!(" {peer}{round}")));
+        exchange(&mut fleet, camp);
+        assert_eq!(fleet.text(base), fleet.text(camp));
+    }
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn one_laptop_carries_its_shipmates_edits_and_acknowledgements() {
     let (mut fleet, mate) = (with_camps(&[3, 3], "wind 40 kn", Policy::NEVER_REMOVE), 4);
     fleet.delete(mate, "40 ");

@@ -103,6 +103,8 @@ pub struct Book {
     present: BTreeMap<PeerId, Age>,
     senders: BTreeMap<PeerId, Sender>,
     word: Option<Word>,
+    /// See [`Presence::question`](crate::base_protocol::Presence::question).
+    question: Option<Vec<u8>>,
     /// Those that the site may come to say that it holds, oldest first.
     cuts: Vec<StoredCheckpoint>,
     pub(super) leaving: Vec<Leaving>,
@@ -145,6 +147,11 @@ impl Book {
 
     pub(crate) fn present(&self) -> impl Iterator<Item = (PeerId, Age)> {
         self.present.iter().map(|(&peer, &age)| (peer, age))
+    }
+
+    /// That of a voter there, which this peer is to answer.
+    pub fn question(&self) -> Option<&[u8]> {
+        self.question.as_deref()
     }
 
     pub fn summary(&self) -> Correspondence {
@@ -247,6 +254,9 @@ impl Book {
         if !is_newest {
             // The pieces of a bundle that has been given up would be kept for ever.
             return letter.pieces.retain(|piece| sender.arriving.iter().any(|it| it.hash == piece.bundle));
+        }
+        if letter.presence.peers.contains(&from.0.into()) {
+            self.question.clone_from(&letter.presence.question);
         }
         let heard = self.present.get(&from).copied().unwrap_or_default();
         for mate in ledger.roster().iter().filter(|it| it.profile.site == self.site) {

@@ -3,12 +3,12 @@
 use super::super::DocAccess;
 use super::super::stubs::StubRun;
 use super::book::Book;
-use super::cuts::{Checkpoints, MOST_EARLIER, encode_ids};
+use super::cuts::{Checkpoints, MOST_EARLIER, encode_ids, short_hash};
 use super::envelope::Sealer;
 use super::holdings::{Holdings, name_of};
 use super::letter::FORMS;
 use super::split::{Item, LEAST_ROOM, Splitter};
-use crate::api::{BadParcel, MAX_PARCEL_BYTES, Packed};
+use crate::api::{BadParcel, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed};
 use crate::base_protocol::{self, Bundle, Head, Holds, LedgerUpdate, Levels, OldCopy, Presence};
 use crate::catch_up::{NetChange, Priority, Recipient, absent, cost};
 use crate::change::{Change, DocId, Index};
@@ -19,7 +19,7 @@ use crate::ledger::{Checkpoint, Ledger, Member, Motion, MotionBatch, SignedRow};
 use crate::naming::is_hidden;
 use crate::selection::Selection;
 use crate::store::encode;
-use driftline_text::{Span, Version};
+use driftline_text::{Id, Span, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -31,6 +31,10 @@ pub struct Greeting {
     pub(crate) motions: MotionBatch,
     /// No quorum is in contact, so stranded changes go along for the site to carry.
     pub is_cut_off: bool,
+    /// See [`Presence`].
+    pub question: Option<Vec<u8>>,
+    pub answer: Option<Vec<u8>>,
+    pub enclosures: Enclosures,
 }
 
 /// No parcel has more than `max_bytes`. There is always one, since it acknowledges what has come.
@@ -38,10 +42,9 @@ pub fn pack(
     docs: &mut DocAccess,
     (ledger, me, secret): (&Ledger, &Member, &Secret),
     (site, max_bytes): (&str, usize),
-    greeting: Greeting,
+    mut greeting: Greeting,
 ) -> Result<Packed, BadParcel> {
-    let readers =
-        Vec::from_iter(ledger.roster().iter().filter(|it| it.profile.site == site && !it.standing.is_final()));
+    let readers = readers_at(ledger, site);
     let reader = readers.first().ok_or_else(|| BadParcel::NoSuchSite(site.into()))?;
     if site == me.profile.site {
         return Err(BadParcel::OwnSite(site.into()));
@@ -74,14 +77,38 @@ pub fn pack(
         let floor = known.within(if frame.ledger.is_some() { theirs.read } else { theirs.held });
         frame.cuts = Some(mentioned.encode(ledger.newest(), &floor));
     }
+    let enclosed = std::mem::take(&mut greeting.enclosures.enclosed).into_iter().filter(|_| !awaits_return);
+    let enclosed = Vec::from_iter(enclosed.map(enclose));
+    let enclosed_count = enclosed.len();
     let greeting = greeting.items(docs, ledger, &book, &carried, room);
     let documents = news.iter().filter(|it| it.is_shown).count();
     let mut splitter = Splitter { store: docs.store(), book: &mut book, room, left_out: 0 };
-    let bundles = splitter.split(frame, ledger.index(), greeting, news);
+    let bundles = splitter.split(frame, ledger.index(), greeting, news, enclosed);
     let (documents, left_out) = (documents - splitter.left_out, left_out + splitter.left_out);
     book.save(docs.store());
     let parcels = bundles.iter().zip(1..).map(|(packed, part)| sealer.seal(packed, [part, bundles.len() as u32]));
-    Ok(Packed { number, parcels: parcels.collect(), documents, left_out, awaits_return })
+    Ok(Packed { number, parcels: parcels.collect(), documents, enclosed: enclosed_count, left_out, awaits_return })
+}
+
+fn readers_at<'a>(ledger: &'a Ledger, site: &str) -> Vec<&'a Member> {
+    ledger.roster().iter().filter(|it| it.profile.site == site && !it.standing.is_final()).collect()
+}
+
+fn enclose(Enclosure { name, bytes }: Enclosure) -> Item {
+    let bundle = Bundle { enclosures: vec![bytes.to_vec()], ..Bundle::default() };
+    Item { subject: Some(name), ..Item::bringing(Holdings::default(), bundle) }
+}
+
+/// The site's wishes, and a test of whether it has yet to acknowledge a character of a document that it holds.
+pub fn awaited(docs: &mut DocAccess, ledger: &Ledger, site: &str) -> (Vec<u64>, impl Fn(&str, Id) -> bool + use<>) {
+    let book = Book::load(docs.store(), site);
+    let (mut theirs, mut known) =
+        (book.holdings(ledger, &readers_at(ledger, site)), Checkpoints::at_hand(ledger, docs));
+    book.add_cuts_to(docs.store(), &mut known);
+    (std::mem::take(&mut theirs.wishes), move |identity: &str, id| {
+        let floor = known.within(theirs.level(short_hash(identity)));
+        theirs.folders.covers(identity) && !floor.cut.contains(id) && !theirs.beyond.contains(id)
+    })
 }
 
 impl Greeting {
@@ -91,10 +118,21 @@ impl Greeting {
         self.motions.motions.retain(|it| !matches!(&it.motion, Motion::Claim(claim) if claim.ids.overlaps(carried)));
         let motions = (!self.motions.motions.is_empty()).then(|| encode(&self.motions));
         let mut items = vec![
-            Item::about("holdings", Bundle { holdings: Some(Holdings::tell(docs)), ..Bundle::default() }),
+            Item::about(
+                "holdings",
+                Bundle { holdings: Some(Holdings::tell(docs, &self.enclosures.wishes)), ..Bundle::default() },
+            ),
             Item::about(
                 "presence",
-                Bundle { presence: Some(Presence { peers, epoch: ledger.epoch() }), ..Bundle::default() },
+                Bundle {
+                    presence: Some(Presence {
+                        peers,
+                        epoch: ledger.epoch(),
+                        question: self.question,
+                        answer: self.answer,
+                    }),
+                    ..Bundle::default()
+                },
             ),
             Item::about("motions", Bundle { motions, ..Bundle::default() }),
         ];

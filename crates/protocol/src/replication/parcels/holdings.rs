@@ -12,6 +12,9 @@ use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// The rest are named once those have come.
+const MOST_WISHES: usize = 128;
+
 /// Documents are named by the [`short_hash`] of their identities.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holdings {
@@ -22,6 +25,7 @@ pub struct Holdings {
     pub folders: Selection,
     pub ahead: BTreeMap<u64, Index>,
     pub lost: BTreeMap<u64, Index>,
+    pub wishes: Vec<u64>,
 }
 
 pub fn name_of(documents: &Documents, doc: DocId) -> u64 {
@@ -30,7 +34,7 @@ pub fn name_of(documents: &Documents, doc: DocId) -> u64 {
 
 impl Holdings {
     /// This peer's own.
-    pub fn tell(documents: &Documents) -> base_protocol::Holdings {
+    pub fn tell(documents: &Documents, wishes: &[u64]) -> base_protocol::Holdings {
         let grouped = |level_of: &dyn Fn(DocId) -> Option<Index>| {
             let mut groups = BTreeMap::<Index, Vec<u64>>::new();
             for (doc, level) in documents.catalog.docs().filter_map(|doc| Some((doc, level_of(doc)?))) {
@@ -46,6 +50,7 @@ impl Holdings {
             folders: encode(documents.holding.selection()),
             ahead: grouped(&|doc| Some(documents.ahead(doc)?.index)),
             lost: grouped(&|doc| is_lost(doc).then(|| catalog[doc].least_base())),
+            wishes: wishes.iter().copied().take(MOST_WISHES).collect(),
         }
     }
 
@@ -62,6 +67,7 @@ impl Holdings {
             folders: postcard::from_bytes(&told.folders).map_err(|_| Malformed)?,
             ahead: spread(told.ahead),
             lost: spread(told.lost),
+            wishes: told.wishes.into_iter().take(MOST_WISHES).collect(),
         })
     }
 

@@ -42,6 +42,7 @@ pub struct Letter {
     pub holds: Option<Holds>,
     pub pieces: Vec<Piece>,
     pub receipts: Vec<Receipt>,
+    pub enclosures: Vec<Vec<u8>>,
 }
 
 /// See [`base_protocol::Holds`].
@@ -124,6 +125,7 @@ impl Letter {
             holds: holds.transpose()?,
             pieces: bundle.pieces,
             receipts: bundle.receipts,
+            enclosures: bundle.enclosures,
             cuts,
         })
     }

@@ -24,7 +24,7 @@ mod split;
 mod take;
 
 pub use book::Book;
-pub use compose::{Greeting, pack};
+pub use compose::{Greeting, awaited, pack};
 pub use envelope::{Sealer, compress, open, unpack_long};
 pub use letter::Letter;
 pub use take::{begin_copy, checkpoint_held, take_changes};

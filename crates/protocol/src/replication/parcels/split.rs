@@ -52,9 +52,24 @@ fn join<'a>(start: &'a [u8], items: impl IntoIterator<Item = &'a Item>) -> Vec<u
     Vec::from_iter([start].into_iter().chain(items.into_iter().map(|it| &it.bytes[..]))).concat()
 }
 
+fn compress_within(plain: &[u8], room: usize) -> Option<Vec<u8>> {
+    (plain.len() <= MAX_PLAIN_BYTES).then(|| compress(plain)).filter(|packed| packed.len() <= room)
+}
+
+fn fits(parts: &[&[u8]], room: usize) -> bool {
+    compress_within(&parts.concat(), room).is_some()
+}
+
 impl Splitter<'_> {
     /// Returns the compressed bundles. The `frame` has the head, and what brings the site's ledger as far as `read`.
-    pub fn split(&mut self, mut frame: Bundle, read: Index, greeting: Vec<Item>, news: Vec<Item>) -> Vec<Vec<u8>> {
+    pub fn split(
+        &mut self,
+        mut frame: Bundle,
+        read: Index,
+        greeting: Vec<Item>,
+        news: Vec<Item>,
+        mut enclosed: Vec<Item>,
+    ) -> Vec<Vec<u8>> {
         let head = frame.head.take().expect("a frame has a head");
         let with_head =
             |under_way| Bundle { head: Some(Head { under_way, ..head.clone() }), ..Bundle::default() }.encode_to_vec();
@@ -62,7 +77,6 @@ impl Splitter<'_> {
         let long_frame = [with_head(Vec::new()), ledger.clone()].concat();
         // Which long bundles are under way is known only later, so this leaves room for all that may be.
         let widest = with_head((0..MOST_LONG as u64).map(|it| short_hash(it.to_le_bytes())).collect());
-        let fits = |parts: &[&[u8]], room| self.compress_within(&parts.concat(), room).is_some();
 
         let all = join(&[], greeting.iter().chain(&news));
         let is_one = news.len() <= MOST_MESSAGES && fits(&[&widest, &ledger, &all], self.room - 8);
@@ -85,7 +99,12 @@ impl Splitter<'_> {
         if !is_one {
             long.extend(items.extract_if(.., |item| !fits(&[&widest, &each, &ledger, &item.bytes], self.room - 8)));
         }
-        self.keep(&long_frame, long);
+        self.keep(&long_frame, long, MOST_LONG);
+        // Text neither waits for these, nor finds every place taken by them.
+        let long =
+            enclosed.extract_if(.., |item| !fits(&[&widest, &each, &ledger, &item.bytes], self.room - 8)).collect();
+        self.keep(&with_head(Vec::new()), long, MOST_LONG / 2);
+        items.append(&mut enclosed);
 
         let start = [with_head(self.book.leaving.iter().map(|it| it.long.hash).collect()), each].concat();
         let mut bundles = self.pieces(&start);
@@ -93,18 +112,14 @@ impl Splitter<'_> {
         bundles
     }
 
-    fn compress_within(&self, plain: &[u8], room: usize) -> Option<Vec<u8>> {
-        (plain.len() <= MAX_PLAIN_BYTES).then(|| compress(plain)).filter(|packed| packed.len() <= room)
-    }
-
-    /// Makes long bundles of these items, as far as there may be more.
-    fn keep(&mut self, frame: &[u8], mut items: Vec<Item>) {
+    /// Makes long bundles of these items, until the `most` are under way.
+    fn keep(&mut self, frame: &[u8], mut items: Vec<Item>, most: usize) {
         let is_under_way = |subject| self.book.leaving.iter().any(|it| it.subjects.contains(&subject));
         let shown = |items: &[Item]| items.iter().filter(|it| it.is_shown).count();
         let wanted = shown(&items);
         items.retain(|it| frame.len() + it.bytes.len() <= MAX_LONG_BYTES / 2 && !it.subject.is_some_and(is_under_way));
         self.left_out += wanted - shown(&items);
-        while !items.is_empty() && self.book.leaving.len() < MOST_LONG {
+        while !items.is_empty() && self.book.leaving.len() < most {
             let starts = items.iter().scan(0, |end, it| Some(std::mem::replace(end, *end + it.bytes.len())));
             let count = starts.take(MOST_MESSAGES).take_while(|&start| start < LONG_BYTES).count();
             let (taken, mut brings) = (Vec::from_iter(items.drain(..count)), Holdings::default());
@@ -143,7 +158,7 @@ impl Splitter<'_> {
     fn group(&mut self, start: &[u8], mut items: &[Item]) -> Vec<Vec<u8>> {
         let mut bundles = Vec::new();
         loop {
-            let packed = |count: usize| self.compress_within(&join(start, &items[..count]), self.room);
+            let packed = |count: usize| compress_within(&join(start, &items[..count]), self.room);
             // Raises the count until that is too many, and then halves the difference.
             let (most, mut fits, mut best) = (items.len().min(MOST_MESSAGES), 0, None);
             let mut too_many = most + 1;

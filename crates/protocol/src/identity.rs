@@ -117,6 +117,27 @@ pub struct Profile {
     pub partial: bool,
     /// Which copy of its folder acknowledges for it. The peer keeps this up to date itself.
     pub instance: Instance,
+    /// The version of its program. None before 0.10.0.
+    pub release: Option<Release>,
+}
+
+/// A version of the program: major, minor and patch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release(pub [u16; 3]);
+
+impl Release {
+    /// Of this build.
+    pub fn own() -> Release {
+        let parts = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+        Release(parts.map(|part| part.parse().expect("a version has small numbers")))
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.0;
+        write!(f, "{major}.{minor}.{patch}")
+    }
 }
 
 /// A [`Profile`] as it is signed and stored.
@@ -131,11 +152,16 @@ enum EncodedLink {
     Metered(Option<u32>),
     Partial(Option<u32>, bool),
     Ruled { found_kbit: Option<u32>, metered: bool, partial: bool, revision: u64 },
+    Released { found_kbit: Option<u32>, metered: bool, partial: bool, revision: u64, release: Release },
 }
 
 impl From<Profile> for EncodedProfile {
     fn from(it: Profile) -> EncodedProfile {
         let link = match it.found_kbit {
+            found_kbit if let Some(release) = it.release => {
+                let (metered, partial, revision) = (it.metered, it.partial, it.rules_revision);
+                EncodedLink::Released { found_kbit, metered, partial, revision, release }
+            }
             found_kbit if it.rules_revision > 0 => {
                 EncodedLink::Ruled { found_kbit, metered: it.metered, partial: it.partial, revision: it.rules_revision }
             }
@@ -151,14 +177,16 @@ impl From<Profile> for EncodedProfile {
 impl From<EncodedProfile> for Profile {
     fn from(encoded: EncodedProfile) -> Profile {
         let EncodedProfile(key, name, site, [address, local_address], [up_kbit, down_kbit], link, instance) = encoded;
-        let partial = matches!(link, EncodedLink::Partial(..) | EncodedLink::Ruled { partial: true, .. });
-        let rules_revision = if let EncodedLink::Ruled { revision, .. } = link { revision } else { 0 };
-        let (found_kbit, metered) = match link {
-            EncodedLink::AsConfigured => (None, false),
-            EncodedLink::Found(kbit) => (Some(kbit), false),
-            EncodedLink::Metered(found_kbit) => (found_kbit, true),
-            EncodedLink::Partial(found_kbit, metered) | EncodedLink::Ruled { found_kbit, metered, .. } => {
-                (found_kbit, metered)
+        let (found_kbit, metered, partial, rules_revision, release) = match link {
+            EncodedLink::AsConfigured => (None, false, false, 0, None),
+            EncodedLink::Found(kbit) => (Some(kbit), false, false, 0, None),
+            EncodedLink::Metered(found_kbit) => (found_kbit, true, false, 0, None),
+            EncodedLink::Partial(found_kbit, metered) => (found_kbit, metered, true, 0, None),
+            EncodedLink::Ruled { found_kbit, metered, partial, revision } => {
+                (found_kbit, metered, partial, revision, None)
+            }
+            EncodedLink::Released { found_kbit, metered, partial, revision, release } => {
+                (found_kbit, metered, partial, revision, Some(release))
             }
         };
         Profile {
@@ -174,6 +202,7 @@ impl From<EncodedProfile> for Profile {
             rules_revision,
             partial,
             instance,
+            release,
         }
     }
 }

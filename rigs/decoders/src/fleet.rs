@@ -64,6 +64,7 @@ pub fn profile(number: u8) -> Profile {
         found_kbit: None,
         metered: false,
         rules_revision: 0,
+        release: None,
         partial: false,
         instance: Default::default(),
     }

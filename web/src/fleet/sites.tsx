@@ -7,6 +7,7 @@ import { Some } from "../parts/some";
 import { secondsSince, status } from "../peer/status";
 import type { Fleet, Member } from "../peer/types";
 import { type Leaving, WAYS_OUT } from "./dialogs";
+import { versionOf } from "./versions";
 
 /** From the most to the least in need of a look. */
 const CONDITIONS = { waiting: "holds up cleanup", away: "out of contact", out: "out of the fleet", well: "in contact" };
@@ -87,7 +88,7 @@ export function Sites({ fleet, onLeave }: Props) {
                   {member.read_only && <span class="tag">read only</span>}{" "}
                   {member.partial && <span class="tag">some folders</span>}{" "}
                   {member.voter && <span class="tag">voter</span>}{" "}
-                  {member.wire_format && <span class="tag">version {member.wire_format}</span>}
+                  {versionOf(member) && <span class="tag">{versionOf(member)}</span>}
                   <small>{describeMember(member, fleet)}</small>
                 </span>
                 <span class="ways-out">

@@ -4,6 +4,11 @@ import type { Fleet, Member } from "../peer/types";
 
 const mayReturn = ({ standing }: Member): boolean => standing === "member" || standing === "removed";
 
+/** Of a member that speaks another wire format, only that is known. */
+export function versionOf({ version, wire_format }: Member): string {
+  return version ? `version ${version}` : wire_format ? `wire format ${wire_format}` : "";
+}
+
 function newest(fleet: Fleet): number {
   return Math.max(fleet.wire_format, ...fleet.members.filter(mayReturn).map((member) => member.wire_format ?? 0));
 }
@@ -16,7 +21,7 @@ export function Versions({ fleet }: { fleet: Fleet }) {
     <section class="card">
       <h2>Still to upgrade</h2>
       <p>
-        Peers sync only with those of their own version, and the newest is {latest}. Nothing is lost meanwhile.
+        Peers sync only with those of their own wire format, and the newest is {latest}. Nothing is lost meanwhile.
         {fleet.wire_format < latest && <b> This laptop must be upgraded.</b>}
       </p>
       <details open={behind.length <= 10}>
@@ -24,7 +29,7 @@ export function Versions({ fleet }: { fleet: Fleet }) {
         <ul>
           {behind.map((member) => (
             <li key={member.key}>
-              <b>{member.name}</b> at {member.site}, version {member.wire_format}
+              <b>{member.name}</b> at {member.site}, {versionOf(member)}
               {member.voter && ", a voter"}
             </li>
           ))}

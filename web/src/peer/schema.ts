@@ -519,6 +519,7 @@ export interface Member {
   site: string;
   standing: "member" | "removed" | "retired" | "revoked";
   up_kbit: number;
+  version: string | null;
   voter: boolean;
   wire_format: number | null;
 }

@@ -79,9 +79,10 @@ fn role(member: &Member) -> String {
 fn version(fleet: &Fleet, member: &Member) -> String {
     let of = |member: &Member| member.wire_format.filter(|_| !member.standing.is_final());
     match of(member) {
-        Some(own) if fleet.members.iter().any(|other| of(other) > Some(own)) => format!("{own}, must upgrade"),
-        Some(own) => own.to_string(),
-        None => "-".into(),
+        Some(own) if fleet.members.iter().any(|other| of(other) > Some(own)) => {
+            format!("{}, must upgrade", member.version.clone().unwrap_or(format!("format {own}")))
+        }
+        own => member.version.clone().or(own.map(|own| format!("format {own}"))).unwrap_or("-".into()),
     }
 }
 

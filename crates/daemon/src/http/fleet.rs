@@ -5,6 +5,7 @@ use axum::{Json, extract::State};
 use driftline_node::engine::NodeView;
 use driftline_node::hex;
 use driftline_node::schema;
+use driftline_protocol::identity::{Profile, Release};
 use driftline_protocol::ledger::{self, EpochKind, Ledger, Standing};
 use driftline_protocol::wait::Work;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,8 @@ pub struct Member {
     pub last_contact: Option<u64>,
     /// What this peer last saw it speak, if it has ever met it. A higher one is a later version.
     pub wire_format: Option<u8>,
+    /// Of its program, as it last told the council. None if it is older than 0.10.0, or now speaks another wire format.
+    pub version: Option<String>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -251,6 +254,7 @@ fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
             acked: ledger.row(member.id).0,
             in_contact,
             wire_format: node.wire_format_of(&profile.key),
+            version: version_of(node, profile).map(|it| it.to_string()),
             last_contact: if in_contact { Some(node.clock.wall()) } else { last_seen }.map(|wall| wall.unix_seconds),
         }
     });
@@ -325,4 +329,10 @@ impl Traffic {
             by_purpose: by_purpose.map(|(purpose, bytes)| (purpose.into(), bytes)).into(),
         }
     }
+}
+
+/// A peer that speaks another wire format cannot have told this one's council.
+fn version_of(node: &NodeView, profile: &Profile) -> Option<Release> {
+    let is_current = node.wire_format_of(&profile.key).is_none_or(|it| it == driftline_node::WIRE_FORMAT);
+    if profile.key == node.profile.key { node.profile.release } else { profile.release.filter(|_| is_current) }
 }

@@ -94,7 +94,7 @@ pub(super) fn subject(what: &[Work]) -> String {
         Work::Join => "joining",
         Work::Return => "the return to the fleet",
         Work::Motion => "a request to the council",
-        Work::Profile => "this peer's new name, site, address or folders",
+        Work::Profile => "this peer's new name, site, address, folders or version",
         Work::Council => "any change of members",
     });
     let nouns = list(&nouns.map(String::from).collect::<Vec<_>>());

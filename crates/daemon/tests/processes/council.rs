@@ -41,3 +41,11 @@ async fn a_peer_that_loses_its_data_believes_the_removed_ship_that_has_everythin
     ship.start().await;
     ada.shows("one").await;
 }
+
+#[tokio::test]
+async fn members_shows_which_version_each_runs() {
+    let [ada, _bo] = fleet(["ada", "bo"], "").await;
+    let members = ada.says("members");
+    let lines = Vec::from_iter(members.lines().filter(|line| line.contains(env!("CARGO_PKG_VERSION"))));
+    assert!(matches!(lines[..], [one, two] if one.starts_with("ada") && two.starts_with("bo")), "{members}");
+}

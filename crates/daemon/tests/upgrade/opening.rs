@@ -119,6 +119,9 @@ async fn a_lone_voter_goes_on_deciding_and_honours_an_old_ticket() {
         newcomer.folder.save_settings(&settings).unwrap();
         newcomer.start().await;
         until("it has joined", async || texts(&newcomer).await.filter(|texts| *texts == kept.facts.together)).await;
+        let is_upgraded = |line: &str| line.starts_with("solo") && line.contains(env!("CARGO_PKG_VERSION"));
+        until("it knows the other's version", async || newcomer.says("members").lines().any(is_upgraded).then_some(()))
+            .await;
     }
 }
 

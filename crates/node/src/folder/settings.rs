@@ -155,6 +155,7 @@ impl Settings {
             found_kbit: None,
             metered: self.metered,
             rules_revision: 0,
+            release: Some(driftline_protocol::identity::Release::own()),
             partial: self.folders.is_some(),
             instance: Default::default(),
         }

@@ -142,6 +142,7 @@ impl Member {
             found_kbit,
             metered,
             rules_revision: 0,
+            release: None,
             partial,
             instance,
         };

@@ -42,6 +42,7 @@ pub(crate) fn profile(number: u16) -> Profile {
         found_kbit: None,
         metered: false,
         rules_revision: 0,
+        release: None,
         partial: false,
         instance: Default::default(),
     }

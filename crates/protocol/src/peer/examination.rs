@@ -104,6 +104,7 @@ impl Examination {
             found_kbit: None,
             metered: false,
             rules_revision: 0,
+            release: None,
             partial: false,
             instance: Default::default(),
         });

@@ -128,6 +128,7 @@ impl Fleet {
                     found_kbit: None,
                     metered: false,
                     rules_revision: 0,
+                    release: None,
                     partial: false,
                     instance: Default::default(),
                 }));

@@ -77,6 +77,7 @@ impl FleetSetup {
             found_kbit: None,
             metered,
             rules_revision: 0,
+            release: None,
             partial: !folders.is_all(),
             instance: Default::default(),
         };

@@ -40,6 +40,7 @@ fn profile(end: usize) -> Profile {
         found_kbit: None,
         metered: false,
         rules_revision: 0,
+        release: None,
         partial: false,
         instance: Default::default(),
     }

@@ -110,6 +110,7 @@ pub fn profile(number: usize, site: usize) -> Profile {
         found_kbit: None,
         metered: false,
         rules_revision: 0,
+        release: None,
         partial: false,
         instance: Default::default(),
     }

@@ -53,6 +53,8 @@ On real peers, a camp stays in step for 30 exchanges with every third parcel los
 
 **A wrong guess.** The first version dated a parcel by the ledger's age. An idle ledger records none, so the camp's excuse could have run out before it began. It now goes by the peer's own reckoning.
 
+**Another.** Each gap in a long bundle first had parcels of its own. When the next pack's head was a few bytes longer, each gap took two: a 100 kB paste crossed in 47, 28, 14, 7 and 2 parcels. A parcel now fills several gaps.
+
 ## Not done
 
 - Live links still speak their own format. The ledger's state, rows and motions travel as the bytes that were signed, so a new field there is not skipped. Nothing is frozen.

@@ -16,8 +16,9 @@ use prost::Message;
 pub const LEAST_ROOM: usize = 400;
 /// A long bundle takes no further document once it has this much.
 const LONG_BYTES: usize = 64 << 20;
-/// What a [`Piece`] takes besides its bytes, with the frame around bytes that do not compress.
-const PIECE_HEAD_BYTES: usize = 64;
+/// What a [`Piece`] takes besides its bytes, and what zstd puts around bytes that do not compress.
+const PIECE_HEAD_BYTES: usize = 32;
+const FRAME_BYTES: usize = 32;
 
 /// A message that is never divided among bundles.
 pub struct Item {
@@ -136,22 +137,34 @@ impl Splitter<'_> {
         self.left_out += shown(&items);
     }
 
-    /// One bundle for each piece that the site has not acknowledged.
+    /// The bundles with all the pieces that the site has not acknowledged. One may fill several gaps.
     fn pieces(&mut self, start: &[u8]) -> Vec<Vec<u8>> {
-        let step = self.room - compress(start).len() - PIECE_HEAD_BYTES - self.room / 4096;
-        let mut bundles = Vec::new();
+        // As a frame of its own, the start takes just what is measured here.
+        let start = compress(start);
+        let most = self.room - start.len() - FRAME_BYTES - self.room / 4096;
+        let (mut groups, mut room) = (Vec::<Vec<Piece>>::new(), 0);
         for Leaving { long, .. } in &self.book.leaving {
             let Some(bytes) = kept_bytes(self.store, long.hash) else { continue };
-            for [from, to] in long.arrived.gaps(long.len) {
-                for (bytes, offset) in bytes[from as usize..to as usize].chunks(step).zip((from..).step_by(step)) {
-                    let pieces = vec![Piece { bundle: long.hash, len: long.len, offset, bytes: bytes.into() }];
-                    // As a frame of its own, the start takes just what was measured.
-                    let piece = compress(&Bundle { pieces, ..Bundle::default() }.encode_to_vec());
-                    bundles.push([compress(start), piece].concat());
+            for [mut offset, end] in long.arrived.gaps(long.len) {
+                while offset < end {
+                    if room <= 2 * PIECE_HEAD_BYTES || groups.last().is_some_and(|it| it.len() == MOST_MESSAGES) {
+                        groups.push(Vec::new());
+                        room = most;
+                    }
+                    let len = (room - PIECE_HEAD_BYTES).min((end - offset) as usize);
+                    let piece = Piece {
+                        bundle: long.hash,
+                        len: long.len,
+                        offset,
+                        bytes: bytes[offset as usize..][..len].into(),
+                    };
+                    groups.last_mut().expect("one was begun").push(piece);
+                    (offset, room) = (offset + len as u64, room - PIECE_HEAD_BYTES - len);
                 }
             }
         }
-        bundles
+        let bundle = |pieces| [&start[..], &compress(&Bundle { pieces, ..Bundle::default() }.encode_to_vec())].concat();
+        groups.into_iter().map(bundle).collect()
     }
 
     /// Fills each bundle with as many items as fit, and makes one even if there are none.

@@ -55,6 +55,9 @@ On real peers, a camp stays in step for 30 exchanges with every third parcel los
 
 **Another.** Each gap in a long bundle first had parcels of its own. When the next pack's head was a few bytes longer, each gap took two: a 100 kB paste crossed in 47, 28, 14, 7 and 2 parcels. A parcel now fills several gaps.
 
+**What 3,000 fresh seeds found.** Seven failed, and none lost or doubled an edit. In five, two laptops of a camp shut out each other's claims for ever. Reading a parcel woke the council with a deadline of zero, which it took for a sleep,
+so the fleet's age stood still on a leader that unpacked, and no lock-out ended. Two were [the fuzzer's own fault](changed-checks/since-1018d544-parcels.md).
+
 ## Not done
 
 - Live links still speak their own format. The ledger's state, rows and motions travel as the bytes that were signed, so a new field there is not skipped. Nothing is frozen.

@@ -15,6 +15,7 @@ use crate::naming::{is_hidden, table_of};
 use crate::replication::claims::is_a_barrier;
 use crate::replication::parcels::{self, Book, Greeting, Letter};
 use crate::store::Store;
+use crate::time::Time;
 use driftline_text::Version;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -49,8 +50,8 @@ pub fn are_seals_due(Inspector(peer, _): &Inspector) -> bool {
 }
 
 /// At a start.
-pub(super) fn recall_presence(store: &mut Store, council: &mut Council) {
-    Book::all(store).iter().for_each(|book| council.note_present(book.present()));
+pub(super) fn recall_presence(store: &mut Store, council: &mut Council, now: Time) {
+    Book::all(store).iter().for_each(|book| council.note_present(now, book.present()));
 }
 
 fn joined(peer: &Peer) -> Result<(&Ledger, &Member), BadParcel> {
@@ -141,7 +142,7 @@ impl Reading<'_> {
         }
         let Some(ledger) = peer.council.ledger() else { return };
         self.book.hear(&mut peer.env.store, ledger, from, letter, (peer.env.wall, peer.council.age(peer.env.now)));
-        peer.council.note_present(self.book.present());
+        peer.council.note_present(peer.env.now, self.book.present());
     }
 
     fn decode_kept(&mut self, from: PeerId, packed: &[u8]) -> Option<Letter> {
@@ -199,8 +200,8 @@ impl Reading<'_> {
         }
         self.sponsor(from, &letter);
         let motions = letter.motions.take().filter(|batch| batch.from == from);
-        self.peer.council.take_from_a_parcel(std::mem::take(&mut letter.rows), motions);
-        letter.presence.answer.iter().for_each(|answer| self.peer.council.take_answer(from, answer));
+        self.peer.council.take_from_a_parcel(self.peer.env.now, std::mem::take(&mut letter.rows), motions);
+        letter.presence.answer.iter().for_each(|answer| self.peer.council.take_answer(self.peer.env.now, from, answer));
         self.unpacked.is_outdated |= has_text && !passes;
         !(has_text && passes) || self.take_documents(from, letter, &claimed)
     }

@@ -154,6 +154,8 @@ impl Post {
         let state = |fleet: &mut Fleet| {
             fleet.inspect(to, |it| (it.have().clone(), it.ledger().cloned(), driftline_protocol::correspondence(it)))
         };
+        // Any request brings a poll, in which the peer may write seals that have come due.
+        self.fleet.read(to, Fleet::LOG);
         let (before, result) = (state(&mut self.fleet), self.fleet.unpack(to, &parcel));
         let is_refused =
             matches!(result, Some(Err(BadParcel::Damaged | BadParcel::NotAParcel | BadParcel::NotForThisSite(_))));

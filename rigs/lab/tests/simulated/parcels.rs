@@ -196,6 +196,18 @@ fn a_camp_that_answers_by_parcel_may_be_silent_four_times_as_long() {
 }
 
 #[test]
+fn the_fleet_goes_on_ageing_while_its_leader_unpacks() {
+    let policy = Policy { warn_after: HOUR / 4, remove_after: Some(HOUR), ..Policy::default() };
+    let (mut fleet, silent) = (with_camps(&[3, 4], "", policy), 4);
+    fleet.append(BASE, "ice");
+    for _ in 0..80 {
+        (0..3).for_each(|voter| _ = fleet.post(CAMP, voter));
+        fleet.run_for(MINUTE);
+    }
+    assert_eq!([CAMP, silent].map(|peer| fleet.standing(BASE, peer)), [Standing::Member, Standing::Removed].map(Some));
+}
+
+#[test]
 fn a_removed_camp_comes_home_with_its_report_though_it_is_switched_off_between_parcels() {
     let mut fleet = with_a_camp("wind 40 kn");
     fleet.insert_after(CAMP, "40", " or 50");

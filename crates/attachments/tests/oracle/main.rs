@@ -106,3 +106,19 @@ fn a_preview_overtakes_a_file_that_is_crossing() {
     }
     assert!(fleet.site_bytes[1] < 600_000, "{}", fleet.site_bytes[1]);
 }
+
+#[test]
+fn only_an_operators_emptying_deletes_bytes() {
+    for (emptier, is_kept) in [(1, true), (fleet::OPERATOR, false)] {
+        let mut fleet = shore_and_ship(FREE);
+        let blob = fleet.add(2, "ice/a", &[&bytes(100)], IfTaken::Refuse, false).unwrap().contents.file;
+        fleet.change(2, |changes| changes.trash("ice/a", None)).unwrap();
+        fleet.share_all_tables();
+        fleet.drain();
+        let id = *fleet.peers[emptier].keeper.catalog().trash().keys().next().unwrap();
+        fleet.change(emptier, |changes| changes.empty(id)).unwrap();
+        fleet.share_all_tables();
+        fleet.drain();
+        assert!(fleet.peers.iter().all(|peer| peer.keeper.store().is_whole(blob) == is_kept));
+    }
+}

@@ -54,6 +54,7 @@ The machine had 32 cores and a load of 100 to 250, so the idle and the busy flee
 |---|--:|--:|
 | 5 MB | 1.080 | 1.068 |
 | 8 and 10 MB, with 10 s of each minute out | 1.081 | 1.069 |
+| 100 MB, with those outages | | 1.070 |
 | 5 MB, with 1% loss | | 1.082 |
 
 The outages swallowed another 2.2% to 2.4%, which never reached the link. A modem that bills for those would see 1.09.
@@ -85,3 +86,8 @@ At first attachments stopped where the site is *near its budget*, at 90%. One la
 
 In two of four runs a camp's parent was a ship and not the shore, and the ship's link carried a file twice: in, and out again. Refusing to relay through a metered site would save that.
 It would also leave the only copy stranded wherever such a site is the only way, so we relay.
+
+## How sharp the oracle is
+
+After that fix, 6,000 fresh seeds passed. Without the rule that an author keeps what it has added, 26 of 200 seeds fail. Without the sync before a blob is called whole, 194 do.
+Counting any peer's emptying fails no seed, since the forged line leaves the trashed one standing, so that rule has a scripted test.

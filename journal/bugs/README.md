@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-716 mended, 40 partly mended, 42 open, and 11 that no program can mend.
+716 mended, 42 partly mended, 43 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,6 +9,7 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
+| [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | open | see its file |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
 | [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | open | see its file |
 | [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | open | `its story holds through typing, Restore, double clicks and reloads` |
@@ -52,8 +53,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
+| [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | partly mended | `attachments_keep_step_with_what_is_done_to_documents` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
 | [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | partly mended | `the_first_seeds_of_crossings_pass` |
+| [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | partly mended | `a_replacement_that_crosses_a_rename_is_reported` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |

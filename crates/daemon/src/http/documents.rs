@@ -72,6 +72,7 @@ pub struct Created {
 /// Create a document, if it is missing
 #[utoipa::path(put, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Created)))]
 pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Created> {
+    super::files::require_no_file(&app, &name).await?;
     let Filed { name, identity } = file(&app, Request::Create { doc: name }).await?.remove(0);
     let run = app.engine.glance(|node| Ok(RunTag(node.peer.run()))).await?;
     Ok(Json(Created { name, identity, run }))

@@ -73,6 +73,7 @@ pub(super) async fn rename(
     Path(named): Path<Named>,
     Body(it): Body<Rename>,
 ) -> Answer<Refiled> {
+    files::require_no_file(&app, &it.to).await?;
     refile(&app, it.id, Filing::Rename { doc: named.name, to: it.to }).await
 }
 
@@ -99,8 +100,9 @@ pub(super) async fn rename_folder(
     Path(InFolder { folder }): Path<InFolder>,
     Body(Rename { id, to }): Body<Rename>,
 ) -> Answer<Refiled> {
+    let key = id.as_ref().map(|id| format!("{id}\n{folder}\n{to}"));
     let docs = file(&app, Request::File { id, filing: Filing::MoveFolder { folder: folder.clone(), to: to.clone() } });
-    files::with_folder(&app, &folder, Some(&to), docs).await.map(with_files)
+    files::with_folder(&app, key, &folder, Some(&to), docs).await.map(with_files)
 }
 
 /// Move all that is in a folder to the trash
@@ -110,7 +112,7 @@ pub(super) async fn discard_folder(
     Path(InFolder { folder }): Path<InFolder>,
 ) -> Answer<Refiled> {
     let docs = file(&app, Request::File { id: None, filing: Filing::TrashFolder { folder: folder.clone() } });
-    files::with_folder(&app, &folder, None, docs).await.map(with_files)
+    files::with_folder(&app, None, &folder, None, docs).await.map(with_files)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -214,7 +216,10 @@ pub(super) async fn take_back(
     if !named.name.ends_with('/') {
         return refile(&app, id, filing).await;
     }
-    files::trash::restore_with_folder(&app, &named.name, file(&app, Request::File { id, filing })).await.map(with_files)
+    let key = id.as_ref().map(|id| format!("{id}\n{}", named.name));
+    files::trash::restore_with_folder(&app, key, &named.name, file(&app, Request::File { id, filing }))
+        .await
+        .map(with_files)
 }
 
 /// Delete what is in the trash for good, but for documents that were edited there

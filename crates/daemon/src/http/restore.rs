@@ -330,6 +330,17 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     if !apply && !keeps_its_plans {
         app.previews.note(time, docs.iter().filter_map(|it| it.plan.clone()).collect()).await?;
     }
+    let files = super::files::trash::restore_since(app, time / 1000, apply).await?;
+    docs.extend(files.into_iter().map(|path| RestoredDocument {
+        identity: path.clone(),
+        name: path,
+        outcome: Restoral::Restored,
+        from_trash: true,
+        added: 0,
+        deleted: 0,
+        detail: Some("it is an attachment".into()),
+        plan: None,
+    }));
     Ok(Json(RestoredAll { docs, unchanged }))
 }
 

@@ -297,3 +297,38 @@ async fn a_file_is_billed_and_leaves_the_last_of_the_budget_to_text() {
     bo.says("budget 200MB");
     gets(&bo, "manual", &manual).await;
 }
+
+#[tokio::test]
+async fn attachments_keep_step_with_what_is_done_to_documents() {
+    let [ada] = fleet(["ada"], "").await;
+    make(&ada, "a.pdf", 100);
+    ada.says("attach logs/d.md a.pdf");
+    let rename = serde_json::json!({"id": "r1", "to": "logs/2026"});
+    for _ in 0..2 {
+        ada.client().post::<serde_json::Value>("/v1/folders/logs/rename", &rename).await.unwrap();
+        assert_eq!(paths(&ada).await, ["logs/2026/a.pdf"]);
+    }
+    ada.refuses("mv log logs/2026/a.pdf", "there is an attachment called");
+    ada.refuses("append logs/2026/a.pdf", "there is an attachment called");
+
+    let before = jiff::Timestamp::from_second(ada.status().await.now as i64).unwrap().to_string();
+    ada.says("rm logs/2026/a.pdf");
+    let restore = serde_json::json!({"before": before, "apply": true, "plans": []});
+    ada.client().post::<serde_json::Value>("/v1/restore", &restore).await.unwrap();
+    assert_eq!(paths(&ada).await, ["logs/2026/a.pdf"]);
+}
+
+#[tokio::test]
+async fn a_replacement_that_crosses_a_rename_is_reported() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let (first, _) = (make(&ada, "first", 100), make(&bo, "second", 100));
+    let old = put(&ada, "m/a.pdf", "first", IfTaken::Refuse).await.unwrap();
+    gets(&bo, "m/a.pdf", &first).await;
+    bo.stop();
+    ada.says("mv m manual");
+    bo.start_at_sea(["ada"]).await;
+    put(&bo, "m/a.pdf", "second", IfTaken::Replace(&old.hash)).await.unwrap();
+    bo.stop();
+    bo.start().await;
+    ada.reaches("it warns", |it| it.warnings.iter().any(|it| it.text.starts_with("manual/a.pdf is out of date"))).await;
+}

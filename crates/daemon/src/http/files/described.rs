@@ -9,6 +9,9 @@ use driftline_attachments::{Blob, Reach};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The rest are told as these are settled.
+const CROSSINGS_TOLD: usize = 5;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum FileState {
@@ -120,6 +123,9 @@ pub struct FileSummary {
     pub rivals: usize,
     /// Those that have an `emptied_by`.
     pub emptied: usize,
+    /// Where a file was moved to, and where it was replaced by someone who had not heard of that.
+    #[serde(skip)]
+    crossed: Vec<(String, String)>,
 }
 
 pub(super) fn name_of(state: &State, entry: &Entry) -> String {
@@ -193,17 +199,25 @@ impl FileSummary {
                 "Add each again, or remove it.",
             ),
         ];
-        all.into_iter().filter(|&(files, ..)| files > 0).map(|(files, what, advice)| Warning {
-            topic: Topic::Attachments,
-            text: format!("{what} {}. {advice}", count(files, "attachment")),
-        })
+        let counted = all.into_iter().filter(|&(files, ..)| files > 0);
+        let counted = counted.map(|(files, what, advice)| format!("{what} {}. {advice}", count(files, "attachment")));
+        let crossed = self.crossed.iter().take(CROSSINGS_TOLD).map(|(old, new)| {
+            format!("{old} is out of date: it was moved there while someone replaced it at {new}. Remove it, and move the newer one there.")
+        });
+        Vec::from_iter(counted.chain(crossed)).into_iter().map(|text| Warning { topic: Topic::Attachments, text })
     }
 
     pub(super) fn of(state @ State { keeper, .. }: &State) -> FileSummary {
         let mut sum = FileSummary::default();
+        let trashed = keeper.catalog().trash().values().flat_map(catalog::File::entries);
+        let replaced =
+            trashed.filter(|it| it.state == catalog::State::Replaced && keeper.catalog().live().contains_key(&it.path));
+        let replaced = std::collections::BTreeMap::from_iter(replaced.map(|it| (it.id, &it.path)));
         for (path, file) in keeper.catalog().live() {
             let Entry { contents, path: wanted, .. } = file.entry();
             let progress = keeper.progress(contents.file);
+            let elsewhere = file.entries().find_map(|it| replaced.get(&it.id).filter(|&&at| at != wanted));
+            sum.crossed.extend(elsewhere.map(|&at| (path.clone(), at.clone())));
             sum.count += 1;
             sum.here += usize::from(progress == Progress::Here);
             sum.bytes_here += keeper.store().held_bytes(contents.file);

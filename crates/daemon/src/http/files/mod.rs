@@ -30,6 +30,11 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(400);
 /// The status must not wait for a slow disk.
 const PATIENCE_OF_STATUS: Duration = Duration::from_millis(500);
 
+const REMEMBERED_REFILINGS: usize = 1024;
+
+/// The requests about folders that had an id, since the start, each with how many attachments it took. A retry takes none.
+pub(super) type Refilings = tokio::sync::Mutex<std::collections::VecDeque<(String, usize)>>;
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct AtPath {
@@ -199,29 +204,33 @@ pub(super) async fn rename_file(
 /// Has a folder's attachments follow its documents, to the folder `to` or else to the trash. Returns both, or how many.
 pub(super) async fn with_folder<T>(
     app: &App,
+    retry_key: Option<String>,
     folder: &str,
     to: Option<&str>,
     documents: impl Future<Output = Result<Vec<T>, Problem>>,
 ) -> Result<(Vec<T>, usize), Problem> {
     let (folder, to) = (folder.to_owned(), to.map(String::from));
     let plan = move |changes: &mut catalog::Changes, _: &Catalog| Ok(changes.refile_folder(&folder, to.as_deref())?);
-    along_with(app, documents, plan).await
+    along_with(app, retry_key, documents, plan).await
 }
 
 /// Changes the documents, and then the attachments. It fails for want of documents only if there are no attachments either.
 async fn along_with<T>(
     app: &App,
+    retry_key: Option<String>,
     documents: impl Future<Output = Result<Vec<T>, Problem>>,
     plan: impl Fn(&mut catalog::Changes, &Catalog) -> Result<usize, Problem> + Clone + Send + 'static,
 ) -> Result<(Vec<T>, usize), Problem> {
+    let mut done = app.refiled_folders.lock().await;
+    let earlier = done.iter().find(|(key, _)| Some(key) == retry_key.as_ref()).map(|&(_, count)| count);
     let trial = plan.clone();
     let count = app.attachments.look(move |state, standing| {
         let catalog = state.keeper.catalog();
         let mut changes = catalog::Changes::new(catalog, standing.stamp);
-        Ok((trial(&mut changes, catalog)?, changes.rewrites()))
+        Ok((earlier.map_or_else(|| trial(&mut changes, catalog), Ok)?, changes.rewrites()))
     });
-    let (count, rewrites) = count.await?;
-    if count > 0 {
+    let (mut count, rewrites) = count.await?;
+    if !rewrites.is_empty() {
         // A protected folder must refuse the attachments before any document has changed.
         let rewrites = rewrites.into_iter().map(|it| Rewrite { remove: Vec::new(), add: Vec::new(), ..it }).collect();
         app.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
@@ -230,5 +239,24 @@ async fn along_with<T>(
         Err(problem) if problem.code == Code::NoSuchDocument && count > 0 => Vec::new(),
         documents => documents?,
     };
-    Ok((documents, if count > 0 { app.attachments.change(false, plan).await? } else { 0 }))
+    if earlier.is_none() {
+        count = if count > 0 { app.attachments.change(false, plan).await? } else { 0 };
+        done.extend(retry_key.map(|key| (key, count)));
+        let surplus = done.len().saturating_sub(REMEMBERED_REFILINGS);
+        done.drain(..surplus);
+    }
+    Ok((documents, count))
+}
+
+/// Fails if an attachment has this path, unless a document has it too, as when the two were made apart.
+pub(super) async fn require_no_file(app: &App, name: &str) -> Result<(), Problem> {
+    let name = composed(name).into_owned();
+    if !app.attachments.glance(|state| state.keeper.catalog().live().contains_key(&name)).await {
+        return Ok(());
+    }
+    let check = app.engine.glance(move |node| match node.peer.known(&name) {
+        Some(doc) if !doc.is_trashed => Ok(()),
+        _ => Err(Code::NameTaken.because(format!("there is an attachment called {name}"))),
+    });
+    check.await
 }

@@ -122,17 +122,40 @@ pub(in crate::http) async fn empty_file(State(app): State<App>, Path(it): Path<I
 /// Has the attachments that were deleted under a folder come back with its documents: the last of each path.
 pub(in crate::http) async fn restore_with_folder<T>(
     app: &App,
+    retry_key: Option<String>,
     folder: &str,
     documents: impl Future<Output = Result<Vec<T>, Problem>>,
 ) -> Result<(Vec<T>, usize), Problem> {
     let folder = composed(folder).into_owned();
     let plan = move |changes: &mut Changes, catalog: &Catalog| {
-        let mut all = Vec::from_iter(catalog.trash().iter().map(|(&id, file)| (id, file.entry())));
-        all.retain(|(_, it)| it.state == catalog::State::Trashed && it.path.starts_with(&folder));
-        all.sort_by_key(|(_, it)| it.stamp.at);
-        let last = BTreeMap::from_iter(all.into_iter().map(|(id, it)| (&it.path, id)));
+        let last = last_deleted(catalog, |it| it.path.starts_with(&folder));
         last.values().try_for_each(|&id| changes.restore(id, None).map(drop))?;
         Ok(last.len())
     };
-    along_with(app, documents, plan).await
+    along_with(app, retry_key, documents, plan).await
+}
+
+/// For each path, the last of the deleted files that pass the `test`.
+fn last_deleted(catalog: &Catalog, test: impl Fn(&catalog::Entry) -> bool) -> BTreeMap<String, u64> {
+    let mut all = Vec::from_iter(catalog.trash().iter().map(|(&id, file)| (id, file.entry())));
+    all.retain(|(_, it)| it.state == catalog::State::Trashed && test(it));
+    all.sort_by_key(|(_, it)| it.stamp.at);
+    all.into_iter().map(|(id, it)| (it.path.clone(), id)).collect()
+}
+
+/// The paths of the attachments deleted since then, by their deleters' clocks. With `apply` they are restored.
+pub(in crate::http) async fn restore_since(app: &App, unix_seconds: u64, apply: bool) -> Result<Vec<String>, Problem> {
+    let deleted = app.attachments.look(move |state, standing| {
+        let catalog = state.keeper.catalog();
+        let is_free = |path: &str| standing.chosen.has_name(path) && !catalog.live().contains_key(path);
+        Ok(last_deleted(catalog, |it| it.stamp.at >= unix_seconds && is_free(&it.path)))
+    });
+    let (paths, ids): (Vec<_>, Vec<_>) = deleted.await?.into_iter().unzip();
+    if apply && !ids.is_empty() {
+        let restore = move |changes: &mut Changes, _: &Catalog| {
+            Ok(ids.iter().try_for_each(|&id| changes.restore(id, None).map(drop))?)
+        };
+        app.attachments.change(false, restore).await?;
+    }
+    Ok(paths)
 }

@@ -1,6 +1,6 @@
 //! A parcel as text, for the body of a mail.
 
-use data_encoding::{BASE64, BASE64_MIME};
+use data_encoding::{BASE64, BASE64_MIME, BASE64_NOPAD};
 use driftline_protocol::api::BadParcel;
 
 const BEGIN: &str = "-----BEGIN DRIFTLINE PARCEL-----";
@@ -26,11 +26,35 @@ pub fn text_bytes(parcel_bytes: usize) -> usize {
 /// The parcels in a mail, whatever stands around them. A file with none is taken to be one itself.
 pub fn parcels_in(file: &[u8]) -> Vec<Result<Vec<u8>, BadParcel>> {
     let text = String::from_utf8_lossy(file);
+    let text = if text.contains(BEGIN) { text } else { base64_bodies(&text).into() };
     let decode = |block: &str| {
-        let letters = String::from_iter(block.split_once(END).ok_or(BadParcel::Damaged)?.0.split_whitespace());
-        BASE64.decode(letters.as_bytes()).map_err(|_| BadParcel::Damaged)
+        // In a quoted-printable mail, `=` also escapes padding and blanks, and breaks lines.
+        let block = block.split_once(END).ok_or(BadParcel::Damaged)?.0.to_owned();
+        let mut letters = ["=3D", "=0D", "=0A", "=20"].iter().fold(block, |block, escape| block.replace(escape, " "));
+        letters.retain(|c| c != '=' && !c.is_whitespace());
+        BASE64_NOPAD.decode(letters.as_bytes()).map_err(|_| BadParcel::Damaged)
     };
     if text.contains(BEGIN) { text.split(BEGIN).skip(1).map(decode).collect() } else { vec![Ok(file.into())] }
+}
+
+/// The text of those parts of a saved mail that its program has put in base64.
+fn base64_bodies(mail: &str) -> String {
+    let lines = Vec::from_iter(mail.lines());
+    let parts = lines.split(|line| line.is_empty() || line.starts_with("--"));
+    let bodies = parts.filter_map(|part| BASE64.decode(part.concat().as_bytes()).ok());
+    bodies.map(|body| String::from_utf8_lossy(&body).into_owned()).collect()
+}
+
+#[test]
+fn a_parcel_survives_a_mails_transfer_encoding() {
+    for parcel in [199, 200, 201].map(|len| vec![7; len]) {
+        let text = String::from_utf8(encode(&parcel)).unwrap();
+        let quoted = text.replace('=', "=3D").replace("BwcHBwcH", "BwcH=\r\nBwcH");
+        for body in [quoted, BASE64_MIME.encode(text.as_bytes())] {
+            let mail = format!("Subject: ice\r\n\r\n--part\r\nContent-Type: text/plain\r\n\r\n{body}--part--\r\n");
+            assert_eq!(parcels_in(mail.as_bytes()), [Ok(parcel.clone())]);
+        }
+    }
 }
 
 #[test]

@@ -141,11 +141,9 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
     };
     let api::Packed { number, parcels, documents, enclosed, left_out, awaits_return } = packed.map_err(problem)?;
     // A stick's file system and a mail's gateway both take these.
-    let plain =
-        |name: &str| String::from_iter(name.chars().take(40).map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }));
     let (parts, mut total) = (parcels.len(), 0);
     let (from, to, width, suffix) =
-        (plain(&sender), plain(&site), parts.to_string().len(), SUFFIXES[usize::from(text)]);
+        (for_a_file_name(&sender), for_a_file_name(&site), parts.to_string().len(), SUFFIXES[usize::from(text)]);
     let files = Vec::from_iter(parcels.into_iter().zip(1..).map(|(parcel, part): (_, usize)| {
         let contents = if text { parcel_text::encode(&parcel) } else { parcel };
         total += contents.len() as u64;
@@ -222,4 +220,17 @@ fn describe(it: api::Unpacked, stored: Result<usize, Problem>) -> Unpacked {
     let start = format!("Parcel {part} of {parts} from {} at {}: {brought}.", it.from, it.site);
     let summary = Vec::from_iter([start].into_iter().chain(notes.into_iter().flatten())).join(" ");
     Unpacked { from: it.from, site: it.site, part, parts, documents, waits: it.waits, summary }
+}
+
+/// What any stick can hold. Names that lose letters on the way still differ, or one site's pack would replace another's.
+fn for_a_file_name(name: &str) -> String {
+    let plain =
+        String::from_iter(name.chars().take(40).map(|c| if c.is_ascii_alphanumeric() || c == '-' { c } else { '_' }));
+    if plain == name { plain } else { format!("{plain}_{}", &blake3::hash(name.as_bytes()).to_hex()[..6]) }
+}
+
+#[test]
+fn two_sites_never_share_a_file_name() {
+    assert_eq!(for_a_file_name("camp-2"), "camp-2");
+    assert_ne!(for_a_file_name("Восток"), for_a_file_name("Мирный"));
 }

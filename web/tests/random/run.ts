@@ -151,7 +151,7 @@ export class Run {
   /** One patch leaves the words that both texts have. Only the peer's change tells which those are. */
   private async pasteAtStation(patch: Patch): Promise<void> {
     const { doc, record } = this.setting;
-    const [position, count] = patch;
+    const [[position, count, inserted], seen] = [patch, this.text];
     const covered = new Set(this.text.slice(position, position + count).map(({ label }) => label));
     const paste = (this.paste = { id: freshId(), before: [] as Character[], after: [] as Character[] });
     try {
@@ -163,6 +163,8 @@ export class Run {
       return expect.poll(standing).toBeLessThan(covered.size);
     }
     await expect.poll(() => paste.after.length).toBeGreaterThan(0);
+    const [old, newer] = [seen, paste.after].map((text) => text.map(({ value }) => value));
+    if (paste.before === seen) expect(newer.join("")).toBe(old.toSpliced(position, count, inserted).join(""));
     const [before, after] = [paste.before, paste.after].map((text) => new Set(text.map(({ label }) => label)));
     for (const label of before) if (!after.has(label) && covered.has(label)) record.deleted.add(label);
     for (const label of after) if (!before.has(label)) record.written.add(label);

@@ -139,8 +139,10 @@ fn due(
         }
         let beside = intact.iter().filter(|(_, theirs)| ours.bounds.has_cut_the_end || pairs::are_near(place, theirs));
         let rivals = beside.filter(|(theirs, _)| candidate.may_have_crossed(theirs));
+        // What its own author has since put before it breaks a wording too.
+        let is_torn = candidate.is_broken && !stand_in_a_row(text, &ours.passage.runs, None);
         if let Some(dispute) =
-            rivals.clone().find_map(|(theirs, _)| dispute_over_the_end(text, [ours, theirs], candidate.is_broken))
+            rivals.clone().find_map(|(theirs, _)| dispute_over_the_end(text, [ours, theirs], is_torn))
         {
             return Some(Due::Objection(dispute));
         }
@@ -375,7 +377,12 @@ impl Candidate<'_> {
 
     /// Whether another prompt author has typed in it since. That one's wording has this one in it.
     fn is_superseded(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
-        let late = clash.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.is_answer).chain([self.ours]);
+        let late = clash
+            .seals
+            .iter()
+            .map(|&at| seals[at])
+            .filter(|seal| !seal.is_answer && !seal.only_marks())
+            .chain([self.ours]);
         let streams = BTreeSet::from_iter(late.clone().map(|seal| seal.edit.stream));
         let known = late.flat_map(|Seal { passage, .. }| passage.found().chain(passage.added_with_corrections(text)));
         let known = Version::from_iter(known);
@@ -431,9 +438,16 @@ impl Candidate<'_> {
         let line = Version::from_iter(self.ours.all_runs().map(|run| run.ids));
         let meets = |theirs: &Seal| {
             let names = |ids: &Version| theirs.all_runs().any(|run| ids.touches(run.ids));
+            // Lines that this author added there have outlasted the old end, and stand after the new one.
+            let is_pushed_behind = || {
+                theirs.bounds.has_cut_the_end
+                    && theirs.passage.remains(text).is_some_and(|it| it.end <= self.extent.start)
+            };
             theirs.passage.added().any(|ids| merged.touches(ids))
                 || !theirs.demand.only_adds()
-                    && (names(&line) || [theirs, self.ours].iter().all(|seal| seal.passage.left.is_none()))
+                    && (names(&line)
+                        || [theirs, self.ours].iter().all(|seal| seal.passage.left.is_none())
+                        || is_pushed_behind())
                     && self.has_lost_a_character(text)
                     && match theirs.judge(text) {
                         // At the end of a text, it takes what is left of ours for an appended line.

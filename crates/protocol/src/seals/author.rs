@@ -220,7 +220,12 @@ impl Author {
         let longest = near.iter().map(|&at| pending.seals[at].place_len().map_or(WIDEST_MARGIN, |len| len + 1)).max();
         let margin = if published.is_empty() { longest.unwrap_or(0).min(WIDEST_MARGIN) } else { WIDEST_MARGIN };
         let around = changed.surroundings(margin);
-        let before = |text: Text| Sealing::before(text, changed, &own, &published);
+        // No key brings a passage back.
+        let goes_back = matches!(intent, Intent::Undoing(_) | Intent::Restoring);
+        let may_bring_back = goes_back || changed.0.iter().any(|it| it.old.len() + it.new.len() > 1);
+        let brought = (may_bring_back && !read.notes.is_empty()).then(|| Changed(changed.0.clone()));
+        let before =
+            |text: Text| Sealing::before(text, changed, &own, &published, matches!(intent, Intent::Settling(_)));
         let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
         let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now);
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
@@ -229,7 +234,6 @@ impl Author {
             env.now
         };
 
-        let may_bring_back = patches.splices.iter().any(|it| it.inserted.chars().nth(1).is_some());
         let (revision, ids) = recovery.issue(env, documents, doc, patches, Some(edit_id))?;
 
         let (seen, now) = (documents.shown(doc).index, env.now);
@@ -238,9 +242,6 @@ impl Author {
         // A seal that takes the place of one of these answers for a late edit, though its own may be prompt.
         let is_uncut = |edit: Span| documents.is_ours(edit) && !is_in_a_cut(documents, edit);
         let uncut = Vec::from_iter(published.iter().map(|seal| is_uncut(seal.edit.into())));
-        let is_settling = matches!(intent, Intent::Settling(_));
-        let mut woken =
-            if may_bring_back && !is_settling { self.kept.dormant(&mut env.store, doc) } else { Vec::new() };
         let after = |text: Text| {
             let passages = if let Intent::Late(passages) | Intent::Undoing(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
@@ -257,7 +258,17 @@ impl Author {
                 seal.bounds.names_the_seen = true;
             }
             new.extend(checked.into_iter().filter_map(Result::err));
-            woken.retain(|old| dormant::wake(text, old, ids).map(|dispute| new.push(dispute)).is_some());
+            let woken = match (intent, &brought) {
+                (Intent::Settling(wording), _) => dormant::settled(text, wording, &read.notes),
+                (_, Some(changed)) => {
+                    let standing = published.iter().enumerate().filter(|(at, _)| !removed.contains(at));
+                    let standing = standing.map(|(_, seal)| *seal).chain(&new);
+                    let (lines, disputes) = dormant::wake(text, changed, &read.notes, goes_back, standing, ids);
+                    new.extend(disputes);
+                    lines
+                }
+                _ => BTreeSet::new(),
+            };
             let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
             let earlier = continued.iter().map(|own| &own.seal).chain(removed.iter().map(|&at| published[at]));
             entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids));
@@ -265,12 +276,15 @@ impl Author {
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let disputed = add_pending(pending, new, &continued, intent, is_late, [now, due]);
             pending.follow_own(text);
-            (removed, disputed, dormant)
+            (removed, disputed, woken, dormant)
         };
-        if let Ok((removed, disputed, dormant)) = look_at(env, documents, doc, |text| text.focus(around.new, after)) {
-            self.kept.replace_dormant(env, doc, &woken, if is_settling { &[] } else { &dormant });
+        if let Ok((removed, disputed, woken, notes)) =
+            look_at(env, documents, doc, |text| text.focus(around.new, after))
+        {
+            let notes = Vec::from_iter(notes.into_iter().map(|it| it.dated(env.wall)));
             pending.typists = Some(PeerSet::default());
             pending.save(&mut env.store, doc);
+            dormant::rewrite(editor, doc, &read.notes, woken, &notes);
             publish(editor, doc, removed.iter().map(|&at| lines[at]).collect(), &disputed);
         }
         Ok((revision, ids))

@@ -138,6 +138,8 @@ enum Source {
 
 impl<'a> Merged<'a> {
     fn read(text: Text, extent: Range<usize>, seals: &[&Seal], quotations: &'a [Quotation]) -> Merged<'a> {
+        // A bare mark names later text too.
+        let seals = Vec::from_iter(seals.iter().copied().filter(|seal| !seal.only_marks()));
         let passage = text.slice(extent.clone());
         let letters = Vec::from_iter(passage.chars().enumerate().map(|(at, c)| Letter { c, place: Place::At(at) }));
         let ids = text.ids(extent.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));

@@ -7,10 +7,10 @@
 use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
-use super::crossing::A_WORD;
+use super::dormant::{Cause, Note};
 use super::kept::UNCUT;
 use super::passage::Origins;
-use super::seal::{Demand, Seal};
+use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, common_words, covers, ends_word, hull};
 use super::wording;
 use crate::api::{self, Side};
@@ -22,8 +22,6 @@ use std::ops::Range;
 
 const LONGEST_WORDING_BYTES: usize = 64 << 10;
 const MOST_SIDES_CARRIED: usize = 6;
-/// A conflict with more is not likely to lose them all.
-const MOST_SEALS_TO_MARK_WORDS: usize = 24;
 const LONGEST_SIDE_OF_A_REMNANT: usize = 64;
 
 pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
@@ -91,10 +89,14 @@ pub struct Touched {
     is_typed_anew: bool,
     /// It does so with one or more whole lines.
     is_whole_line: bool,
-    /// The edit deletes a character that one of its seals names.
-    is_loosened: bool,
-    /// All that it takes to show it again, if the edit deletes all of it.
-    pub dormant: Option<Seal>,
+    /// Its characters.
+    ids: Vec<Span>,
+    /// A seal that names all of those, if the edit deletes one by which it holds its place, and it has none yet.
+    mark: Option<Seal>,
+    /// All that it takes to show it again.
+    note: Option<Note>,
+    /// Unless the edit deletes nothing of it, or is one more key that does.
+    cut: Option<Cause>,
 }
 
 impl Touched {
@@ -104,6 +106,7 @@ impl Touched {
         seals: &[&Seal],
         among: &[usize],
         changed: &Changed,
+        is_settling: bool,
         matter: impl Fn(&Range<usize>) -> bool,
     ) -> Vec<Touched> {
         let seals = &Vec::from_iter(among.iter().map(|&at| seals[at]));
@@ -115,16 +118,34 @@ impl Touched {
                 |it: &Stretch| it.new.len() > 1 && !it.old.is_empty() && it.old.start < end && start < it.old.end;
             let parties = Vec::from_iter(clash.seals.iter().map(|&at| seals[at]));
             let sides = clash.choices(text, seals).carried();
-            let is_deleted =
-                start < end && changed.touching(&clash.extent).iter().any(|it| covers(&it.old, &clash.extent));
-            let is_garbled = sides.iter().all(|side| side.text != text.slice(start..end));
             let deleted =
                 Version::from_iter(changed.touching(&clash.extent).iter().flat_map(|it| text.ids(it.old.clone())));
+            let (ids, garbled) = (text.ids(start..end), garbled_words(text, start..end, &parties));
+            let is_loosened = parties.iter().flat_map(|it| it.passage.all_runs()).any(|run| deleted.touches(run.ids));
+            let disputes = parties.iter().filter(|it| matches!(it.demand, Demand::Disputed(_)));
+            let marked = Version::from_iter(disputes.clone().flat_map(|it| &it.passage.runs).map(|run| run.ids));
+            // A dispute lasts while any of its characters does, so what it has needs no other seal.
+            let is_held = disputes.clone().count() == parties.len()
+                || disputes.clone().any(|it| it.passage.remains(text).is_some_and(|it| covers(&it, &(start..end))))
+                    && text.words(start..end).into_iter().all(|(at, word)| {
+                        !garbled.contains(&word) || text.ids(at).into_iter().any(|it| marked.touches(it))
+                    });
+            let is_first = marked.spans().all(|it| text.has_all(it));
+            let is_a_key = changed.touching(&clash.extent).iter().all(|it| it.old.len() <= 1);
+            let is_cut = start == end && is_loosened || ids.iter().any(|&it| deleted.touches(it));
+            let needs_a_mark = start < end && (is_loosened || is_cut) && !is_held;
+            let cut = match is_a_key {
+                true => (is_cut && is_first || needs_a_mark).then_some(Cause::Key),
+                false => is_cut.then_some(Cause::Cut),
+            };
             Touched {
-                is_loosened: parties.iter().flat_map(|it| it.passage.all_runs()).any(|run| deleted.touches(run.ids)),
-                dormant: (is_deleted && is_garbled)
-                    .then(|| dispute(text, start..end, sides.clone(), parties[0].edit, UNCUT)),
-                garbled: garbled_words(text, start..end, &parties),
+                mark: needs_a_mark
+                    .then(|| dispute(text, start..end, Vec::new(), parties[0].edit, UNCUT).without_context()),
+                note: (is_settling || !changed.types_a_key())
+                    .then(|| Note::of(text, start..end, sides.clone(), parties[0].edit)),
+                cut: if is_settling { Some(Cause::Choice) } else { cut },
+                ids,
+                garbled,
                 sides,
                 words: [old.start..start, start..end, end..old.end].map(|range| text.slice(range)),
                 new,
@@ -139,33 +160,32 @@ impl Touched {
         touched.map(describe).collect()
     }
 
-    /// The seals that go, and those that come.
+    /// The seals that go, those that come, and the note that the edit leaves.
     ///
     /// A conflict's extent follows from the characters that its seals name, and people who are apart may each delete some of those.
-    /// So once one is deleted, each garbled word gets a seal of its own.
-    pub fn after(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> (Vec<usize>, Vec<Seal>) {
-        // A dispute lasts while any of its characters does, so the words that it has need no other seal.
-        let (disputes, others): (Vec<&Seal>, Vec<_>) =
-            self.seals.iter().map(|&at| all[at]).partition(|it| matches!(it.demand, Demand::Disputed(_)));
-        let is_due = self.is_loosened && !others.is_empty() && self.seals.len() <= MOST_SEALS_TO_MARK_WORDS;
-        let mut words = if is_due { text.words(self.new.clone()) } else { Vec::new() };
-        let marked = Version::from_iter(disputes.iter().flat_map(|it| &it.passage.runs).map(|run| run.ids));
-        words.retain(|(at, word)| {
-            self.garbled.contains(word) && !text.ids(at.clone()).iter().any(|&it| marked.touches(it))
-        });
-        words.truncate(MOST_SEALS_TO_MARK_WORDS);
+    /// So once one is deleted, the passage gets a seal that marks whatever is left of it.
+    pub fn after(mut self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> (Vec<usize>, Vec<Seal>, Option<Note>) {
+        let (mark, note, cut) = (self.mark.take(), self.note.take(), self.cut);
+        let (is_left, is_deleted) = (self.is_left(text), self.new.is_empty());
         let (gone, new) = self.replace(text, all, edit, seen).unwrap_or_default();
-        let replaced = new.as_ref().and_then(|it| it.passage.remains(text));
-        words.retain(|(at, _)| gone.is_empty() && !replaced.as_ref().is_some_and(|it| covers(it, at)));
-        // Words that stand together share a seal, or one key in a long conflict would publish dozens.
-        let mut places = Vec::from_iter(words.into_iter().map(|(at, _)| at));
-        places.dedup_by(|next, last| (next.start <= last.end + A_WORD as usize).then(|| last.end = next.end).is_some());
-        let marks = places.into_iter().map(|at| dispute(text, at, Vec::new(), edit, UNCUT).without_context());
-        (gone, new.into_iter().chain(marks).collect())
+        let is_replaced = !gone.is_empty() && new.is_none() && !is_deleted;
+        let cause = if is_replaced { Some(Cause::Choice) } else { cut };
+        let mark = mark.filter(|_| gone.is_empty() && is_left);
+        (
+            gone,
+            new.into_iter().chain(mark).collect(),
+            note.zip(cause).map(|(note, cause)| note.left_by(edit, seen, cause)),
+        )
+    }
+
+    /// Whether more than white space is.
+    fn is_left(&self, text: Text) -> bool {
+        self.ids.iter().flat_map(|&ids| text.stretches(ids)).any(|it| !text.slice(it).trim().is_empty())
     }
 
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.
     fn replace(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
+        let is_left = self.is_left(text);
         let Touched {
             seals,
             mut sides,
@@ -189,7 +209,21 @@ impl Touched {
         let shares_a_word =
             || !BTreeSet::from_iter(old.split_whitespace()).is_disjoint(&now.split_whitespace().collect());
         if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && shares_a_word()) {
-            let left = conflicts::find(text, &Vec::from_iter(seals.iter().map(|&at| all[at])));
+            let parties = Vec::from_iter(seals.iter().map(|&at| all[at]));
+            let left = conflicts::find(text, &parties);
+            // It reads as one side had it, though that side is known only in part, or the edit has gone beyond the passage.
+            let mut sealed = parties
+                .iter()
+                .filter(|it| !it.is_answer && !it.only_marks() && it.judge(text) != Verdict::Spent)
+                .peekable();
+            let stands = |seal: &&Seal| {
+                matches!(seal.judge(text), Verdict::Intact(_)) && seal.passage.added().all(|ids| text.has_all(ids))
+            };
+            let has_garble = || text.words(new.clone()).iter().any(|(_, word)| garbled.contains(word));
+            if sealed.peek().is_some() && sealed.all(stands) && !has_garble() {
+                let is_intact = |&at: &usize| !all[at].is_answer && matches!(all[at].judge(text), Verdict::Intact(_));
+                return Some((seals.into_iter().filter(|at| !is_intact(at)).collect(), None));
+            }
             // A correction can take a seal's last character, and with it that side.
             let has_all_sides = |it: &Clash| {
                 let left = it.sides(text, &Vec::from_iter(seals.iter().map(|&at| all[at])));
@@ -197,7 +231,9 @@ impl Touched {
             };
             let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
             let is_a_word = !now.is_empty() && ![&merged, &now].iter().any(|it| it.contains(ends_word));
-            if is_within && is_a_word && !left.is_empty() && !left.iter().any(has_all_sides) {
+            let has_lost_a_side = is_a_word && !left.is_empty() && !left.iter().any(has_all_sides)
+                || is_left && parties.iter().any(|it| !it.only_marks() && it.judge(text) == Verdict::Spent);
+            if is_within && has_lost_a_side {
                 return Some((seals, Some(dispute(text, new, after_an_edit(sides, &merged, &now), edit, seen))));
             }
             let is_bare =

@@ -1,74 +1,255 @@
-//! Conflicts whose text this peer has deleted. If anyone brings that line back, by a paste, an undo or a restore, they come back too.
+//! Whoever brings back a marked passage, by a restore, an undo or a paste, brings back its conflict in the same commit.
 //!
-//! They are among its kept wordings, on its disk alone. A published one would leave deleted text on every peer.
+//! An edit that deletes from a conflict, or settles it, leaves a [`Note`] in the companion, so every peer has it. A note knows
+//! the passage and its sentence only by checksums. Its sides quote deleted text, so they go after a month, or with an erasure.
 
+use super::changed::{Changed, Stretch};
 use super::disputes::dispute;
-use super::kept::{OwnWordings, UNCUT};
+use super::kept::{KEPT_SECONDS, OwnWordings, UNCUT};
+use super::line;
 use super::passage::Run;
-use super::published::{self, Editor, Published, look_at};
+use super::published::{Editor, Published, companion};
 use super::seal::{Demand, Seal};
-use super::text::{Text, covers};
-use crate::change::DocId;
-use driftline_text::Span;
+use super::text::{Text, covers, touch};
+use crate::api::Side;
+use crate::change::{DocId, Index};
+use crate::hidden;
+use crate::time::Wall;
+use driftline_text::{Id, Span};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
-const MOST_TRIED: usize = 16;
-/// In bytes. A shorter line may be part of another by chance.
-const SHORTEST_PART: usize = 30;
+/// No seal's line begins with it.
+const SIGN: char = '!';
+/// How far a sentence is followed in each direction.
+const REACH: usize = 2000;
+/// In bytes, of the text before a passage by which its place is told from others that read alike.
+const LEAD: usize = 256;
+/// Of all the notes of a document. The oldest go first.
+const MOST_BYTES: usize = 64 << 10;
+/// Longer sides are left out of a note.
+const MOST_BYTES_OF_SIDES: usize = 8 << 10;
 
-/// Disputes each such line that another peer has brought back.
-pub fn wake_all(editor: &mut Editor, kept: &mut OwnWordings, doc: DocId) {
-    let (mut woken, mut new) = (kept.dormant(&mut editor.env.store, doc), Vec::new());
-    if woken.is_empty() {
-        return;
+/// What the edit that left a note did. The notes' lines have these by number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    Cut,
+    /// It deleted one character. Keys before it may have deleted the rest of the sentence, and even half a word.
+    Key,
+    /// It put a side or a settlement in the passage's place. So the same words, added elsewhere, are another passage.
+    Choice,
+}
+
+/// A conflict as it stood before an edit.
+#[derive(Clone)]
+pub struct Note {
+    /// In bytes: of its sentence before the passage, of the passage, and of the rest.
+    lens: [usize; 3],
+    /// Of the first two, of the last two, and of the [`LEAD`].
+    checksums: [u32; 3],
+    cause: Cause,
+    /// When it was written, in seconds.
+    at: u64,
+    /// A dispute that has its sides, and no passage. Its edit is the one that left the note.
+    seal: Seal,
+}
+
+impl Note {
+    pub fn of(text: Text, place: Range<usize>, sides: Vec<Side>, edit: Id) -> Note {
+        let parts = [place.start.saturating_sub(REACH)..place.start, place.clone(), place.end..place.end + REACH];
+        Note::of_words(parts.map(|it| text.slice(it)), dispute(text, place.start..place.start, sides, edit, UNCUT))
     }
-    let published = Published::read(editor.env, editor.documents, doc);
-    let looked = look_at(editor.env, editor.documents, doc, |text| {
-        let all = text.slice(0..text.len());
-        woken.retain(|old| find(text, &all, old).map(|dispute| new.push(dispute)).is_some());
-        // Several peers may have deleted it.
-        new.retain(|new| !published.seals.iter().any(|(_, it)| it.demand == new.demand && it.key() == new.key()));
-    });
-    let new = Vec::from_iter(new.iter().map(Seal::brief));
-    if looked.is_ok() && published::rewrite(editor, doc, Default::default(), &new).is_ok() {
-        kept.replace_dormant(editor.env, doc, &woken, &[]);
+
+    fn of_words([before, words, after]: [String; 3], seal: Seal) -> Note {
+        let (all, place) = ([&*before, &words, &after].concat(), before.len()..before.len() + words.len());
+        let edges = edges(&all);
+        let start = edges[edges.partition_point(|&it| it <= place.start) - 1];
+        let end = edges[edges.partition_point(|&it| it < place.end)];
+        let note = Note {
+            lens: [place.start - start, place.len(), end - place.end],
+            checksums: [start..place.end, place.start..end, lead(place.start)]
+                .map(|it| crc32fast::hash(&all.as_bytes()[it])),
+            cause: Cause::Cut,
+            at: 0,
+            seal: Seal { passage: Default::default(), context: Default::default(), ..seal },
+        };
+        let is_long = note.sides().iter().map(|side| side.text.len()).sum::<usize>() > MOST_BYTES_OF_SIDES;
+        if is_long { note.without_sides() } else { note }
+    }
+
+    /// As this `edit` leaves it, whose author had `seen` that checkpoint.
+    pub fn left_by(self, edit: Id, seen: Index, cause: Cause) -> Note {
+        Note { cause, seal: Seal { edit, seen, ..self.seal }, ..self }
+    }
+
+    pub fn dated(self, now: Wall) -> Note {
+        Note { at: now.unix_seconds, ..self }
+    }
+
+    fn sides(&self) -> &[Side] {
+        if let Demand::Disputed(sides) = &self.seal.demand { sides } else { &[] }
+    }
+
+    fn without_sides(self) -> Note {
+        Note { seal: Seal { demand: Demand::Disputed(Vec::new()), ..self.seal }, ..self }
+    }
+
+    fn write(&self) -> String {
+        let Note { lens: [before, words, after], checksums: [head, tail, lead], cause, at, seal } = self;
+        let (cause, seal) = (*cause as u8, line::write(seal));
+        format!("{SIGN}{before:x},{words:x},{after:x},{head:x},{tail:x},{lead:x},{cause},{at:x} {seal}")
+    }
+
+    /// None if it is no note.
+    pub fn read(line: &str) -> Option<Note> {
+        let (numbers, seal) = line.strip_prefix(SIGN)?.split_once(' ')?;
+        let (numbers, at) = numbers.rsplit_once(',')?;
+        let numbers: Option<Vec<_>> = numbers.split(',').map(|it| u32::from_str_radix(it, 16).ok()).collect();
+        let [before, words, after, head, tail, lead, cause] = numbers?[..] else { return None };
+        let (lens, at) = ([before, words, after].map(|it| it as usize), u64::from_str_radix(at, 16).ok()?);
+        let cause = *[Cause::Cut, Cause::Key, Cause::Choice].get(cause as usize)?;
+        Some(Note { lens, checksums: [head, tail, lead], cause, at, seal: line::read(seal)? })
+    }
+
+    /// The bytes of each place in `all` that has its passage, and whether all of its sentence is there or only one end.
+    fn places(&self, all: &str, edges: &[usize]) -> Vec<(Range<usize>, bool)> {
+        let [before, words, after] = self.lens;
+        let has = |side: usize, start: usize| {
+            let part = [start.checked_sub(before).map(|it| it..start + words), Some(start..start + words + after)];
+            let is_at_an_edge = |it: &Range<usize>| edges.binary_search(&[it.start, it.end][side]).is_ok();
+            let part = part[side].clone().filter(is_at_an_edge).and_then(|it| all.get(it));
+            part.is_some_and(|it| crc32fast::hash(it.as_bytes()) == self.checksums[side])
+        };
+        // The passage alone says too little, if there was more to its sentence.
+        let is_telling = [before > 1 || after <= 1 || self.cause == Cause::Key, after > 1].map(|it| it && words > 0);
+        let starts = edges.iter().flat_map(|edge| [Some(edge + before), edge.checked_sub(words + after)]).flatten();
+        let place = |start: usize| {
+            let [head, tail] = [0, 1].map(|side| has(side, start));
+            (head && (tail || is_telling[0]) || tail && is_telling[1]).then_some((start..start + words, head && tail))
+        };
+        starts.filter(|&it| all.get(it..it + words).is_some()).filter_map(place).collect()
     }
 }
 
-/// The dispute `old` anew, if its line stands in `all` the text, with its passage in one piece.
-fn find(text: Text, all: &str, old: &Seal) -> Option<Seal> {
-    let [before, words, after] = line_of(old)?;
-    all.match_indices(&[&*before, &words, &after].concat()).take(MOST_TRIED).find_map(|(at, line)| {
-        let is_a_line = (at == 0 || all[..at].ends_with('\n'))
-            && matches!(all[at + line.len()..].chars().next(), None | Some('\n'));
-        let start = all[..at + before.len()].chars().count();
-        let [ids] = text.ids(start..start + words.chars().count())[..] else { return None };
-        wake(text, old, ids).filter(|_| is_a_line || line.len() >= SHORTEST_PART)
-    })
+fn lead(start: usize) -> Range<usize> {
+    start.saturating_sub(LEAD)..start
 }
 
-/// The passage of `old`, and what it knows of the line on each side.
-fn line_of(Seal { passage, context, .. }: &Seal) -> Option<[String; 3]> {
-    let (before, after) =
-        (spell(context[0].iter().chain(&passage.left))?, spell(passage.right.iter().chain(&context[1]))?);
-    Some([before.rsplit('\n').next()?.into(), spell(&passage.runs)?, after.split('\n').next()?.into()])
+/// Where lines and sentences begin and end, in rising order.
+fn edges(text: &str) -> Vec<usize> {
+    let is_edge = |&at: &usize| {
+        matches!(
+            text.as_bytes().split_at(at),
+            ([] | [.., b'\n'] | [.., b'.' | b'!' | b'?', b' '], _)
+                | (_, [] | [b'\n' | b'\r', ..])
+                | ([.., b'.' | b'!' | b'?'], [b' ', ..])
+        )
+    };
+    (0..=text.len()).filter(is_edge).collect()
 }
 
-/// The dispute `old` anew, if the edit that has these `ids` has typed its passage again, in the same line.
-pub fn wake(text: Text, old: &Seal, ids: Span) -> Option<Seal> {
-    let Demand::Disputed(sides) = &old.demand else { return None };
-    let [before, words, after] = line_of(old)?;
-    let line = [&*before, &words, &after].concat();
-    let place = text.stretches(ids).into_iter().find_map(|typed| {
-        let around = text.line_around(typed.clone());
-        let around = around.start.saturating_sub(before.len())..around.end + after.len();
-        let all = text.slice(around.clone());
-        let mut places = all.match_indices(&line).map(|(at, _)| {
-            let start = around.start + all[..at + before.len()].chars().count();
-            start..start + words.chars().count()
-        });
-        places.find(|place| covers(&typed, place) && text.without_half_words(place.clone()) == *place)
-    })?;
-    Some(dispute(text, place, sides.clone(), ids.start.plus(ids.len - 1), UNCUT))
+/// The lines of the notes whose passages the edit with these `ids` has brought back, and a dispute for each. None is needed where
+/// one of the `standing` seals disputes the place already.
+pub fn wake<'a>(
+    text: Text,
+    changed: &Changed,
+    notes: &[(Id, Note)],
+    goes_back: bool,
+    standing: impl Iterator<Item = &'a Seal>,
+    ids: Span,
+) -> (BTreeSet<Id>, Vec<Seal>) {
+    let mut found = find(text, changed, notes, goes_back);
+    if !found.is_empty() {
+        let disputes = standing.filter(|seal| matches!(seal.demand, Demand::Disputed(_)));
+        let marked = Vec::from_iter(disputes.filter_map(|seal| seal.passage.remains(text)));
+        found.retain(|(.., place)| !marked.iter().any(|it| covers(it, place)));
+    }
+    let edit = ids.start.plus(ids.len - 1);
+    found.into_iter().map(|(line, note, place)| (line, dispute(text, place, note.sides().into(), edit, UNCUT))).unzip()
+}
+
+/// The lines of the notes whose passage someone has just chosen as this `wording`.
+pub fn settled(text: Text, wording: &Range<usize>, notes: &[(Id, Note)]) -> BTreeSet<Id> {
+    let changed = Changed(vec![Stretch { old: wording.clone(), new: wording.clone() }]);
+    let is_kept = |note: &&(Id, Note)| !find(text, &changed, std::slice::from_ref(note), true).is_empty();
+    notes.iter().filter(is_kept).map(|(line, _)| *line).collect()
+}
+
+/// The line of each note whose passage an edit has brought back, with the note and that passage's place.
+///
+/// An edit that `goes_back` may bring half of the sentence, since keys may have deleted the rest before they reached the passage.
+fn find<'a>(
+    text: Text,
+    changed: &Changed,
+    notes: &'a [(Id, Note)],
+    goes_back: bool,
+) -> Vec<(Id, &'a Note, Range<usize>)> {
+    let Some(longest) = notes.iter().map(|(_, it)| it.lens.iter().sum::<usize>()).max() else { return Vec::new() };
+    let around = changed.surroundings(longest + LEAD).new;
+    let all = text.slice(around.clone());
+    let edges = edges(&all);
+    let mut found = Vec::<(Id, &Note, Range<usize>)>::new();
+    for (line, note) in notes.iter().rev() {
+        let mut places = note.places(&all, &edges);
+        let is_in_place = |it: &Range<usize>| crc32fast::hash(&all.as_bytes()[lead(it.start)]) == note.checksums[2];
+        // An empty passage would be found at every line's end.
+        places.retain(|(it, is_whole)| (*is_whole || goes_back) && (!it.is_empty() || is_in_place(it)));
+        places.sort_by_cached_key(|(it, is_whole)| (!is_whole, !is_in_place(it)));
+        let in_text = |(bytes, _): (Range<usize>, bool)| {
+            let start = around.start + all[..bytes.start].chars().count();
+            start..start + all[bytes].chars().count()
+        };
+        let is_back = |place: &Range<usize>| {
+            let mut met = changed.0.iter().filter(|it| touch(&it.new, place));
+            let is_in_it = |it: &Range<usize>| place.is_empty() || it.start < place.end && place.start < it.end;
+            met.any(|it| {
+                if it.old.is_empty() { is_in_it(&it.new) && (goes_back || note.cause != Cause::Choice) } else { true }
+            }) && (place.is_empty() || note.cause == Cause::Key || text.without_half_words(place.clone()) == *place)
+                && found.iter().all(|it| it.2 != *place)
+        };
+        let place = places.into_iter().map(in_text).find(is_back);
+        found.extend(place.map(|place| (*line, note, place)));
+    }
+    found
+}
+
+/// Removes these lines of `notes`, and adds the `new` ones.
+pub fn rewrite(editor: &mut Editor, doc: DocId, notes: &[(Id, Note)], mut gone: BTreeSet<Id>, new: &[Note]) {
+    let new = Vec::from_iter(new.iter().map(Note::write));
+    let mut bytes: usize = new.iter().map(String::len).sum();
+    for (line, note) in notes.iter().rev().filter(|_| !new.is_empty()) {
+        bytes += note.write().len();
+        gone.extend((bytes > MOST_BYTES).then_some(line));
+    }
+    let Some(companion) = companion(editor.documents, doc).filter(|_| gone.len() + new.len() > 0) else { return };
+    let Editor { env, documents, recovery } = editor;
+    if hidden::rewrite(env, documents, recovery, companion, |line| gone.contains(&line.id), &new).is_err() {
+        env.counts.bump("seal not written");
+    }
+}
+
+/// Removes the notes that are `chosen` by their line and their dispute.
+pub fn forget(editor: &mut Editor, doc: DocId, chosen: impl Fn(&Editor, Id, &Seal) -> bool) {
+    let notes = Published::read(editor.env, editor.documents, doc).notes;
+    let gone = notes.iter().filter(|(line, note)| chosen(editor, *line, &note.seal)).map(|(line, _)| *line).collect();
+    rewrite(editor, doc, &notes, gone, &[]);
+}
+
+/// Takes the sides out of this peer's old notes, and publishes those that format 11 kept on this disk alone.
+pub fn tidy(editor: &mut Editor, kept: &mut OwnWordings, doc: DocId, notes: &[(Id, Note)]) {
+    let (now, me) = (editor.env.wall.unix_seconds, editor.documents.me());
+    let is_old = |note: &Note| Some(note.seal.author()) == me && now.saturating_sub(note.at) > KEPT_SECONDS;
+    let old = notes.iter().filter(|(_, note)| is_old(note) && !note.sides().is_empty());
+    let (gone, mut new): (_, Vec<_>) = old.map(|(line, note)| (*line, note.clone().without_sides())).unzip();
+    for seal in kept.take_dormant(&mut editor.env.store, doc) {
+        let Seal { passage, context: [before, after], .. } = &seal;
+        let parts =
+            [spell(before.iter().chain(&passage.left)), spell(&passage.runs), spell(passage.right.iter().chain(after))];
+        if let [Some(before), Some(words), Some(after)] = parts {
+            new.push(Note { at: now, ..Note::of_words([before, words, after], seal) });
+        }
+    }
+    rewrite(editor, doc, notes, gone, &new);
 }
 
 fn spell<'a>(runs: impl IntoIterator<Item = &'a Run>) -> Option<String> {

@@ -19,12 +19,12 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 const DAY_SECONDS: u64 = 24 * 3600;
-const KEPT_SECONDS: u64 = 30 * DAY_SECONDS;
+pub const KEPT_SECONDS: u64 = 30 * DAY_SECONDS;
 /// When a document has twice as many, only the newest of them stay.
 const MOST_IN_A_DOCUMENT: usize = 1000;
 /// Stands for the checkpoint of an edit that none has yet.
 pub const UNCUT: Index = Index(u64::MAX);
-/// Stands for that of a conflict whose text was deleted here. No review reads such an entry.
+/// Stands for that of a conflict whose text was deleted here, in format 11.
 const DORMANT: Index = Index(0);
 
 #[derive(Serialize, Deserialize)]
@@ -100,24 +100,20 @@ impl OwnWordings {
         }
     }
 
-    pub fn has_dormant(&self, doc: DocId) -> bool {
-        self.docs.get(&doc).is_some_and(|it| it.has_dormant)
+    pub fn with_dormant(&self) -> impl Iterator<Item = DocId> {
+        self.docs.iter().filter(|(_, it)| it.has_dormant).map(|(&doc, _)| doc)
     }
 
-    /// See [`super::dormant`].
-    pub fn dormant(&self, store: &mut Store, doc: DocId) -> Vec<Seal> {
-        let all = if self.has_dormant(doc) { entries(store, doc) } else { Vec::new() };
-        all.iter().filter(|it| it.cut == DORMANT).filter_map(|it| line::read(&it.line)).collect()
-    }
-
-    pub fn replace_dormant(&mut self, env: &mut Env, doc: DocId, woken: &[Seal], new: &[Seal]) {
-        let woken = BTreeSet::from_iter(woken.iter().map(line::write));
-        if !woken.is_empty() {
-            self.rewrite(&mut env.store, doc, |entry| !woken.contains(&entry.line));
+    /// For [`super::dormant::tidy`] to publish.
+    pub fn take_dormant(&mut self, store: &mut Store, doc: DocId) -> Vec<Seal> {
+        let mut taken = Vec::new();
+        if self.docs.get(&doc).is_some_and(|it| it.has_dormant) {
+            self.rewrite(store, doc, |entry| {
+                taken.extend((entry.cut == DORMANT).then(|| line::read(&entry.line)).flatten());
+                entry.cut != DORMANT
+            });
         }
-        for seal in new {
-            self.push(&mut env.store, doc, &Entry { at: env.wall, cut: DORMANT, line: line::write(seal) });
-        }
+        taken
     }
 
     pub fn forget_all(&mut self, store: &mut Store, doc: DocId) {

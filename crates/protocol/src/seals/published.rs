@@ -1,5 +1,6 @@
 //! The seals that every peer has: one line each, in the document's hidden companion.
 
+use super::dormant::Note;
 use super::line;
 use super::seal::Seal;
 use super::sketch::Sketch;
@@ -36,6 +37,9 @@ pub struct Published {
     sketches: Vec<Sketch>,
     /// Where each one's line stood in the companion, at `revision`.
     places: Vec<Range<usize>>,
+    /// The conflicts that have gone, oldest first, and where their lines stood.
+    pub notes: Vec<(Id, Note)>,
+    note_places: Vec<Range<usize>>,
     revision: Option<Revision>,
 }
 
@@ -79,22 +83,25 @@ impl Published {
         }
     }
 
-    /// Drops the seals that these `shifts` have deleted, and returns where text was added. None if one has changed part of a seal.
+    /// Drops the lines that these `shifts` have deleted, and returns where text was added. None if one has changed part of a line.
     fn follow(&mut self, shifts: &[Shift]) -> Option<Vec<Range<usize>>> {
         let mut new = Vec::<Range<usize>>::new();
         for shift in shifts {
             let (start, inserted) = (shift.position as usize, shift.inserted as usize);
             let end = start + shift.deleted as usize;
-            let gone =
-                self.places.partition_point(|it| it.end <= start)..self.places.partition_point(|it| it.start < end);
-            if shift.displaces || self.places[gone.clone()].iter().any(|it| it.start < start || end < it.end) {
-                return None;
-            }
             let moved = |at: usize| if at <= start { at } else { at.max(end) - end + start + inserted };
+            let drop_deleted = |places: &mut Vec<Range<usize>>| {
+                let gone = places.partition_point(|it| it.end <= start)..places.partition_point(|it| it.start < end);
+                if shift.displaces || places.drain(gone.clone()).any(|it| it.start < start || end < it.end) {
+                    return None;
+                }
+                places[gone.start..].iter_mut().for_each(|it| *it = moved(it.end) - it.len()..moved(it.end));
+                Some(gone)
+            };
+            let gone = drop_deleted(&mut self.places)?;
             self.seals.drain(gone.clone());
-            self.sketches.drain(gone.clone());
-            self.places.drain(gone.clone());
-            self.places[gone.start..].iter_mut().for_each(|it| *it = moved(it.end) - it.len()..moved(it.end));
+            self.sketches.drain(gone);
+            self.notes.drain(drop_deleted(&mut self.note_places)?);
             new.iter_mut().for_each(|it| *it = moved(it.start)..moved(it.end));
             new.push(start..start + inserted);
             new.sort_by_key(|it| it.start);
@@ -111,6 +118,10 @@ impl Published {
             if let Some(seal) = line::read(&line.text) {
                 seals.push((line.id, seal));
                 places.push(end - len..end);
+            } else if let Some(note) = Note::read(&line.text) {
+                let at = self.note_places.partition_point(|it| it.start < end);
+                self.notes.insert(at, (line.id, note));
+                self.note_places.insert(at, end - len..end);
             }
         });
         let at = self.places.partition_point(|it| it.start < stretch.start);

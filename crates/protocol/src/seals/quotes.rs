@@ -1,5 +1,6 @@
 //! Taking erased text out of seals. A conflict stays, and its sides have "…" for what the document no longer has.
 
+use super::dormant;
 use super::published::{self, Editor, Published, look_at};
 use super::seal::{Demand, Seal};
 use super::text::Text;
@@ -16,6 +17,7 @@ pub fn forget_deleted_text(
     doc: DocId,
     chosen: impl Fn(&Documents, Id, PeerId, Index) -> bool,
 ) -> Result<(), Rejection> {
+    dormant::forget(editor, doc, |editor, line, seal| chosen(editor.documents, line, seal.author(), seal.seen));
     let mut all = Published::read(editor.env, editor.documents, doc).seals;
     all.retain(|(line, seal)| chosen(editor.documents, *line, seal.author(), seal.seen));
     look_at(editor.env, editor.documents, doc, |text| all.retain_mut(|(_, seal)| unquote(seal, text)))?;

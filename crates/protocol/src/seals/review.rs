@@ -156,8 +156,8 @@ impl Reviews {
         if let Some((doc, review)) =
             due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
         {
-            dormant::wake_all(editor, &mut author.kept, doc);
             let mut published = Published::read(editor.env, editor.documents, doc);
+            dormant::tidy(editor, &mut author.kept, doc, &published.notes);
             let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));
             published.refresh(editor.env, editor.documents, doc);
             let is_renamed = renamer(editor.documents.identity(doc)).is_some_and(|it| !is_crew(it));

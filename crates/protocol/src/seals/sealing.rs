@@ -5,10 +5,11 @@
 
 use super::changed::{Changed, Stretch};
 use super::disputes::Touched;
+use super::dormant::Note;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
-use super::text::{IdSet, Text, hull, touch};
+use super::text::{IdSet, Text, covers, hull, touch};
 use super::{conflicts, entering, moves};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
@@ -89,13 +90,13 @@ pub struct Sealed {
     pub continued: Vec<usize>,
     /// Those of the published seals that go.
     pub removed: Vec<usize>,
-    /// The conflicts that have gone with their text.
-    pub dormant: Vec<Seal>,
+    /// The conflicts that it has settled, or begun to delete.
+    pub dormant: Vec<Note>,
 }
 
 impl Sealing {
     /// `pending` must have those of the pending seals that are near the edit.
-    pub fn before(text: Text, changed: Changed, pending: &[&Seal], published: &[&Seal]) -> Sealing {
+    pub fn before(text: Text, changed: Changed, pending: &[&Seal], published: &[&Seal], is_settling: bool) -> Sealing {
         // Most edits have no published seal to look for.
         let around = IdSet::of((!published.is_empty()).then(|| ids_near(text, &changed)).into_iter().flatten());
         let continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
@@ -127,16 +128,22 @@ impl Sealing {
         let only_adds =
             changed.0.iter().map(|it| text.ids(it.old.clone()).iter().all(|&ids| added.covers(ids))).collect();
         // Finding the sides is dear, and one key is not likely to make a long conflict read as one of them. But it may delete
-        // a character by which that conflict holds its place.
+        // from that conflict, or a character by which it holds its place.
+        let parties = near.iter().filter_map(|(at, verdict)| match verdict {
+            Verdict::Broken(extent) => Some((published[*at], extent)),
+            Verdict::Intact(extent) if published[*at].is_answer => Some((published[*at], extent)),
+            _ => None,
+        });
         let holds_a_conflict = |old: &Range<usize>| {
             let deleted = Version::from(text.ids(old.clone()));
-            let parties = near.iter().filter(|(at, it)| published[*at].is_answer || matches!(it, Verdict::Broken(_)));
-            parties.flat_map(|&(at, _)| published[at].passage.all_runs()).any(|run| deleted.touches(run.ids))
+            let names_it = |seal: &Seal| seal.passage.all_runs().any(|run| deleted.touches(run.ids));
+            parties.clone().any(|(seal, extent)| covers(extent, old) || names_it(seal))
         };
-        let is_key = changed.0.iter().all(|it| {
-            it.old.len() + it.new.len() <= 1 && (it.old.is_empty() || near.is_empty() || !holds_a_conflict(&it.old))
-        });
-        let replaces = changed.0.iter().any(|it| !it.old.is_empty() && it.new.len() > 1);
+        let is_key = !is_settling
+            && changed.0.iter().all(|it| {
+                it.old.len() + it.new.len() <= 1 && (it.old.is_empty() || near.is_empty() || !holds_a_conflict(&it.old))
+            });
+        let replaces = changed.0.iter().any(|it| !it.old.is_empty() && it.new.len() > 1 || it.old.len() > NEAR);
         let longest = if is_key {
             NEAR
         } else if replaces {
@@ -145,13 +152,13 @@ impl Sealing {
             LONGEST_CHOSEN
         };
         let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && extent.len() <= longest;
-        let is_near_a_conflict = near.iter().any(|(_, verdict)| matches!(verdict, Verdict::Broken(it) if matters(it)));
+        let is_near_a_conflict = parties.clone().any(|(_, extent)| matters(extent));
         let mut among = Vec::from_iter(near.iter().map(|&(at, _)| at).filter(|_| is_near_a_conflict));
         // A conflict that is short enough for a key has all of its seals near that key.
         if is_near_a_conflict && !is_key {
             among = with_all_that_join(text, published, among, matters);
         }
-        let conflicts = Touched::all(text, published, &among, &changed, matters);
+        let conflicts = Touched::all(text, published, &among, &changed, is_settling, matters);
         // Lines that are only added say as much in their own seal, unless that joins another's.
         let is_lines = |it: &&Stretch| {
             (!it.old.is_empty() || changed.0.len() > 1)
@@ -216,10 +223,9 @@ impl Sealing {
         let is_anew = matches!(occasion, Occasion::Undo | Occasion::Settlement);
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
         let mut dormant = Vec::new();
-        for mut conflict in conflicts {
-            let deleted = conflict.dormant.take();
-            let (seals, disputes) = conflict.after(text, published, edit, seen);
-            dormant.extend(deleted.filter(|_| disputes.is_empty()));
+        for conflict in conflicts {
+            let (seals, disputes, note) = conflict.after(text, published, edit, seen);
+            dormant.extend(note);
             removed.extend(seals);
             new.extend(disputes);
         }

@@ -39,7 +39,13 @@ impl Seals {
         let first = if may_be_old { env.now + COPY_KEEPS_QUIET } else { env.now };
         let mut reviews = Reviews::default();
         sealed_docs(documents).into_iter().for_each(|doc| reviews.note_start(env, documents, doc, first));
-        Seals { author: Author::open(env), reviews, ..Seals::default() }
+        let author = Author::open(env);
+        author
+            .kept
+            .with_dormant()
+            .filter(|&doc| documents.catalog.is_listed(doc))
+            .for_each(|doc| reviews.note(doc, first));
+        Seals { author, reviews, ..Seals::default() }
     }
 
     pub fn deadline(&self) -> Time {
@@ -79,9 +85,6 @@ impl Seals {
         let Some(doc) = sealed_by(documents.identity(doc)).and_then(|identity| documents.catalog.find(identity)) else {
             self.stand_in.note(now);
             self.reviews.note_edit(now);
-            if self.author.kept.has_dormant(doc) && change.is_none_or(|it| it.inserts() && it.span().len > 2) {
-                self.reviews.note(doc, now);
-            }
             return self.author.note(documents, now, doc, change);
         };
         self.last_change = now;

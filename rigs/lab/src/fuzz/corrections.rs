@@ -2,6 +2,7 @@
 //!
 //! Every word that no author ever had must lie under a conflict, and all peers must list the same conflicts. No two people type
 //! at once, and an outage lasts minutes, so no two edits that cross are both live. A fleet that is never apart must have none.
+//! No correction ends a conflict, unless it deletes all of the passage or makes it read as one side had it.
 //! The conflicts then end as [`super::settlements`] says.
 
 use super::settlements::edit_and_settle;
@@ -13,6 +14,7 @@ use driftline_text::Splice;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 const KEY: Duration = Duration::from_millis(200);
@@ -27,6 +29,8 @@ struct Voyage {
     sites: Vec<usize>,
     /// The words of the first text, and those that an edit made on its author's peer.
     written: BTreeSet<String>,
+    /// What each correction that ended a conflict without cause did.
+    unmarkings: Vec<String>,
     counts: BTreeMap<&'static str, u64>,
 }
 
@@ -38,7 +42,8 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     let len = rng.random_range(60..400);
     let text = prose(&mut rng, len);
     let fleet = Fleet::new(Plan { seed, audit_chance: 0.0, trace, ..Plan::new(&sites, &text) });
-    let mut voyage = Voyage { rng, fleet, sites, written: words(&text), counts: BTreeMap::new() };
+    let mut voyage =
+        Voyage { rng, fleet, sites, written: words(&text), unmarkings: Vec::new(), counts: BTreeMap::new() };
     voyage.fleet.agree(0, Order::SetVoters(vec![0]));
     voyage.fleet.settle();
     let is_ever_apart = voyage.rng.random_bool(0.9);
@@ -63,6 +68,25 @@ fn prose(rng: &mut SmallRng, len: usize) -> String {
 
 fn words(text: &str) -> BTreeSet<String> {
     text.split_whitespace().map(String::from).collect()
+}
+
+/// Whether the `conflict` is among those that are `left`, or has cause not to be, once `typed` has replaced the `old` part of `text`.
+fn may_end(conflict: &Conflict, text: &str, old: Range<usize>, typed: &str, left: &[Conflict]) -> bool {
+    let Range { start, end } = conflict.position..conflict.position + conflict.text.len();
+    let [head, tail] = [start..old.start.clamp(start, end), old.end.clamp(start, end)..end].map(|part| &text[part]);
+    let moved = |at: usize| at + typed.len() - old.len();
+    let place = match (end < old.start, old.end < start) {
+        (true, _) => start..end,
+        (_, true) => moved(start)..moved(end),
+        _ => start.min(old.start)..moved(end.max(old.end)),
+    };
+    let now = &[&text[..old.start], typed, &text[old.end..]].concat()[place.clone()];
+    [head, tail].iter().all(|part| part.trim().is_empty())
+        || left.iter().any(|it| it.position <= place.end && place.start <= it.position + it.text.len())
+        || conflict.sides.iter().any(|side| match side.is_partial {
+            true => side.text.split('…').all(|part| now.contains(part.trim())),
+            false => now.trim() == side.text.trim() || [head, tail].iter().all(|part| side.text.contains(part.trim())),
+        })
 }
 
 impl Voyage {
@@ -121,8 +145,14 @@ impl Voyage {
         let Some(now) = self.fleet.read(peer, Fleet::LOG).filter(|now| position + deleted <= now.text.len()) else {
             return;
         };
+        let conflicts = self.fleet.conflicts(peer).unwrap_or_default();
         if self.fleet.edit(peer, &now, vec![Splice { position, deleted, inserted: typed.into() }]) {
             let after = [&now.text[..position], typed, &now.text[position + deleted..]].concat();
+            let left = self.fleet.conflicts(peer).unwrap_or_default();
+            let is_unmarked = |it: &&Conflict| !may_end(it, &now.text, position..position + deleted, typed, &left);
+            let unmarked = conflicts.iter().filter(is_unmarked);
+            self.unmarkings
+                .extend(unmarked.map(|it| format!("{position}, {deleted}, {typed:?} ends {it:?}: {after:?}")));
             let count = |text: &str, word: &str| text.split_whitespace().filter(|&it| it == word).count();
             self.written.extend(words(&after).into_iter().filter(|it| count(&after, it) > count(&now.text, it)));
         }
@@ -149,6 +179,7 @@ impl Voyage {
         let unshown =
             self.unshown(0).into_iter().map(|word| format!("nobody wrote {word:?}, and no conflict has it: {text:?}"));
         let mut failures = Vec::from_iter(unshown);
+        failures.append(&mut self.unmarkings);
         if self.fleet.peers().any(|peer| self.fleet.conflicts(peer) != conflicts) {
             failures.push("two peers list different conflicts".into());
         }

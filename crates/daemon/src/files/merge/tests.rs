@@ -109,8 +109,7 @@ fn a_section_that_both_add_is_a_conflict_in_another_place_or_with_more() {
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_one_line_that_both_add_in_different_places_is_unmarked() {
+fn one_line_that_both_add_in_different_places_is_a_conflict() {
     const STEP: &str = "Bleed the air from the suction hose.\n";
     let findings = edited(&format!("a\nb\nc\n{{|{STEP}}}d\n")).import(&format!("a\n{STEP}b\nc\nd\n")).findings;
     assert!(findings.iter().any(|it| it.0 == Conflict), "it is unmarked");

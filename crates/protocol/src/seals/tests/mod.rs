@@ -55,7 +55,8 @@ impl Desk {
         let (published, first) = (self.published.clone(), self.next);
         let published = Vec::from_iter(&published);
         let splices = Vec::from_iter(patches.iter().map(splice));
-        let sealing = Sealing::before(self.text(), Changed::by(&splices), &Vec::from_iter(&self.pending), &published);
+        let sealing =
+            Sealing::before(self.text(), Changed::by(&splices), &Vec::from_iter(&self.pending), &published, false);
         for &(position, deleted, inserted) in patches {
             if deleted > 0 || inserted.is_empty() {
                 self.edits.push(self.document.delete(self.next, position, deleted).unwrap());

@@ -12,6 +12,7 @@ const KEY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
     Keys,
+    /// All of the old text is deleted and all of the new typed, in one edit.
     Paste,
     /// A paste as one patch. It also covers so many bytes on each side, which it leaves as they are.
     OnePatch([usize; 2]),
@@ -93,6 +94,16 @@ impl Deed {
             deeds.push(deed);
         }
         deeds
+    }
+
+    /// What it changes in `text`, without the words that a paste leaves.
+    pub fn in_effect(&self, text: &str) -> Deed {
+        let (mut old, mut new) = (self.old.clone(), self.new.as_str());
+        if self.way == Way::OnePatch([0; 2]) && old.len() > 5 && old.len() == new.len() {
+            let at = (0..new.len()).step_by(6).find(|&at| new[at..at + 5] != text[old.start + at..][..5]);
+            (old, new) = at.map(|at| (old.start + at..old.start + at + 5, &new[at..at + 5])).expect("a word is new");
+        }
+        Deed { old, new: new.into(), way: self.way }
     }
 
     pub fn done_to(&self, text: &str) -> String {

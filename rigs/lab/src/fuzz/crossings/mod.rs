@@ -8,10 +8,13 @@
 //! 6. Two changes by hand within one line give two whole sides.
 //! 7. Settling gives exactly the wording. Equal choices made apart leave one copy and no conflict, and others a conflict.
 //! 8. No word goes that every choice has.
+//! 9. A paste over a selection brings back no word that the other has deleted, with a conflict or without.
+//! 10. Whoever brings back a marked passage brings back its mark, with no other laptop.
 //!
 //! A history that has conflicts is then played again, and ends as [`super::settlements`] says.
 
 mod deeds;
+mod restores;
 
 use super::settlements::{edit_and_settle, require, settled};
 use crate::chance::generator;
@@ -67,6 +70,8 @@ enum Besides {
     SequelsAndOtherAbsences,
     /// Nothing, but a paste leaves the words that it has not changed.
     KeptWords,
+    /// Sequels and other absences, and each paste is one patch.
+    PastesOver,
 }
 
 /// What becomes of the conflicts.
@@ -74,13 +79,18 @@ enum Besides {
 enum Ending {
     SettledApart,
     EditedInContact,
+    BroughtBack,
 }
 
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let (mut failures, mut counts) = (Vec::new(), BTreeMap::new());
-    for besides in [Besides::Nothing, Besides::SequelsAndOtherAbsences, Besides::KeptWords] {
-        for ending in [Ending::SettledApart, Ending::EditedInContact] {
+    for besides in [Besides::Nothing, Besides::SequelsAndOtherAbsences, Besides::KeptWords, Besides::PastesOver] {
+        let endings = match besides {
+            Besides::PastesOver => &[Ending::BroughtBack][..],
+            _ => &[Ending::SettledApart, Ending::EditedInContact],
+        };
+        for &ending in endings {
             let (more_failures, more_counts) = run_with(seed, besides, ending, trace);
             let goes_on = more_failures.is_empty() && more_counts.contains_key("crossings: conflicts");
             failures.extend(more_failures);
@@ -94,7 +104,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
 }
 
 fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
-    let is_plain = besides != Besides::SequelsAndOtherAbsences;
+    let is_plain = matches!(besides, Besides::Nothing | Besides::KeptWords);
     let (mut rng, mut words) = (generator(seed, "crossings", 0), Words::default());
     let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
     let (base, focus) = (words.lines(&mut rng, lines), rng.random_range(0..lines + lines / 3).min(lines - 1));
@@ -103,9 +113,12 @@ fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<St
         return Default::default();
     }
     let (mut had, mut more) = (deeds.each_ref().map(|deed| deed.done_to(&base)), generator(seed, "crossings", 1));
-    let sequels = had
+    let mut sequels = had
         .each_mut()
         .map(|text| if is_plain { Vec::new() } else { Deed::draw_sequels(&mut more, &mut words, text, focus) });
+    for deed in deeds.iter_mut().chain(sequels.iter_mut().flatten()).filter(|_| besides == Besides::PastesOver) {
+        deed.way = if deed.way == Way::Paste { Way::OnePatch([0; 2]) } else { deed.way };
+    }
     let metered_sites = Vec::from_iter(AUTHORS.into_iter().filter(|_| !is_plain && more.random_bool(0.2)));
     let is_metered = metered_sites.contains(&SHIP);
     let mut fleet = Fleet::new(Plan { metered_sites, seed, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
@@ -181,6 +194,9 @@ impl Crossing {
         if self.sequels.iter().all(Vec::is_empty) {
             self.judge_marks(&text, &conflicts)?;
         }
+        if ending == Ending::BroughtBack {
+            return self.remove_and_bring_back(&text, &conflicts);
+        }
         conflicts.iter().try_for_each(|conflict| self.judge_sides(&text, conflict))?;
         if let [conflict] = &conflicts[..] { self.settle(&text, conflict) } else { Ok(()) }
     }
@@ -221,12 +237,17 @@ impl Crossing {
             require(text.match_indices(word).all(|(at, _)| is_marked(at)), &format!("a copy of {word} has no mark"))?;
         }
         let is_due = |word| text.matches(word).count() <= usize::from(self.had.iter().all(|had| had.contains(word)));
+        let mut anew = Vec::from_iter(self.deeds.iter().chain(self.sequels.iter().flatten()));
+        anew.retain(|deed| deed.way != Way::OnePatch([0; 2]));
+        let is_left = |word| is_due(word) || anew.iter().any(|deed| deed.new.contains(word));
+        require(self.base.split_whitespace().all(is_left), "a paste has brought a word back")?;
         require(!conflicts.is_empty() || self.base.split_whitespace().all(is_due), "a word is back, with no conflict")
     }
 
     /// Of one change by each.
     fn judge_marks(&mut self, text: &str, conflicts: &[Conflict]) -> Result<(), String> {
-        let (base, mut deeds) = (&self.base, self.deeds.each_ref());
+        let in_effect = self.deeds.each_ref().map(|deed| deed.in_effect(&self.base));
+        let (base, mut deeds) = (&self.base, in_effect.each_ref());
         deeds.sort_by_key(|deed| (deed.old.start, deed.old.end));
         let [first, second] = deeds;
         let (head, tail) = (&base[..first.old.start], &base[first.old.end.max(second.old.end)..]);

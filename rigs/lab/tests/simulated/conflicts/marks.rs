@@ -38,3 +38,84 @@ fn a_paste_on_an_older_version_keeps_what_has_been_added_since_and_types_over_no
     assert_eq!(paste(&mut fleet, |fleet| fleet.insert_after(SHORE, "the ", "gear ")), Ok(()));
     assert_eq!(fleet.text(SHORE), "open valve three.\nCheck the gear oil.\nSet the idle to 750.\n");
 }
+
+/// Like [`shown`], on every peer that is awake.
+#[track_caller]
+fn assert_all_show(fleet: &mut Fleet, conflicts: &[[&str; 3]]) {
+    for peer in Vec::from_iter(fleet.peers().filter(|&peer| fleet.is_awake(peer))) {
+        assert_eq!(shown(fleet, peer), conflicts);
+    }
+}
+
+#[test]
+fn a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down() {
+    let mut fleet = corrected_apart(|_| {});
+    fleet.delete(SHORE, "Set 58 psi.\n");
+    meet(&mut fleet);
+    assert_all_read(&mut fleet, "");
+    fleet.stop(SHORE);
+    fleet.isolate(&[MATE]);
+    fleet.restore_text(MATE, 0..0, "Set 58 psi.\n");
+    assert_eq!(shown(&mut fleet, MATE), [["58", "48", "55"]]);
+    meet(&mut fleet);
+    assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+}
+
+#[test]
+fn so_does_one_that_takes_back_a_settlement_but_a_new_entry_with_those_words_does_not() {
+    let mut fleet = corrected_apart(|_| {});
+    let conflict = fleet.conflicts(SHORE).unwrap().remove(0);
+    fleet.settle_conflict(SHORE, &conflict, Some("55")).unwrap();
+    meet(&mut fleet);
+    fleet.append(READER, "Set 58 psi.\n");
+    assert_all_show(&mut fleet, &[]);
+    fleet.restore_text(READER, 5..6, "8");
+    meet(&mut fleet);
+    assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+}
+
+#[test]
+fn a_sentence_that_is_moved_out_of_a_long_paragraph_keeps_its_mark() {
+    let filler = "Then wait. ".repeat(60);
+    let mut fleet = apart(&format!("{filler}Set 45 psi. {filler}\nEnd. Go in.\n"), |fleet| {
+        fleet.splice(SHIP, filler.len() + 4..filler.len() + 5, "5");
+        fleet.splice(SHORE, filler.len() + 5..filler.len() + 6, "8");
+    });
+    fleet.delete(READER, "Set 58 psi. ");
+    fleet.insert_after(READER, "End. ", "Set 58 psi. ");
+    meet(&mut fleet);
+    assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+}
+
+#[test]
+fn after_a_month_a_mark_comes_back_without_its_wordings() {
+    let mut fleet = corrected_apart(|_| {});
+    fleet.delete(SHORE, "Set 58 psi.\n");
+    meet(&mut fleet);
+    fleet.peers().for_each(|peer| fleet.stop(peer));
+    fleet.run_for(31 * 24 * HOUR);
+    fleet.peers().for_each(|peer| fleet.start(peer));
+    meet(&mut fleet);
+    fleet.restore_text(READER, 0..0, "Set 58 psi.\n");
+    assert_eq!(shown(&mut fleet, READER), [["58"]]);
+}
+
+#[test]
+fn a_correction_of_one_sides_word_leaves_the_conflict() {
+    for is_typed in [false, true] {
+        let mut fleet = apart("Close the red valve now.\n", |fleet| {
+            fleet.splice(SHIP, 10..13, "blue");
+            fleet.splice(SHORE, 10..19, "green tap");
+        });
+        let at = fleet.text(READER).find("blue").unwrap();
+        match is_typed {
+            true => [(4..4, "x"), (3..4, ""), (2..3, ""), (1..2, ""), (0..1, "")]
+                .into_iter()
+                .for_each(|(old, key)| fleet.splice(READER, at + old.start..at + old.end, key)),
+            false => fleet.splice(READER, at..at + 4, "dark"),
+        }
+        meet(&mut fleet);
+        let shown = shown(&mut fleet, SHIP).concat().concat();
+        assert!((is_typed || shown.contains("blue valve")) && shown.contains("green tap"), "{is_typed}: {shown:?}");
+    }
+}

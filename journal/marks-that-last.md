@@ -1,0 +1,50 @@
+# Marks that last, and pastes that undo nothing
+
+**The problem.** On real peers, three plain cases lost a mark or a delete.
+A paste over a whole text brought back "Never", which a colleague had deleted. A restore showed "58 psi" unmarked while the laptop that had wiped it was off.
+One correction ended a conflict of several words, and left "green tapdark".
+
+**The rule.** A mark ends only by a settlement, by the passage reading as one side had it, or by its deletion. Whoever brings the passage back brings the mark back.
+
+## Pastes
+
+| Option | Result |
+|---|---|
+| Mark a paste that undoes a delete | That was the old way. A prompt delete publishes nothing, so it needs one of the two laptops. Thirteen causes of misses were patched, and more came. |
+| Narrow every edit that deletes and inserts | The page works out its characters' ids from an edit's `ids`, and would be wrong. An import types lines anew on purpose. |
+| **Narrow one patch that does both, and narrow a paste in the page** | Chosen. The rule is written twice, in Rust and TypeScript. It breaks clients that count ids through such a patch. |
+
+Lines are compared first, and then words. Inner words stay only if half of the shorter wording does, or a new paragraph would hang on an old "the".
+The peer keeps no deleted text, so it cannot compare a paste with a delete that came after its `base`. It refuses that paste.
+
+## Notes
+
+| Option | Result |
+|---|---|
+| The deleter keeps the conflict on its disk | The old way. It needs that laptop, and each paste read all its kept wordings. |
+| Every peer notices that a conflict has gone | Not built. Each would have to judge seals after each delete, and a newcomer would know nothing. |
+| **A note in the companion** | Chosen. It has checksums of the sentence, so it can stay after the wordings go. No key reads it. |
+
+What the fuzzer found in the first versions:
+
+- A delete of everything "chose" the side that was empty, and its paste then passed for a new entry.
+- A restored text had the sentence twice, and the wrong copy was marked. A checksum of the 256 bytes before it now decides.
+- Backspace joins the passage to the next line before it reaches it. So a key's note matches by one end, on an undo or a restore.
+- A settlement of one character passed for a key, and left no note.
+
+A plain paste must bring the whole sentence. After a settlement it must also replace something, or a logger's next equal line would be a conflict.
+
+## One mark for a passage
+
+The first delete in a conflict used to give each garbled word a seal. It now gives the whole passage one, so what is left stays marked whether or not a word is garbled.
+A first version gave that seal the correction's own id. Its author then took its new wording for a published one, and answered with it as a third side.
+
+## Not done
+
+- A note is read only at the edit. A peer that restores before the note has reached it shows no mark.
+- The model of `seals/tests/voyages.rs` still finds 3 unmarked words among 59,172 invented ones (`SEED=794012599 SEEDS=20000`). That is no better than before.
+
+## Real merges
+
+`rigs/merges.py` on 117 merges of Werkzeug, pytest, Flask and Tornado, in its four ways of editing, with both authors back. Before and after, 283 of 284 garbled merges are marked and 1 of 114 good ones. With the shore's author away it is 281 and 3, in both.
+So the rule for one line that both sides import gains nothing on this set, and costs nothing. The miss is a repeated `try:`.

@@ -4,7 +4,7 @@
 
 use super::sketch::Sketch;
 use crate::change::Change;
-use driftline_text::{Edit, Span, Version};
+use driftline_text::{Edit, Span, StreamId, Version};
 use smallvec::SmallVec;
 
 /// In characters.
@@ -17,6 +17,8 @@ pub enum Crossing {
     #[default]
     None,
     Unproved,
+    /// It came within seconds and has a low clock, but that proves nothing of an insert after its author's own text.
+    Likely,
     /// It was made without seeing that.
     Blind,
     /// It has also typed among characters that were deleted.
@@ -54,6 +56,15 @@ impl Arrival<'_> {
         ids.any(|ours| self.names.iter().any(|&it| overlap(it, ours)))
     }
 
+    pub fn deletes_any(&self, mut ids: impl Iterator<Item = Span>) -> bool {
+        ids.any(|ours| self.change.targets().any(|it| overlap(it, ours)))
+    }
+
+    /// Whether it inserts with no higher clock than the `trace` did, be that after its author's own text.
+    pub fn has_a_low_clock(&self, trace: &Trace) -> bool {
+        self.change.edits.iter().any(|it| matches!(*it, Edit::Insert { clock, .. } if Some(clock) <= trace.clock))
+    }
+
     pub fn begins_the_text(&self) -> bool {
         self.change.edits.iter().any(|it| matches!(it, Edit::Insert { anchor: None, .. }))
     }
@@ -71,6 +82,8 @@ pub struct Trace {
     /// The highest of their inserts.
     clock: Option<u64>,
     most_at_once: u64,
+    /// The last of the others who have deleted from its words since.
+    pub other_deleter: Option<StreamId>,
 }
 
 impl Trace {
@@ -84,6 +97,11 @@ impl Trace {
         self.deleted.merge(&other.deleted);
         self.clock = self.clock.max(other.clock);
         self.most_at_once = self.most_at_once.max(other.most_at_once);
+        self.other_deleter = self.other_deleter.or(other.other_deleter);
+    }
+
+    pub fn has_replaced(&self) -> bool {
+        self.clock.is_some() && !self.deleted.is_empty()
     }
 
     /// Whether one of them has deleted more than a word, as no typing does.

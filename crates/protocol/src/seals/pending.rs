@@ -15,7 +15,7 @@ use super::passage::{Origins, Run, stand_in_a_row};
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
 use super::sketch::Sketch;
 use super::suspects::Suspects;
-use super::text::{Text, touch};
+use super::text::{Text, ends_word, touch};
 use super::{entering, line, pairs};
 use crate::api::Revision;
 use crate::change::{Change, DocId, Index};
@@ -23,7 +23,7 @@ use crate::documents::Documents;
 use crate::identity::PeerSet;
 use crate::store::{Kind, Store};
 use crate::time::Time;
-use driftline_text::{Id, Span, Version};
+use driftline_text::{Id, Span, StreamId, Version};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -176,7 +176,7 @@ impl Own {
     }
 
     /// Returns whether the change names any of its characters.
-    fn note_arrival(&mut self, theirs: &Arrival) -> bool {
+    fn note_arrival(&mut self, now: Time, theirs: &Arrival) -> bool {
         if self.cut_at.is_some_and(|cut| cut <= theirs.change.basis) {
             return false;
         }
@@ -184,6 +184,13 @@ impl Own {
         let is_near = self.sketch.get_or_insert_with(|| Sketch::of(named())).may_meet(&theirs.sketch)
             && (theirs.begins_the_text() || theirs.names_any(named()));
         self.crossing = self.crossing.max(if is_near { self.trace.crossing(theirs) } else { Crossing::Unproved });
+        if is_near && now < self.last_key + LONGEST_TRANSIT && theirs.has_a_low_clock(&self.trace) {
+            self.crossing = self.crossing.max(Crossing::Likely);
+        }
+        let found = self.seal.passage.runs.iter().filter(|run| !run.is_added()).map(|run| run.ids);
+        if is_near && theirs.deletes_any(found.chain(self.trace.deleted.spans())) {
+            self.trace.other_deleter = Some(theirs.change.span().start.stream);
+        }
         // One of them may have typed that text anew, which breaks neither's seal. Only a paste amid typing is watched.
         self.is_late |= self.crossing == Crossing::SameText && self.is_in_doubt()
             || self.crossing >= Crossing::Inside && self.trace.is_large() && self.due == self.last_key;
@@ -227,19 +234,23 @@ impl Own {
             }
             return;
         };
-        let Seal { edit, seen, ref passage, .. } = self.seal;
-        // Whoever is still at the keys sees what comes of it. But two wordings of the word just typed are not what either meant.
+        // Whoever is still at the keys sees what comes of it. But two wordings of one word are not what either meant.
+        let is_replaced_twice = self.is_replaced_twice(text, &extent);
         let is_the_last_word = self.last_key == last_key && extent.len() <= LONGEST_WORD;
-        let was_blind = match self.crossing {
-            Crossing::None | Crossing::Unproved => false,
-            Crossing::SameText if is_the_last_word && passage.has_two_wordings(text) => true,
+        let was_blind = match std::mem::take(&mut self.crossing) {
+            Crossing::None | Crossing::Unproved | Crossing::Likely => false,
+            Crossing::SameText if is_the_last_word && self.seal.passage.has_two_wordings(text) => true,
             Crossing::Blind | Crossing::Inside | Crossing::SameText => last_key + TYPING_PAUSE <= now,
         };
-        self.crossing = Crossing::None;
-        if !(!self.is_late && !may_be_apart && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING) {
+        let is_live_typing =
+            !self.is_late && !may_be_apart && !was_blind || is_by_crew && now < self.last_key + CREW_TYPING;
+        if is_replaced_twice || !is_live_typing {
+            // It has taken in the rival's backspace.
+            self.meant.clone().filter(|_| is_replaced_twice).into_iter().for_each(|meant| self.change_to(meant));
             (self.due, self.is_late) = (now, true);
             return;
         }
+        let Seal { edit, seen, ref passage, .. } = self.seal;
         let mut origins = Origins::default();
         origins.add(passage);
         let (demand, range) = match self.seal.demand {
@@ -261,6 +272,24 @@ impl Own {
             .for_each(|run| run.text = None);
         self.change_to(seal);
         self.due = (now + TYPING_PAUSE).min(self.last_key + CREW_TYPING);
+    }
+
+    /// Whether it has replaced some of the word in this `extent`, and so has another who had not seen that.
+    fn is_replaced_twice(&self, text: Text, extent: &Range<usize>) -> bool {
+        let is_one_word = || {
+            extent.len() <= LONGEST_WORD
+                && !text.slice(extent.clone()).contains(ends_word)
+                && text.words_around(extent.clone()) == *extent
+        };
+        let has_typed_there = |rival: StreamId| {
+            let known = Version::from_iter(self.wording().all_runs().map(|run| run.ids));
+            text.ids(extent.clone()).into_iter().any(|ids| ids.start.stream == rival && !known.covers(ids))
+        };
+        self.crossing >= Crossing::Likely
+            && self.seal.demand == Demand::Words
+            && self.trace.has_replaced()
+            && self.trace.other_deleter.is_some_and(|rival| is_one_word() && has_typed_there(rival))
+            && self.wording().passage.still_stands(text)
     }
 
     /// Whether its line began the text, and no longer does.
@@ -399,7 +428,7 @@ impl Pending {
                     own.trace.add(change);
                     own.sketch = None;
                 }
-            } else if own.note_arrival(&theirs) && !own.is_late && own.last_key + LONGEST_TRANSIT <= now {
+            } else if own.note_arrival(now, &theirs) && !own.is_late && own.last_key + LONGEST_TRANSIT <= now {
                 let Seal { passage, demand, .. } = &own.seal;
                 if theirs.names_any(passage.all_runs().map(|run| run.ids).chain(own.trace.deleted.spans()))
                     || passage.left.is_none() && theirs.begins_the_text()

@@ -561,8 +561,7 @@ fn known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_sho
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict() {
+fn two_replacements_in_one_word_are_a_conflict_however_close_in_time() {
     for [one, other] in [[SHORE, SHIP], [SHIP, SHORE], [SHIP, MATE]] {
         for by_keys in [false, true] {
             let mut fleet = fleet("Set 145 psi.\n");
@@ -575,8 +574,28 @@ fn known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict() {
                 fleet.splice(peer, at..at + usize::from(!by_keys), digit);
             }
             meet(&mut fleet);
-            assert_eq!(shown(&mut fleet, READER), [["248", "148", "245"]], "it is unmarked: {one}, {other}, {by_keys}");
+            assert_eq!(shown(&mut fleet, READER), [["248", "148", "245"]], "{one}, {other}, {by_keys}");
         }
+    }
+}
+
+/// The shore has just typed the word, so its inserts there have low clocks whatever it has seen.
+#[test]
+fn so_are_they_if_one_author_had_typed_that_word_and_none_if_it_had_seen_the_other() {
+    for is_blind in [true, false] {
+        let mut fleet = fleet("Go  now.\n");
+        fleet.splice(SHORE, 3..3, "north");
+        fleet.run_for(10 * SECOND);
+        fleet.splice(READER, 0..0, "So. ");
+        fleet.run_for(10 * SECOND);
+        let pause = if is_blind { Duration::ZERO } else { 15 * SECOND };
+        for (peer, at, letter) in [(SHIP, 7, "w"), (SHORE, 11, "s")] {
+            fleet.splice(peer, at..at + 1, "");
+            fleet.splice(peer, at..at, letter);
+            fleet.run_for(pause);
+        }
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER), Vec::from_iter(is_blind.then_some(["worts", "norts", "worth"])));
     }
 }
 

@@ -3,6 +3,7 @@
 use super::afterwards;
 use super::changed::Changed;
 use super::crossing::A_WORD;
+use super::early::{self, Early};
 use super::kept::{OwnWordings, UNCUT};
 use super::passage::Origin;
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
@@ -223,6 +224,7 @@ impl Author {
         // No key brings a passage back.
         let goes_back = matches!(intent, Intent::Undoing(_) | Intent::Restoring);
         let may_bring_back = goes_back || changed.0.iter().any(|it| it.old.len() + it.new.len() > 1);
+        let replaces = changed.0.iter().any(|it| !it.old.is_empty() && !it.new.is_empty());
         let brought = (may_bring_back && !read.notes.is_empty()).then(|| Changed(changed.0.clone()));
         let before =
             |text: Text| Sealing::before(text, changed, &own, &published, matches!(intent, Intent::Settling(_)));
@@ -241,7 +243,7 @@ impl Author {
         let last_seen = last_seen(documents, doc, intent, &published);
         // A seal that takes the place of one of these answers for a late edit, though its own may be prompt.
         let is_uncut = |edit: Span| documents.is_ours(edit) && !is_in_a_cut(documents, edit);
-        let uncut = Vec::from_iter(published.iter().map(|seal| is_uncut(seal.edit.into())));
+        let uncut = Vec::from_iter(published.iter().map(|seal| !seal.bounds.is_early && is_uncut(seal.edit.into())));
         let after = |text: Text| {
             let passages = if let Intent::Late(passages) | Intent::Undoing(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
@@ -274,7 +276,7 @@ impl Author {
             entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids));
             // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
-            let disputed = add_pending(pending, new, &continued, intent, is_late, [now, due]);
+            let disputed = add_pending(pending, new, &continued, intent, [is_late, replaces], [now, due]);
             pending.follow_own(text);
             (removed, disputed, woken, dormant)
         };
@@ -387,6 +389,10 @@ impl Author {
                     late.push(own.seal.brief());
                 }
             }
+            let is_due = |it: &&mut Own| it.early == Early::Due && !it.is_published && !(it.is_late && it.due <= now);
+            let due = pending.seals.iter_mut().filter(is_due);
+            let early = Vec::from_iter(due.filter_map(|it| it.leave_early(|ids| documents.is_ours(ids), is_cut)));
+            let mut outdated = Vec::new();
             for own in pending.take(|_, it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
                 // Only the first of an author's entries in a row can be run into.
                 let Seal { demand, passage, .. } = &own.seal;
@@ -402,17 +408,30 @@ impl Author {
                     let [above, below] =
                         [&passage.left, &passage.right].map(|it| it.as_ref().is_some_and(|it| is_own_entry(it.ids)));
                     seal.bounds.has_sequel = *demand == Demand::Lines && below && !above;
-                    late.push(seal);
+                    if own.early == Early::Sent { outdated.push(seal) } else { late.push(seal) }
                 }
                 let cut = if own.is_late { UNCUT } else { newest.index };
                 self.kept.keep(env, doc, own.into_wording(), cut);
             }
-            if pending.seals.len() < count {
+            if pending.seals.len() < count || !early.is_empty() {
                 pending.save(&mut env.store, doc);
+            }
+            if pending.seals.len() < count {
                 // A rival's seal may have come while these were pending.
                 companion(documents, doc).into_iter().for_each(|_| ask_for_a_review(doc, now));
             }
-            publish(editor, doc, BTreeSet::new(), &late);
+            early.iter().for_each(|_| env.counts.bump("seal left early"));
+            late.extend(early);
+            // If its early copy is gone, someone who had seen that has edited there or settled it, and is no rival.
+            let mut copies = BTreeSet::new();
+            for seal in outdated {
+                let all = &reading(&mut self.published, env, documents, doc).seals;
+                if let Some((line, _)) = all.iter().find(|(_, it)| it.bounds.is_early && it.key() == seal.key()) {
+                    copies.insert(*line);
+                    late.push(seal);
+                }
+            }
+            publish(editor, doc, copies, &late);
             // `Own::note_contact` has more to do after a checkpoint.
             pending.quiet = (!is_news).then(|| (contact, pending.deadline()));
             !pending.seals.is_empty() || !pending.suspects.is_empty()
@@ -503,7 +522,7 @@ fn add_pending(
     new: Vec<Seal>,
     continued: &[Own],
     intent: Intent,
-    is_late: bool,
+    [is_late, replaces]: [bool; 2],
     [now, due]: [Time; 2],
 ) -> Vec<Seal> {
     let is_late = is_late
@@ -527,6 +546,10 @@ fn add_pending(
         let mut own = Own::new(seal, now, if is_record { now } else { due }, is_late || is_imported || is_record);
         continued.iter().for_each(|it| own.trace.merge(&it.trace));
         own.doubt = continued.iter().map(|it| it.doubt).max().flatten();
+        let goes_on = continued.iter().any(|it| it.early == Early::Sent);
+        if matches!(intent, Intent::Plain) && early::is_a_correction(&own.seal, replaces, goes_on) {
+            own.early = Early::Due;
+        }
         pending.seals.push(own);
     }
     for swaps in [false, true] {

@@ -136,6 +136,7 @@ pub fn write(seal: &Seal) -> String {
         has_cut_its_last_line,
         is_entry,
         is_later,
+        is_early,
     } = seal.bounds;
     let flags = [
         seal.was_unique,
@@ -148,6 +149,7 @@ pub fn write(seal: &Seal) -> String {
         has_cut_its_last_line,
         is_entry,
         is_later,
+        is_early,
     ];
     let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
     out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
@@ -198,6 +200,7 @@ pub fn read(line: &str) -> Option<Seal> {
         has_cut_its_last_line,
         is_entry,
         is_later,
+        is_early,
     ] = std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
@@ -216,6 +219,7 @@ pub fn read(line: &str) -> Option<Seal> {
             has_cut_its_last_line,
             is_entry,
             is_later,
+            is_early,
         },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })

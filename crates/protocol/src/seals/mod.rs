@@ -19,6 +19,7 @@ mod copies;
 mod crossing;
 mod disputes;
 mod dormant;
+mod early;
 mod entering;
 mod entries;
 mod kept;

@@ -11,6 +11,7 @@
 //! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
 use super::crossing::{Arrival, Crossing, Trace};
+use super::early::{self, Early};
 use super::passage::{Origins, Run, stand_in_a_row};
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
 use super::sketch::Sketch;
@@ -94,6 +95,7 @@ pub struct Own {
     pub is_late: bool,
     /// It has been published before it was due.
     pub is_published: bool,
+    pub early: Early,
     /// None at its birth.
     pub doubt: Option<Doubt>,
     /// It was live until an interruption, and no checkpoint has come since.
@@ -121,6 +123,7 @@ impl Own {
             due,
             is_late,
             is_published: false,
+            early: Early::No,
             doubt: None,
             may_have_left: false,
             lacks_context: false,
@@ -311,7 +314,18 @@ impl Own {
 
     fn change_to(&mut self, seal: Seal) {
         self.meant.get_or_insert(std::mem::replace(&mut self.seal, seal));
-        (self.is_dirty, self.is_published, self.sketch) = (true, false, None);
+        (self.is_dirty, self.is_published, self.early, self.sketch) = (true, false, Early::No, None);
+    }
+
+    /// The copy to publish, unless it turns out to be no correction.
+    pub fn leave_early(&mut self, is_ours: impl Fn(Span) -> bool, is_cut: impl Fn(Span) -> bool) -> Option<Seal> {
+        let leaves = early::changes_anothers_text(&self.seal.passage, &self.trace.deleted, is_ours, is_cut);
+        (self.early, self.is_dirty) = (if leaves { Early::Sent } else { Early::No }, self.is_dirty || leaves);
+        leaves.then(|| self.as_saved())
+    }
+
+    fn as_saved(&self) -> Seal {
+        if self.early == Early::Sent { early::copy_of(self.seal.brief()) } else { self.seal.brief() }
     }
 }
 
@@ -359,11 +373,10 @@ impl Pending {
                 }
             }
         }
-        let seals = lines
-            .iter()
-            .filter_map(|it| line::read(it))
-            .map(entering::after_its_text)
-            .map(|seal| Own { lacks_context: true, ..Own::new(seal, now, now, true) });
+        let seals = lines.iter().filter_map(|it| line::read(it)).map(entering::after_its_text).map(|mut seal| {
+            let early = if std::mem::take(&mut seal.bounds.is_early) { Early::Sent } else { Early::No };
+            Own { lacks_context: true, early, ..Own::new(seal, now, now, true) }
+        });
         let mut pending = Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() };
         if is_damaged {
             // Only to close the hole would bring those lines back at the next start.
@@ -377,7 +390,7 @@ impl Pending {
         let slot = Kind::Seals.slot(doc.0);
         let mut lines = std::mem::take(&mut self.withdrawn);
         for own in self.seals.iter_mut().filter(|own| own.is_dirty) {
-            lines.extend(own.saved.replace(line::write(&own.seal.brief())).as_deref().map(withdrawal));
+            lines.extend(own.saved.replace(line::write(&own.as_saved())).as_deref().map(withdrawal));
             lines.extend(own.saved.clone());
             own.is_dirty = false;
         }

@@ -15,7 +15,7 @@ use super::kept::UNCUT;
 use super::published::{self, Editor, LONGEST_REST, Published, look_at};
 use super::reader::sealed_docs;
 use super::retyping::Gone;
-use super::seal::{Demand, Seal};
+use super::seal::{Demand, Seal, Verdict};
 use super::text::Text;
 use super::{answers, conflicts, copies, dormant, entering, line, put_back};
 use crate::api::Revision;
@@ -211,7 +211,7 @@ impl Review {
         self.has_served = false;
         let Editor { env, documents, recovery } = editor;
         let (now, me) = (env.now, documents.me());
-        let (lines, seals) = published.counting(documents, doc);
+        let (mut lines, mut seals) = published.counting(documents, doc);
         let is_own = |seal: &Seal| Some(seal.author()) == me;
         let concerns_us = |seal: &Seal| is_own(seal) || author.kept.has_after(doc, seal.seen);
 
@@ -241,7 +241,10 @@ impl Review {
         let wordings = author.kept.after(&mut env.store, doc, seen);
         self.wordings = wordings.len();
         let newest = documents.progress.newest().index;
+        let judged = seals.len() + wordings.len();
         let judge = |text: Text| {
+            let counts = |(_, it): &(Id, &Seal)| !it.bounds.is_early || matches!(it.judge(text), Verdict::Broken(_));
+            (lines, seals) = lines.iter().copied().zip(seals.iter().copied()).filter(counts).unzip();
             let clashes = conflicts::find(text, &seals);
             let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
             let is_gone = |seal: &Seal| is_own(seal) && seal.is_gone_from(text);
@@ -272,7 +275,7 @@ impl Review {
             let repeated = copies::spare(text, &seals, is_own);
             (in_conflict, response, repeated, gone)
         };
-        let found = look_at(env, documents, doc, |text| text.for_judging(seals.len() + wordings.len(), judge));
+        let found = look_at(env, documents, doc, |text| text.for_judging(judged, judge));
         let Ok((in_conflict, response, repeated, mut served)) = found else { return now + LATER };
         if !repeated.is_empty() {
             env.counts.bump("settled alike");

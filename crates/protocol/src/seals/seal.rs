@@ -2,7 +2,7 @@
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
-use super::{entries, sections};
+use super::{early, entries, sections};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -82,6 +82,8 @@ pub struct Bounds {
     pub is_entry: bool,
     /// Its author made it in or right beside a conflict that it could see. So it is no rival wording, and no choice may undo it.
     pub is_later: bool,
+    /// It has left with its edit, which may be prompt: see [`early`].
+    pub is_early: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -234,6 +236,12 @@ impl Seal {
             Demand::Disputed(_) => passage.remains(text).map(Verdict::Broken),
         };
         match verdict {
+            Some(Verdict::Broken(_))
+                if self.bounds.is_early
+                    && let Some(words) = early::whole_words(text, passage) =>
+            {
+                Verdict::Intact(words)
+            }
             Some(Verdict::Intact(place))
                 if self.was_unique
                     && let Some(both) = self.repetition(text) =>

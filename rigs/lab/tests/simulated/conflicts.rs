@@ -2,6 +2,7 @@
 
 mod behind;
 mod crossings;
+mod early;
 mod erasures;
 mod logs;
 mod marks;

@@ -546,21 +546,6 @@ fn known_issue_a_change_that_both_made_is_doubled() {
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage() {
-    let mut fleet = fleet("Set 45 psi.\n");
-    fleet.run_for(HOUR);
-    fleet.isolate(&[SHIP, MATE]);
-    fleet.splice(MATE, 4..5, "5");
-    fleet.splice(SHORE, 5..6, "8");
-    fleet.run_for(2 * SECOND);
-    [MATE, SHORE].into_iter().for_each(|peer| fleet.pause(peer));
-    fleet.heal();
-    assert!(fleet.run_until(|fleet| fleet.text(READER) == "Set 58 psi.\n"));
-    assert_eq!(shown(&mut fleet, READER).len(), 1, "it is unmarked");
-}
-
-#[test]
 fn two_replacements_in_one_word_are_a_conflict_however_close_in_time() {
     for [one, other] in [[SHORE, SHIP], [SHIP, SHORE], [SHIP, MATE]] {
         for by_keys in [false, true] {

@@ -1,0 +1,78 @@
+//! A correction and its seal travel and show as one, whatever becomes of its author's laptop.
+
+use super::*;
+
+const TEXT: &str = "Set 45 psi at the north pump.\n";
+
+fn at_rest() -> Fleet {
+    let mut fleet = fleet("");
+    fleet.splice(READER, 0..0, TEXT);
+    fleet.run_for(HOUR);
+    fleet
+}
+
+/// Each of the patches is one edit.
+type Edits = &'static [(usize, usize, &'static str)];
+
+/// The mate and the shore make their edits in an outage of two seconds, and shut their laptops before it ends.
+fn crossed_and_shut(at_sea: Edits, ashore: Edits) -> Fleet {
+    let mut fleet = at_rest();
+    fleet.isolate(&[SHIP, MATE]);
+    for (peer, edits) in [(MATE, at_sea), (SHORE, ashore)] {
+        edits.iter().for_each(|&(start, end, new)| fleet.splice(peer, start..end, new));
+    }
+    fleet.run_for(2 * SECOND);
+    [MATE, SHORE].into_iter().for_each(|peer| fleet.crash(peer, Crash::PowerLoss));
+    fleet.heal();
+    fleet
+}
+
+#[test]
+fn no_peer_ever_shows_a_corrected_word_garbled_and_unmarked_though_both_laptops_are_off() {
+    let cases: [(Edits, Edits, &str); 5] = [
+        (&[(4, 5, "5")], &[(5, 6, "8")], "58"),
+        (&[(4, 5, ""), (4, 4, "5")], &[(5, 6, ""), (5, 5, "8")], "58"),
+        (&[(4, 4, "1")], &[(6, 6, "0")], "1450"),
+        (&[(18, 19, "w")], &[(23, 23, "s")], "worths"),
+        (&[(18, 19, "s"), (19, 19, "p")], &[(22, 23, "")], "sport"),
+    ];
+    for (at_sea, ashore, word) in cases {
+        for [at_sea, ashore] in [[at_sea, ashore], [ashore, at_sea]] {
+            let mut fleet = crossed_and_shut(at_sea, ashore);
+            fleet.run_to_the_moment(|fleet| {
+                let is_garbled = [1, READER, SHIP].map(|peer| {
+                    let is_garbled = fleet.text(peer).split(' ').any(|it| it == word);
+                    assert!(!is_garbled || shown(fleet, peer).concat().contains(&word.into()), "{word} on {peer}");
+                    is_garbled
+                });
+                is_garbled == [true; 3]
+            });
+        }
+    }
+}
+
+#[test]
+fn a_settlement_lasts_when_those_laptops_are_back() {
+    let mut fleet = crossed_and_shut(&[(4, 5, "5")], &[(5, 6, "8")]);
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER), [["58", "48", "55"]]);
+    let conflict = fleet.conflicts(READER).unwrap().remove(0);
+    fleet.settle_conflict(READER, &conflict, Some("52")).unwrap();
+    meet(&mut fleet);
+    [MATE, SHORE].into_iter().for_each(|peer| fleet.start(peer));
+    meet(&mut fleet);
+    assert_all_read(&mut fleet, &TEXT.replace("45", "52"));
+}
+
+#[test]
+fn corrections_in_contact_raise_nothing_beside_live_typing_or_one_after_the_other() {
+    let mut fleet = at_rest();
+    fleet.splice(MATE, 4..5, "5");
+    fleet.splice(SHORE, 6..6, " or so");
+    fleet.splice(READER, 18..23, "south");
+    fleet.run_for(3 * SECOND);
+    fleet.splice(SHORE, 5..6, "8");
+    meet(&mut fleet);
+    fleet.run_for(HOUR);
+    assert_all_read(&mut fleet, "Set 58 or so psi at the south pump.\n");
+}

@@ -309,6 +309,7 @@ impl Candidate<'_> {
                         || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end
                         || seals.clone().any(|seal| self.has_displaced(text, seal)))
                     && !self.is_superseded(text, clash, all)
+                    && !self.has_pasted_around(text, clash, seals.clone())
                     && seals.any(|seal| {
                         self.may_have_crossed(seal)
                             || is_late && is_an_objection(seal)
@@ -341,6 +342,18 @@ impl Candidate<'_> {
             |gap: Range<usize>| gap.start <= gap.end && text.ids(gap).into_iter().all(|ids| crossed.covers(ids));
         let mut added = self.ours.passage.runs.iter().filter(|run| run.is_added());
         added.all(|run| stand_in_order(text, [run], None, has_crossed))
+    }
+
+    /// Whether the `clash` lies within one of its pastes, which all the `parties` had. Its other keys are then no side of that.
+    fn has_pasted_around<'a>(
+        &self,
+        text: Text,
+        clash: &Clash,
+        parties: impl Iterator<Item = &'a Seal> + Clone,
+    ) -> bool {
+        let is_around = |place: &Range<usize>| place.start < clash.extent.start && clash.extent.end < place.end;
+        let mut pastes = self.ours.passage.runs.iter().filter(|run| run.origin == Origin::Pasted);
+        pastes.any(|run| run.places(text).iter().any(is_around) && parties.clone().all(|it| names(it, run.ids)))
     }
 
     /// A seal that has lost a neighbour cannot say how far its passage reached, so only this wording would mark that word.

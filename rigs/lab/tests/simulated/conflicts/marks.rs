@@ -119,3 +119,25 @@ fn a_correction_of_one_sides_word_leaves_the_conflict() {
         assert!((is_typed || shown.contains("blue valve")) && shown.contains("green tap"), "{is_typed}: {shown:?}");
     }
 }
+
+#[test]
+fn keys_at_the_end_of_a_fresh_paste_do_not_widen_a_conflict_within_it() {
+    const PLAN: &str = "# Today\n\n- Set 45 psi.\n- Read the gauge.\n- Launch the glider.\n- Radio check.\n";
+    for start in [0, PLAN.len()] {
+        let mut fleet = fleet("");
+        fleet.splice(SHORE, 0..0, PLAN);
+        (start..).zip(["e", "r", "."]).for_each(|(at, key)| fleet.splice(SHORE, at..at, key));
+        fleet.run_for(3 * SECOND);
+        fleet.isolate(&[SHIP, MATE]);
+        let at = fleet.text(SHIP).find("45").unwrap();
+        fleet.insert_after(SHIP, "glider.\n", "- Flat.\n");
+        fleet.splice(SHIP, at..at + 1, "5");
+        fleet.delete(SHORE, "- Launch the glider.\n");
+        fleet.splice(SHORE, at + 1..at + 2, "8");
+        fleet.run_for(60 * SECOND);
+        fleet.agree(SHORE, Order::Remove(vec![SHIP, MATE]));
+        fleet.run_for(120 * SECOND);
+        meet(&mut fleet);
+        assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+    }
+}

@@ -109,6 +109,8 @@ pub struct Feed {
     pub(super) owed: FxHashMap<DocId, Checkpoint>,
     pub(super) wanted_queue: Vec<DocId>,
     pub(super) queue: VecDeque<DocId>,
+    /// The last document that has let its seals go first. It does so once, or busy seals could hold it up for ever.
+    pub(super) behind_its_seals: Option<DocId>,
     /// Taken from the `queue` to pass a long transfer, and found to be long themselves.
     pub(super) long_queue: VecDeque<DocId>,
     /// Previewed documents, whose markers come when nothing else is owed.

@@ -76,3 +76,25 @@ fn corrections_in_contact_raise_nothing_beside_live_typing_or_one_after_the_othe
     fleet.run_for(HOUR);
     assert_all_read(&mut fleet, "Set 58 or so psi at the south pump.\n");
 }
+
+/// Nobody has the document open there, and its seals take many packets.
+#[test]
+fn a_peer_that_catches_up_gets_the_seals_before_their_document() {
+    const ROWS: usize = 100;
+    let mut fleet = fleet(&"Set 45 psi.\n".repeat(ROWS));
+    fleet.run_for(HOUR);
+    fleet.stop(READER);
+    fleet.isolate(&[SHIP, MATE]);
+    for at in (0..ROWS).map(|row| 12 * row + 4) {
+        fleet.splice(SHIP, at..at + 1, "5");
+        fleet.splice(SHORE, at + 1..at + 2, "8");
+    }
+    fleet.run_for(HOUR);
+    meet(&mut fleet);
+    fleet.start(READER);
+    fleet.run_to_the_moment(|fleet| {
+        let garbled = fleet.read(READER, Fleet::LOG).map_or(0, |it| it.text.matches("58").count());
+        assert!(garbled == 0 || shown(fleet, READER).len() == garbled);
+        garbled == ROWS
+    });
+}

@@ -420,6 +420,10 @@ impl Candidate<'_> {
                 && theirs.passage.place(text).is_none_or(is_before)
                 && self.may_have_crossed(theirs)
         };
+        let has_cut_the_start = |theirs: &&Seal| {
+            let is_first = self.extent.start == 0 && self.ours.passage.start(text).is_none();
+            is_first && theirs.demand == Demand::Words && theirs.passage.left.is_none() && self.may_have_crossed(theirs)
+        };
         // What a rival went on to type stands between its seal and the remains of the text that it deleted.
         let has_pushed_it_away = |theirs: &&Seal| {
             let reaches = |place: Range<usize>| {
@@ -434,7 +438,9 @@ impl Candidate<'_> {
                 && self.may_have_crossed(theirs)
                 && theirs.place(text).is_some_and(reaches)
         };
-        if seals.iter().any(has_cut_it_off) && self.has_a_garbled_word_outside(text, &[]) {
+        if seals.iter().any(|it| has_cut_it_off(it) || has_cut_the_start(it))
+            && self.has_a_garbled_word_outside(text, &[])
+        {
             return true;
         } else if !self.ours.passage.still_stands(text) {
             return false;
@@ -472,7 +478,12 @@ impl Candidate<'_> {
                             touch(&place, &self.extent)
                                 && (theirs.demand == Demand::Settled || has_deleted_beside(text, self.ours, theirs))
                         }
-                        Verdict::Broken(_) => names(&named),
+                        // Where it has lost a neighbour, it may have reached as far as ours.
+                        Verdict::Broken(place) => {
+                            let is_before = place.end <= self.extent.start;
+                            let bound = if is_before { theirs.passage.end(text) } else { theirs.passage.start(text) };
+                            names(&named) || bound.is_none() && self.has_a_garbled_word_outside(text, &[])
+                        }
                         Verdict::Spent => true,
                     }
         };

@@ -75,6 +75,29 @@ fn garbled_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> BTreeSet<
     words.into_iter().map(|(_, word)| word).collect()
 }
 
+/// The words in `extent` that one of these `seals` has otherwise, and that none has written so.
+///
+/// A side is no proof of those. It has the merged text where its seals say nothing, within a paste, and in what was merely found.
+fn unproved_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> Vec<String> {
+    let has_any = |place: &Range<usize>, ids: &Version| text.ids(place.clone()).into_iter().any(|it| ids.touches(it));
+    let (words, mut denied, mut written) = (text.words(extent.clone()), BTreeSet::new(), BTreeSet::new());
+    for &seal in seals.iter().filter(|it| !matches!(it.demand, Demand::Disputed(_))) {
+        let wording = wording::of_seal(text, &seal.clone().without_context(), &text.to_word_ends(extent.clone()));
+        let named = Version::from_iter(seal.passage.runs.iter().map(|run| run.ids));
+        let added = Version::from_iter(seal.passage.added());
+        let rivals = seals.iter().filter(|it| it.author() != seal.author()).flat_map(|it| it.passage.added());
+        let others = Version::from_iter(rivals.chain(seal.passage.added_with_corrections(text))).without(&added);
+        for (at, (place, word)) in words.iter().enumerate().filter(|(_, it)| has_any(&it.0, &named)) {
+            if !wording.iter().flat_map(|it| it.text.split(ends_word)).any(|it| it == word) {
+                denied.insert(at);
+            } else if has_any(place, &added) && !has_any(place, &others) {
+                written.insert(at);
+            }
+        }
+    }
+    denied.difference(&written).map(|&at| words[at].1.clone()).collect()
+}
+
 /// A conflict that an edit is about to touch.
 pub struct Touched {
     seals: Vec<usize>,
@@ -200,7 +223,11 @@ impl Touched {
         let middle = now.strip_prefix(&before).and_then(|rest| rest.strip_suffix(&after));
         // Where a side's seals say nothing, it reads as the merged text does, garbled words and all.
         let is_sound = |middle: &&str| *middle != merged && !middle.split(ends_word).any(|word| garbled.contains(word));
-        if middle.filter(is_sound).is_some_and(|middle| sides.iter().any(|side| side.text == middle)) {
+        let parties = Vec::from_iter(seals.iter().map(|&at| all[at]));
+        let leaves_a_doubt = || {
+            unproved_words(text, new.clone(), &parties).iter().any(|word| merged.split(ends_word).any(|it| it == word))
+        };
+        if middle.filter(is_sound).is_some_and(|it| sides.iter().any(|side| side.text == it) && !leaves_a_doubt()) {
             return Some((seals, None));
         }
         sides.truncate(MOST_SIDES_CARRIED);
@@ -209,7 +236,6 @@ impl Touched {
         let shares_a_word =
             || !BTreeSet::from_iter(old.split_whitespace()).is_disjoint(&now.split_whitespace().collect());
         if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && shares_a_word()) {
-            let parties = Vec::from_iter(seals.iter().map(|&at| all[at]));
             let left = conflicts::find(text, &parties);
             // It reads as one side had it, though that side is known only in part, or the edit has gone beyond the passage.
             let mut sealed = parties

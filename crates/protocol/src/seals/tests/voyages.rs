@@ -71,6 +71,9 @@ impl Voyage {
             let count = |text: &str, word| text.split_whitespace().filter(|&it| it == word).count();
             let new = after.split_whitespace().filter(|&word| count(&after, word) > count(&before, word));
             self.written.extend(new.map(String::from));
+            // So is a word that a paste has whole, though it has deleted an equal one.
+            let pasted = Vec::from_iter(patch.2.split(char::is_whitespace));
+            self.written.extend(pasted.iter().skip(1).rev().skip(1).map(|&word| word.into()));
         }
         person.next = desk.next;
         desk.seen.0 += u64::from(person.site == SHORE);
@@ -155,9 +158,8 @@ fn every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correc
     println!("All of {invented} invented words are marked.");
 }
 
-#[test]
-fn a_garbled_word_stays_marked_though_two_people_each_delete_an_end_of_its_conflict() {
-    for seed in [794018587, 794020803, 794023064, 794047754] {
+fn assert_all_are_marked(seeds: &[u64]) {
+    for &seed in seeds {
         let mut voyage = Voyage::new(seed);
         for _ in 0..3 {
             voyage.leg();
@@ -167,9 +169,16 @@ fn a_garbled_word_stays_marked_though_two_people_each_delete_an_end_of_its_confl
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_a_few_invented_words_stay_unmarked() {
-    let mut voyage = Voyage::new(794024596);
-    voyage.leg();
-    assert!(voyage.invented().iter().all(|(_, is_shown)| *is_shown), "it is unmarked");
+fn a_garbled_word_stays_marked_though_two_people_each_delete_an_end_of_its_conflict() {
+    assert_all_are_marked(&[794018587, 794020803, 794023064, 794047754]);
+}
+
+#[test]
+fn so_does_it_if_keys_make_the_passage_read_as_a_side_that_has_it() {
+    assert_all_are_marked(&[794036284, 900018702, 900024012, 900037966]);
+}
+
+#[test]
+fn half_a_word_is_marked_though_the_seal_that_cut_it_has_lost_its_bounds() {
+    assert_all_are_marked(&[794024596, 794030314]);
 }

@@ -93,7 +93,8 @@ fn a_peer_that_catches_up_gets_the_seals_before_their_document() {
     meet(&mut fleet);
     fleet.start(READER);
     fleet.run_to_the_moment(|fleet| {
-        let garbled = fleet.read(READER, Fleet::LOG).map_or(0, |it| it.text.matches("58").count());
+        let text = fleet.inspect(READER, |it| it.by_name().peek(Fleet::LOG).ok()).flatten();
+        let garbled = text.map_or(0, |it| it.matches("58").count());
         assert!(garbled == 0 || shown(fleet, READER).len() == garbled);
         garbled == ROWS
     });

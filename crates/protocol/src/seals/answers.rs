@@ -457,16 +457,9 @@ impl Candidate<'_> {
         let line = Version::from_iter(self.ours.all_runs().map(|run| run.ids));
         let meets = |theirs: &Seal| {
             let names = |ids: &Version| theirs.all_runs().any(|run| ids.touches(run.ids));
-            // Lines that this author added there have outlasted the old end, and stand after the new one.
-            let is_pushed_behind = || {
-                theirs.bounds.has_cut_the_end
-                    && theirs.passage.remains(text).is_some_and(|it| it.end <= self.extent.start)
-            };
             theirs.passage.added().any(|ids| merged.touches(ids))
                 || !theirs.demand.only_adds()
-                    && (names(&line)
-                        || [theirs, self.ours].iter().all(|seal| seal.passage.left.is_none())
-                        || is_pushed_behind())
+                    && (names(&line) || [theirs, self.ours].iter().all(|seal| seal.passage.left.is_none()))
                     && self.has_lost_a_character(text)
                     && match theirs.judge(text) {
                         // At the end of a text, it takes what is left of ours for an appended line.

@@ -112,6 +112,8 @@ pub struct Touched {
     is_typed_anew: bool,
     /// It does so with one or more whole lines.
     is_whole_line: bool,
+    /// It deletes no more than one character in any place.
+    is_a_key: bool,
     /// Its characters.
     ids: Vec<Span>,
     /// A seal that names all of those, if the edit deletes one by which it holds its place, and it has none yet.
@@ -167,6 +169,7 @@ impl Touched {
                 note: (is_settling || !changed.types_a_key())
                     .then(|| Note::of(text, start..end, sides.clone(), parties[0].edit)),
                 cut: if is_settling { Some(Cause::Choice) } else { cut },
+                is_a_key,
                 ids,
                 garbled,
                 sides,
@@ -217,6 +220,7 @@ impl Touched {
             new,
             is_typed_anew,
             is_whole_line,
+            is_a_key,
             ..
         } = self;
         let now = text.slice(new.clone());
@@ -258,7 +262,9 @@ impl Touched {
             let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
             let is_a_word = !now.is_empty() && ![&merged, &now].iter().any(|it| it.contains(ends_word));
             let has_lost_a_side = is_a_word && !left.is_empty() && !left.iter().any(has_all_sides)
-                || is_left && parties.iter().any(|it| !it.only_marks() && it.judge(text) == Verdict::Spent);
+                || !is_a_key
+                    && is_left
+                    && parties.iter().any(|it| !it.only_marks() && it.judge(text) == Verdict::Spent);
             if is_within && has_lost_a_side {
                 return Some((seals, Some(dispute(text, new, after_an_edit(sides, &merged, &now), edit, seen))));
             }

@@ -29,6 +29,8 @@ const LEAD: usize = 256;
 const MOST_BYTES: usize = 64 << 10;
 /// Longer sides are left out of a note.
 const MOST_BYTES_OF_SIDES: usize = 8 << 10;
+/// Few who delete one character of a passage go on to delete all of it.
+const MOST_BYTES_OF_SIDES_FOR_A_KEY: usize = 64;
 
 /// What the edit that left a note did. The notes' lines have these by number.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,21 +67,21 @@ impl Note {
         let edges = edges(&all);
         let start = edges[edges.partition_point(|&it| it <= place.start) - 1];
         let end = edges[edges.partition_point(|&it| it < place.end)];
-        let note = Note {
+        Note {
             lens: [place.start - start, place.len(), end - place.end],
             checksums: [start..place.end, place.start..end, lead(place.start)]
                 .map(|it| crc32fast::hash(&all.as_bytes()[it])),
             cause: Cause::Cut,
             at: 0,
             seal: Seal { passage: Default::default(), context: Default::default(), ..seal },
-        };
-        let is_long = note.sides().iter().map(|side| side.text.len()).sum::<usize>() > MOST_BYTES_OF_SIDES;
-        if is_long { note.without_sides() } else { note }
+        }
     }
 
     /// As this `edit` leaves it, whose author had `seen` that checkpoint.
     pub fn left_by(self, edit: Id, seen: Index, cause: Cause) -> Note {
-        Note { cause, seal: Seal { edit, seen, ..self.seal }, ..self }
+        let most = if cause == Cause::Key { MOST_BYTES_OF_SIDES_FOR_A_KEY } else { MOST_BYTES_OF_SIDES };
+        let note = Note { cause, seal: Seal { edit, seen, ..self.seal }, ..self };
+        if note.sides().iter().map(|side| side.text.len()).sum::<usize>() > most { note.without_sides() } else { note }
     }
 
     pub fn dated(self, now: Wall) -> Note {

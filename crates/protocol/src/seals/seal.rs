@@ -142,6 +142,11 @@ impl Seal {
         matches!(&self.demand, Demand::Disputed(sides) if sides.is_empty())
     }
 
+    /// Whether it is broken from the start, and some of its passage has been deleted since.
+    pub fn is_a_cut_dispute(&self, text: Text) -> bool {
+        matches!(self.demand, Demand::Disputed(_)) && !self.passage.runs.iter().all(|run| text.has_all(run.ids))
+    }
+
     /// Whether it is of a later edit by the same author.
     pub fn is_later_than(&self, other: &Seal) -> bool {
         self.edit.stream == other.edit.stream && self.edit > other.edit

@@ -137,7 +137,13 @@ impl Sealing {
         let holds_a_conflict = |old: &Range<usize>| {
             let deleted = Version::from(text.ids(old.clone()));
             let names_it = |seal: &Seal| seal.passage.all_runs().any(|run| deleted.touches(run.ids));
-            parties.clone().any(|(seal, extent)| covers(extent, old) || names_it(seal))
+            let mut met = parties.clone().filter(|(seal, extent)| covers(extent, old) || names_it(seal));
+            // An earlier key has left a mark and a note for that.
+            let is_held = |extent: &Range<usize>| {
+                let mut long = parties.clone().filter(|(_, it)| it.len() > NEAR && covers(it, extent));
+                long.any(|(seal, _)| seal.is_a_cut_dispute(text))
+            };
+            met.any(|(_, extent)| !is_held(extent))
         };
         let is_key = !is_settling
             && changed.0.iter().all(|it| {

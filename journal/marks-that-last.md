@@ -39,10 +39,24 @@ A plain paste must bring the whole sentence. After a settlement it must also rep
 The first delete in a conflict used to give each garbled word a seal. It now gives the whole passage one, so what is left stays marked whether or not a word is garbled.
 A first version gave that seal the correction's own id. Its author then took its new wording for a published one, and answered with it as a third side.
 
+## What a key costs
+
+As first built, this took `scenarios/short/no-hubs.toml` from 17.5 bytes an edit to 20.8, and from 10 million allocations to 23. Its typists edit within conflicts all the time, and never settle one.
+
+| Change | Bytes an edit | Allocations, millions |
+|---|--:|--:|
+| A key in a long dispute that is already cut works out nothing, and a key's note has only short sides | 19.5 | 13.5 |
+| Then, for comparison: no notes at all | 18.0 | 12.8 |
+| No mark for the passage | 18.5 | 13.3 |
+| No new dispute when a correction takes a seal's last character. This is kept for keys, since the mark holds the conflict. | 18.4 | 11.5 |
+| No rule for two replacements | 18.9 | 12.4 |
+| None of those four | 17.0 | 10.2 |
+
+Each is one run, and another history moves the bytes by about 0.5.
+
 ## Not done
 
 - A note is read only at the edit. A peer that restores before the note has reached it shows no mark.
-- The model of `seals/tests/voyages.rs` still finds 3 unmarked words among 59,172 invented ones (`SEED=794012599 SEEDS=20000`). That is no better than before.
 
 ## Real merges
 

@@ -54,7 +54,7 @@ The first column's gain is all the clock's, and the last one's all the budget's.
 | Removing a seal finds its line by its id, and the parsed seals follow the companion's changes by position | An edit under a published seal no longer reads every line twice. It still moves one range and compares one sketch for each seal. Not timed. |
 | Bringing a wording up to date builds no sets of ids | `no-checkpoints-quick` went from 8.6 million allocations to 6.1, with the fewer marks above. Without seals it has 0.6. |
 
-**Two replacements in one word** were made a conflict however close in time, in a095cdaf, and that was taken out again. The first rule took any stretch without white space for a word, and any two rivals for the one who deleted and the one who typed. `small-and-busy` has no white space, and its link filled until edits stopped arriving. With an end on both sides and 24 characters at most, that passed. But the test of a link too thin for the load then had 43.5 stability bytes a second, where 30 are allowed, and it passes without the rule. Why was not traced.
+**Two replacements in one word** were made a conflict however close in time, in a095cdaf, and that was taken out again. The first rule took any stretch without white space for a word, and any two rivals for the one who deleted and the one who typed. `small-and-busy` has no white space, and its link filled until edits stopped arriving. With an end on both sides and 24 characters at most, that passed. But the test of a link too thin for the load then had 43.5 stability bytes a second, where 30 are allowed, and it passes without the rule. The cause lay in cleanup, which made a checkpoint every four seconds while seals trickled in. With that mended, the rule is in.
 
 **Left.** In the two small scenarios nearly all work is an author's, and making a key's seal takes several times what the key does. No part of that is over a sixth. Only sealing a burst once, and not each key, would bring it near a quarter.
 A return still carries the seals that were removed again: 631 of 921 in `no-checkpoints-quick`, where seals add 7% to the bytes.

@@ -99,3 +99,11 @@ fn a_peer_that_catches_up_gets_the_seals_before_their_document() {
         garbled == ROWS
     });
 }
+
+#[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_letters_that_are_changed_key_by_key_are_unmarked_while_both_laptops_are_off() {
+    let mut fleet = crossed_and_shut(&[(18, 19, ""), (18, 18, "w")], &[(23, 23, "s")]);
+    assert!(fleet.run_until(|fleet| fleet.text(READER).contains("worths")));
+    assert_eq!(shown(&mut fleet, READER).len(), 1, "it is unmarked");
+}

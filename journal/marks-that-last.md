@@ -52,7 +52,7 @@ As first built, this took `scenarios/short/no-hubs.toml` from 17.5 bytes an edit
 | No rule for two replacements | 18.9 | 12.4 |
 | None of those four | 17.0 | 10.2 |
 
-Each is one run, and another history moves the bytes by about 0.5.
+So the note of a partial delete now waits in memory until its conflict has gone, and has its sides again. Each figure is one run, and another history moves the bytes by about 0.5.
 
 ## Not done
 

@@ -18,7 +18,7 @@ A script that updates its own value pays nothing: of two who change one word, at
 - The early copy is broken only if its own words are, so typing on after the word raises nothing.
 - Reviews pass over an intact one. Otherwise two people at one sentence would be a conflict.
 - Text that no checkpoint has yet gets none, since its typist may still be at that word.
-- If the edit proves late, the full seal replaces the copy. If the copy has gone by then, someone has seen it and edited or settled there, so nothing is published. Without that, a laptop that came back would reopen a settled conflict.
+- If the edit proves late, the full seal follows. If the copy has gone by then, someone has seen it and edited or settled there, so nothing is published. Without that, a laptop that came back would reopen a settled conflict.
 
 ## Real merges
 

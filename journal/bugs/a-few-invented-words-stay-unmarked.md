@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: `fuzz --corrections`, seeds 2541274180, 2541276163 and 2541276511, which fail at d8b544b4 and at f3032c91
 - Cases: none
-- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` and `known_issue_a_few_invented_words_stay_unmarked` in `crates/protocol/src/seals/tests/voyages.rs`
+- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` and the tests after it in `crates/protocol/src/seals/tests/voyages.rs`
 
 **How it showed.** In 3,000 seeds, merges made 1,438 words that nobody wrote. Three of those lay under no conflict in the end.
 
@@ -20,10 +20,12 @@
 | A seal took over an older one's additions, and passed for undone or already seen by those. | Only its own last edit counts for that. |
 | A paste that had lost its last character was intact whatever followed. | Whoever deletes that character seals the passage anew. |
 | Two people who were apart each deleted a character by which an open conflict held its place. | The first such delete gives each garbled word a seal of its own. |
+| Keys made a passage read as a side that had a garbled word, since that side was partly the merged text. | A side proves no word that one seal has otherwise and none has written so. |
+| A seal that had lost its bounds had cut off half of a prompt author's word. | That author objects. |
 
 **Seen.** `fuzz --corrections --seeds 20000 --first 3860507463` passes, with 9,702 invented words, on the seals of 0713a064. 139 times one was unmarked while a laptop was still shut.
 
-**What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them, and found 12 before the last fix above and 5 after it.
-One of those five is a word that its typist had written, which the model does not count. In seed 794024596, a rival's new text parts the halves of a word beyond the conflict.
+**What is left.** The model invents words about a hundred times faster. Before the last two fixes it found 7 of 236,717 in 80,000 seeds. Six now pass, and the seventh was a word that its typist had written.
+No search of that size has been run since, and nothing proves that there are no more.
 
 `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` let one word in 200 pass for a time. It again allows none, and 100,000 seeds with 77,250 invented words pass.

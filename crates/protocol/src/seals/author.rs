@@ -114,6 +114,7 @@ pub struct Author {
     /// When that was, for [`READING_KEPT`].
     edited: BTreeMap<DocId, Time>,
     pub kept: OwnWordings,
+    begun: dormant::Begun,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
     pub has_no_stand_in: bool,
     /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
@@ -278,7 +279,7 @@ impl Author {
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let disputed = add_pending(pending, new, &continued, intent, [is_late, replaces], [now, due]);
             pending.follow_own(text);
-            (removed, disputed, woken, dormant)
+            (removed, disputed, woken, self.begun.due(text, doc, dormant))
         };
         if let Ok((removed, disputed, woken, notes)) =
             look_at(env, documents, doc, |text| text.focus(around.new, after))
@@ -304,6 +305,7 @@ impl Author {
 
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
         self.published.remove(&doc);
+        self.begun.forget(doc);
         self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
     }
 
@@ -392,7 +394,7 @@ impl Author {
             let is_due = |it: &&mut Own| it.early == Early::Due && !it.is_published && !(it.is_late && it.due <= now);
             let due = pending.seals.iter_mut().filter(is_due);
             let early = Vec::from_iter(due.filter_map(|it| it.leave_early(|ids| documents.is_ours(ids), is_cut)));
-            let mut outdated = Vec::new();
+            let mut sent_early = Vec::new();
             for own in pending.take(|_, it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
                 // Only the first of an author's entries in a row can be run into.
                 let Seal { demand, passage, .. } = &own.seal;
@@ -408,7 +410,7 @@ impl Author {
                     let [above, below] =
                         [&passage.left, &passage.right].map(|it| it.as_ref().is_some_and(|it| is_own_entry(it.ids)));
                     seal.bounds.has_sequel = *demand == Demand::Lines && below && !above;
-                    if own.early == Early::Sent { outdated.push(seal) } else { late.push(seal) }
+                    if own.early == Early::Sent { sent_early.push(seal) } else { late.push(seal) }
                 }
                 let cut = if own.is_late { UNCUT } else { newest.index };
                 self.kept.keep(env, doc, own.into_wording(), cut);
@@ -423,15 +425,11 @@ impl Author {
             early.iter().for_each(|_| env.counts.bump("seal left early"));
             late.extend(early);
             // If its early copy is gone, someone who had seen that has edited there or settled it, and is no rival.
-            let mut copies = BTreeSet::new();
-            for seal in outdated {
+            for seal in sent_early {
                 let all = &reading(&mut self.published, env, documents, doc).seals;
-                if let Some((line, _)) = all.iter().find(|(_, it)| it.bounds.is_early && it.key() == seal.key()) {
-                    copies.insert(*line);
-                    late.push(seal);
-                }
+                late.extend(all.iter().any(|(_, it)| it.bounds.is_early && it.key() == seal.key()).then_some(seal));
             }
-            publish(editor, doc, copies, &late);
+            publish(editor, doc, BTreeSet::new(), &late);
             // `Own::note_contact` has more to do after a checkpoint.
             pending.quiet = (!is_news).then(|| (contact, pending.deadline()));
             !pending.seals.is_empty() || !pending.suspects.is_empty()

@@ -7,7 +7,7 @@
 use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
-use super::dormant::{Cause, Note};
+use super::dormant::{self, Cause, Note};
 use super::kept::UNCUT;
 use super::passage::Origins;
 use super::seal::{Demand, Seal, Verdict};
@@ -193,9 +193,10 @@ impl Touched {
     pub fn after(mut self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> (Vec<usize>, Vec<Seal>, Option<Note>) {
         let (mark, note, cut) = (self.mark.take(), self.note.take(), self.cut);
         let (is_left, is_deleted) = (self.is_left(text), self.new.is_empty());
+        let is_the_last_key = !is_left && self.words[1].contains(|c: char| !c.is_whitespace());
         let (gone, new) = self.replace(text, all, edit, seen).unwrap_or_default();
         let is_replaced = !gone.is_empty() && new.is_none() && !is_deleted;
-        let cause = if is_replaced { Some(Cause::Choice) } else { cut };
+        let cause = if is_replaced { Some(Cause::Choice) } else { cut.or(is_the_last_key.then_some(Cause::Key)) };
         let mark = mark.filter(|_| gone.is_empty() && is_left);
         (
             gone,
@@ -204,9 +205,8 @@ impl Touched {
         )
     }
 
-    /// Whether more than white space is.
     fn is_left(&self, text: Text) -> bool {
-        self.ids.iter().flat_map(|&ids| text.stretches(ids)).any(|it| !text.slice(it).trim().is_empty())
+        dormant::is_left(text, &self.ids)
     }
 
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.

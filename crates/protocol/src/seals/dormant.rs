@@ -4,6 +4,7 @@
 //! the passage and its sentence only by checksums. Its sides quote deleted text, so they go after a month, or with an erasure.
 
 use super::changed::{Changed, Stretch};
+use super::crossing::overlap;
 use super::disputes::dispute;
 use super::kept::{KEPT_SECONDS, OwnWordings, UNCUT};
 use super::line;
@@ -29,8 +30,7 @@ const LEAD: usize = 256;
 const MOST_BYTES: usize = 64 << 10;
 /// Longer sides are left out of a note.
 const MOST_BYTES_OF_SIDES: usize = 8 << 10;
-/// Few who delete one character of a passage go on to delete all of it.
-const MOST_BYTES_OF_SIDES_FOR_A_KEY: usize = 64;
+const MOST_BEGUN: usize = 8;
 
 /// What the edit that left a note did. The notes' lines have these by number.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,12 +54,48 @@ pub struct Note {
     at: u64,
     /// A dispute that has its sides, and no passage. Its edit is the one that left the note.
     seal: Seal,
+    /// Of its passage. They are not published.
+    ids: Vec<Span>,
+}
+
+/// The notes of conflicts that edits have begun to delete here, oldest first. Such a conflict is still marked, and few are deleted to
+/// the end. If another peer or another start does that, its last edit leaves a note of what was left.
+#[derive(Default)]
+pub struct Begun(Vec<(DocId, Note)>);
+
+impl Begun {
+    /// The notes to publish after an edit that has left these `new` ones.
+    pub fn due(&mut self, text: Text, doc: DocId, new: Vec<Note>) -> Vec<Note> {
+        let can_wait = |it: &Note| it.cause == Cause::Key || it.cause == Cause::Cut && is_left(text, &it.ids);
+        let (waiting, others): (Vec<_>, Vec<_>) = new.into_iter().partition(can_wait);
+        self.0.extend(waiting.into_iter().map(|note| (doc, note)));
+        self.0.drain(..self.0.len().saturating_sub(MOST_BEGUN));
+        let is_due = |note: &Note| {
+            let is_in = |other: &Note| note.ids.iter().any(|&a| other.ids.iter().any(|&b| overlap(a, b)));
+            others.iter().any(is_in) || note.ids.is_empty() || !is_left(text, &note.ids)
+        };
+        let mut due = Vec::from_iter(self.0.extract_if(.., |it| it.0 == doc && is_due(&it.1)).map(|it| it.1));
+        // The first has all that the later ones have.
+        due.dedup_by(|later, first| later.ids.iter().any(|&a| first.ids.iter().any(|&b| overlap(a, b))));
+        due.extend(others);
+        due
+    }
+
+    pub fn forget(&mut self, doc: DocId) {
+        self.0.retain(|it| it.0 != doc);
+    }
+}
+
+/// Whether more than white space is.
+pub fn is_left(text: Text, ids: &[Span]) -> bool {
+    ids.iter().flat_map(|&ids| text.stretches(ids)).any(|it| !text.slice(it).trim().is_empty())
 }
 
 impl Note {
     pub fn of(text: Text, place: Range<usize>, sides: Vec<Side>, edit: Id) -> Note {
         let parts = [place.start.saturating_sub(REACH)..place.start, place.clone(), place.end..place.end + REACH];
-        Note::of_words(parts.map(|it| text.slice(it)), dispute(text, place.start..place.start, sides, edit, UNCUT))
+        let seal = dispute(text, place.start..place.start, sides, edit, UNCUT);
+        Note { ids: text.ids(place), ..Note::of_words(parts.map(|it| text.slice(it)), seal) }
     }
 
     fn of_words([before, words, after]: [String; 3], seal: Seal) -> Note {
@@ -73,15 +109,19 @@ impl Note {
                 .map(|it| crc32fast::hash(&all.as_bytes()[it])),
             cause: Cause::Cut,
             at: 0,
+            ids: Vec::new(),
             seal: Seal { passage: Default::default(), context: Default::default(), ..seal },
         }
     }
 
     /// As this `edit` leaves it, whose author had `seen` that checkpoint.
     pub fn left_by(self, edit: Id, seen: Index, cause: Cause) -> Note {
-        let most = if cause == Cause::Key { MOST_BYTES_OF_SIDES_FOR_A_KEY } else { MOST_BYTES_OF_SIDES };
         let note = Note { cause, seal: Seal { edit, seen, ..self.seal }, ..self };
-        if note.sides().iter().map(|side| side.text.len()).sum::<usize>() > most { note.without_sides() } else { note }
+        if note.sides().iter().map(|side| side.text.len()).sum::<usize>() > MOST_BYTES_OF_SIDES {
+            note.without_sides()
+        } else {
+            note
+        }
     }
 
     pub fn dated(self, now: Wall) -> Note {
@@ -97,7 +137,7 @@ impl Note {
     }
 
     fn write(&self) -> String {
-        let Note { lens: [before, words, after], checksums: [head, tail, lead], cause, at, seal } = self;
+        let Note { lens: [before, words, after], checksums: [head, tail, lead], cause, at, seal, .. } = self;
         let (cause, seal) = (*cause as u8, line::write(seal));
         format!("{SIGN}{before:x},{words:x},{after:x},{head:x},{tail:x},{lead:x},{cause},{at:x} {seal}")
     }
@@ -110,7 +150,7 @@ impl Note {
         let [before, words, after, head, tail, lead, cause] = numbers?[..] else { return None };
         let (lens, at) = ([before, words, after].map(|it| it as usize), u64::from_str_radix(at, 16).ok()?);
         let cause = *[Cause::Cut, Cause::Key, Cause::Choice].get(cause as usize)?;
-        Some(Note { lens, checksums: [head, tail, lead], cause, at, seal: line::read(seal)? })
+        Some(Note { lens, checksums: [head, tail, lead], cause, at, seal: line::read(seal)?, ids: Vec::new() })
     }
 
     /// The bytes of each place in `all` that has its passage, and whether all of its sentence is there or only one end.

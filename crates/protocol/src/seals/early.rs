@@ -5,7 +5,7 @@
 //! key would cost several times what the key does, so other typing is no correction. See `journal/seals-that-leave-early.md`.
 //!
 //! Its author is most likely in contact, and typing beside others. So an early seal is broken only if its own words are, and is
-//! no rival to other changes in its sentence. If the edit proves late, the full seal takes its place.
+//! no rival to other changes in its sentence. If the edit proves late, the full seal follows.
 
 use super::passage::{Passage, stand_in_a_row};
 use super::seal::{Bounds, Demand, Seal};

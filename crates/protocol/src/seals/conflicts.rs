@@ -111,7 +111,8 @@ impl Clash {
         let unsealed = additions.as_ref().map(|it| it.unsealed.clone()).unwrap_or_default();
         let around = IdSet::of(text.ids(self.extent.start.saturating_sub(1)..self.extent.end + 1).into_iter());
         let is_near = |(at, seal): &(usize, &&Seal)| {
-            self.seals.binary_search(at).is_ok() || seal.passage.all_runs().any(|run| around.touches(run.ids))
+            self.seals.binary_search(at).is_ok()
+                || !seal.bounds.is_early && seal.passage.all_runs().any(|run| around.touches(run.ids))
         };
         let near = Vec::from_iter(
             seals.iter().enumerate().filter(is_near).map(|(_, &seal)| seal).filter(|it| !it.only_marks()),

@@ -244,9 +244,14 @@ impl Review {
         let judged = seals.len() + wordings.len();
         let judge = |text: Text| {
             let counts = |(_, it): &(Id, &Seal)| !it.bounds.is_early || matches!(it.judge(text), Verdict::Broken(_));
-            (lines, seals) = lines.iter().copied().zip(seals.iter().copied()).filter(counts).unzip();
+            let (counting, early): (Vec<_>, Vec<_>) =
+                lines.iter().copied().zip(seals.iter().copied()).partition(counts);
+            (lines, seals) = counting.into_iter().unzip();
             let clashes = conflicts::find(text, &seals);
-            let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
+            let parties = || clashes.iter().flat_map(|clash| &clash.seals);
+            // An early copy stays for as long as its full seal does.
+            let copies = early.iter().filter(|(_, it)| parties().any(|&at| seals[at].key() == it.key()));
+            let in_conflict = BTreeSet::from_iter(parties().map(|&at| lines[at]).chain(copies.map(|it| it.0)));
             let is_gone = |seal: &Seal| is_own(seal) && seal.is_gone_from(text);
             // It may be gone because a rival has typed its text anew, and is then the only sign of that.
             let has_a_rival = seals.iter().any(|seal| !is_crew(seal.author()) && !seal.demand.only_adds());

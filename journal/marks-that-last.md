@@ -54,6 +54,9 @@ As first built, this took `scenarios/short/no-hubs.toml` from 17.5 bytes an edit
 
 So the note of a partial delete now waits in memory until its conflict has gone, and has its sides again. Each figure is one run, and another history moves the bytes by about 0.5.
 
+With all of that, `no-hubs` has 18.2 bytes an edit and 12.0 million allocations. The short `peak` went from 12.6 bytes to 11.3, against 10.4 before any of it.
+So a key in a busy, disputed text still costs about 9% more bytes. Most of that seems to be the marks, and the conflicts of two replacements that now show. It was not cut further.
+
 ## Not done
 
 - A note is read only at the edit. A peer that restores before the note has reached it shows no mark.

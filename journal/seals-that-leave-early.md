@@ -24,3 +24,5 @@ A script that updates its own value pays nothing: of two who change one word, at
 
 `rigs/merges.py` on 70 merges of Werkzeug, in its four ways of editing. With the shore's author away, before and after, all 43 garbled merges are marked and 6 of 188 good ones. Once it is back, 43 and 7.
 While it is away, 123 of 187 conflicts now have both wordings, where 74 had.
+
+Both figures are from before the note of a partial delete was made to wait.

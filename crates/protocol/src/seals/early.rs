@@ -30,12 +30,13 @@ pub enum Early {
 }
 
 /// Whether the edit that made `seal` has changed a number, or `replaces` a few words at once, or `goes_on` with the word of a
-/// correction.
+/// correction. One that is made in a conflict is under a mark already.
 pub fn is_a_correction(seal: &Seal, replaces: bool, goes_on: bool) -> bool {
     let runs = &seal.passage.runs;
     let len: u64 = runs.iter().map(|run| run.ids.len).sum();
     let has = |test: fn(char) -> bool| runs.iter().flat_map(|run| &run.text).any(|it| it.contains(test));
     matches!(seal.demand, Demand::Words | Demand::Inserted)
+        && !seal.bounds.is_later
         && match len {
             1..=LONGEST_WORD if !has(ends_word) => replaces || goes_on || has(char::is_numeric),
             1..=LONGEST_REPLACEMENT => replaces,

@@ -9,3 +9,4 @@
 | `known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict`, `known_issue_a_few_invented_words_stay_unmarked` | They must now pass, under new names. | Both cases are mended. |
 | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` | It is the first case of `conflicts/early.rs`, and must pass at every moment. A new known issue has letters in place of digits. | That case is mended. |
 | `Voyage::sitting` in `seals/tests/voyages.rs` | A word that stands whole within a paste counts as written. | Seed 794014500 typed " v\n" while it deleted another "v", and the model called that word invented. |
+| The recorded costs of the short `peak` | 11.3 bytes an edit and 22.6 million allocations, from 10.4 and 18.7. The margins follow from eight seeds, as before. | [Lasting marks](../marks-that-last.md#what-a-key-costs) cost that much with the first seed. The other seven have 10.2 to 10.8 bytes. |

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-716 mended, 42 partly mended, 43 open, and 11 that no program can mend.
+720 mended, 43 partly mended, 38 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,11 +10,7 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | open | see its file |
-| [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | open | `known_issue_a_shipmate_delivers_an_edit_unsealed_if_its_laptop_stops_in_a_short_outage` |
-| [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | open | see its file |
-| [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | open | `its story holds through typing, Restore, double clicks and reloads` |
 | [Two different choices, made apart, raised no conflict](two-different-choices-raised-no-conflict.md) | wrong | open | see its file |
-| [Two replacements in one word, within seconds, go unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | open | `known_issue_two_replacements_in_one_word_within_seconds_are_no_conflict` |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
@@ -35,7 +31,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
-| [`import` does not mark one line that both sides have added in different places](import-keeps-both-copies-of-one-line.md) | promise | open | `known_issue_one_line_that_both_add_in_different_places_is_unmarked` |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | promise | open | see its file |
 | [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | promise | open | see its file |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
@@ -54,9 +49,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | partly mended | `attachments_keep_step_with_what_is_done_to_documents` |
-| [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_garbled_word_that_is_wiped_and_restored_has_its_conflict_again` |
+| [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | partly mended | `the_first_seeds_of_crossings_pass` |
 | [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | partly mended | `a_replacement_that_crosses_a_rename_is_reported` |
+| [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
@@ -395,6 +391,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The editor showed old text without saying so](old-text-without-a-warning.md) | wrong | mended | `a text is not fresh while a full disk keeps its changes away` |
 | [An old voter counted itself among the voters that confirm it](old-voter-counted-itself.md) | wrong | mended | `an_old_voter_does_not_count_itself_among_those_that_confirm_it` |
 | [Two peers could differ unseen in a document that had come to rest before they met](older-documents-were-never-compared.md) | wrong | mended | `a_difference_is_found_though_other_documents_have_come_to_rest_since` |
+| [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | mended | `a_correction_of_one_sides_word_leaves_the_conflict` |
 | [A sound peer called its order a guess, in a document that it had not shown yet](order-guessed-in-an-arriving-document.md) | wrong | mended | `changes_that_die_before_their_document_has_arrived_leave_no_guess_of_its_order` |
 | [A removal was made twice, and a revocation was dropped, by the file that keeps orders](order-was-carried-out-twice.md) | wrong | mended | `a_removal_whose_answer_a_restart_has_taken_is_not_done_again` |
 | [The page showed a provisional report as final](page-hid-provisional.md) | wrong | mended | `a provisional report is shown as such until it is settled` |
@@ -471,6 +468,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
+| [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
@@ -480,6 +478,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |
 | [Two restores of a long text stood twice](two-long-restores-stood-twice.md) | wrong | mended | `the_second_copy_of_a_long_settlement_goes` |
 | [Text that two members brought home at once stood twice, with no conflict](two-members-both-brought-text-home.md) | wrong | mended | `text_that_two_members_bring_home_at_once_is_a_conflict_whose_empty_side_leaves_one_copy` |
+| [Two replacements in one word, within seconds, went unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | mended | `two_replacements_in_one_word_are_a_conflict_however_close_in_time` |
 | [A correction was undone when two removed ships returned to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | mended | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | mended | `give_up` |
 | [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
@@ -688,6 +687,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
 | [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | mended | `two_wordings_of_a_line_both_stay_whole_as_a_conflict` |
 | [`import` gave up on nearly every file if its peer restarted](import-gave-up-at-a-restart.md) | promise | mended | see its file |
+| [`import` does not mark one line that both sides have added in different places](import-keeps-both-copies-of-one-line.md) | promise | mended | `one_line_that_both_add_in_different_places_is_a_conflict` |
 | [An `init` or `join` that was cut short could neither be run again nor its peer started](interrupted-init-could-not-be-repeated.md) | promise | mended | `a_peer_that_was_left_unfinished_cannot_run_and_can_be_made_again` |
 | [`invite` made no ticket if it was asked for as the link dropped](invitation-waited-as-the-link-dropped.md) | promise | mended | `an_invitation_that_is_asked_for_as_the_link_drops_still_makes_a_ticket` |
 | [A folder that could not be joined waited with no reason](joining-a-folder-gave-no-reason.md) | promise | mended | `a_camp_says_whom_to_ask_about_a_document_that_does_not_arrive` |

@@ -5,6 +5,7 @@ use super::changed::Changed;
 use super::crossing::A_WORD;
 use super::early::{self, Early};
 use super::kept::{OwnWordings, UNCUT};
+use super::notes::{Begun, settled};
 use super::passage::Origin;
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
@@ -114,7 +115,7 @@ pub struct Author {
     /// When that was, for [`READING_KEPT`].
     edited: BTreeMap<DocId, Time>,
     pub kept: OwnWordings,
-    begun: dormant::Begun,
+    begun: Begun,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
     pub has_no_stand_in: bool,
     /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
@@ -262,7 +263,7 @@ impl Author {
             }
             new.extend(checked.into_iter().filter_map(Result::err));
             let woken = match (intent, &brought) {
-                (Intent::Settling(wording), _) => dormant::settled(text, wording, &read.notes),
+                (Intent::Settling(wording), _) => settled(text, wording, &read.notes),
                 (_, Some(changed)) => {
                     let standing = published.iter().enumerate().filter(|(at, _)| !removed.contains(at));
                     let standing = standing.map(|(_, seal)| *seal).chain(&new);

@@ -7,8 +7,8 @@
 use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
-use super::dormant::{self, Cause, Note};
 use super::kept::UNCUT;
+use super::notes::{self, Cause, Note};
 use super::passage::Origins;
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, common_words, covers, ends_word, hull};
@@ -166,8 +166,9 @@ impl Touched {
             Touched {
                 mark: needs_a_mark
                     .then(|| dispute(text, start..end, Vec::new(), parties[0].edit, UNCUT).without_context()),
-                note: (is_settling || !changed.types_a_key())
-                    .then(|| Note::of(text, start..end, sides.clone(), parties[0].edit)),
+                note: (is_settling || !changed.types_a_key()).then(|| {
+                    Note::of(text, start..end, dispute(text, start..start, sides.clone(), parties[0].edit, UNCUT))
+                }),
                 cut: if is_settling { Some(Cause::Choice) } else { cut },
                 is_a_key,
                 ids,
@@ -206,7 +207,7 @@ impl Touched {
     }
 
     fn is_left(&self, text: Text) -> bool {
-        dormant::is_left(text, &self.ids)
+        notes::is_left(text, &self.ids)
     }
 
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.

@@ -7,11 +7,10 @@
 //! Its author is most likely in contact, and typing beside others. So an early seal is broken only if its own words are, and is
 //! no rival to other changes in its sentence. If the edit proves late, the full seal follows.
 
-use super::passage::{Passage, stand_in_a_row};
+use super::passage::Passage;
 use super::seal::{Bounds, Demand, Seal};
-use super::text::{Text, ends_word};
+use super::text::ends_word;
 use driftline_text::{Span, Version};
-use std::ops::Range;
 
 /// In characters.
 const LONGEST_WORD: u64 = 24;
@@ -60,9 +59,4 @@ pub fn changes_anothers_text(
 
 pub fn copy_of(seal: Seal) -> Seal {
     Seal { bounds: Bounds { is_early: true, ..seal.bounds }, ..seal }
-}
-
-/// Where the words of `passage` stand, if they are whole.
-pub fn whole_words(text: Text, passage: &Passage) -> Option<Range<usize>> {
-    passage.remains(text).filter(|it| stand_in_a_row(text, &passage.runs, None) && text.to_word_ends(it.clone()) == *it)
 }

@@ -104,7 +104,7 @@ impl OwnWordings {
         self.docs.iter().filter(|(_, it)| it.has_dormant).map(|(&doc, _)| doc)
     }
 
-    /// For [`super::dormant::tidy`] to publish.
+    /// For `dormant::tidy` to publish.
     pub fn take_dormant(&mut self, store: &mut Store, doc: DocId) -> Vec<Seal> {
         let mut taken = Vec::new();
         if self.docs.get(&doc).is_some_and(|it| it.has_dormant) {

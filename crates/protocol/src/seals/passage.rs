@@ -190,6 +190,11 @@ impl Passage {
         self.runs.iter().filter(|run| run.is_added()).all(|run| stand_in_a_row(text, [run], None))
     }
 
+    /// Where its words stand, if they are whole.
+    pub fn whole_words(&self, text: Text) -> Option<Range<usize>> {
+        self.remains(text).filter(|it| stand_in_a_row(text, &self.runs, None) && text.to_word_ends(it.clone()) == *it)
+    }
+
     /// False if that cannot be told.
     pub fn ends_its_line(&self) -> bool {
         self.runs.last().and_then(|run| run.text.as_ref()).is_some_and(|text| text.ends_with('\n'))

@@ -1,7 +1,7 @@
 //! The seals that every peer has: one line each, in the document's hidden companion.
 
-use super::dormant::Note;
 use super::line;
+use super::notes::Note;
 use super::seal::Seal;
 use super::sketch::Sketch;
 use super::text::Text;

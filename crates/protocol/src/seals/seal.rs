@@ -2,7 +2,7 @@
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
-use super::{early, entries, sections};
+use super::{entries, sections};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -82,7 +82,7 @@ pub struct Bounds {
     pub is_entry: bool,
     /// Its author made it in or right beside a conflict that it could see. So it is no rival wording, and no choice may undo it.
     pub is_later: bool,
-    /// It has left with its edit, which may be prompt: see [`early`].
+    /// It has left with its edit, which may be prompt: see `early.rs`.
     pub is_early: bool,
 }
 
@@ -243,7 +243,7 @@ impl Seal {
         match verdict {
             Some(Verdict::Broken(_))
                 if self.bounds.is_early
-                    && let Some(words) = early::whole_words(text, passage) =>
+                    && let Some(words) = passage.whole_words(text) =>
             {
                 Verdict::Intact(words)
             }

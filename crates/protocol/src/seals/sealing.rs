@@ -5,7 +5,7 @@
 
 use super::changed::{Changed, Stretch};
 use super::disputes::Touched;
-use super::dormant::Note;
+use super::notes::Note;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;

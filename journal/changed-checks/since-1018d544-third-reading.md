@@ -7,13 +7,14 @@ By a reader who wrote none of the changes. The verdicts are model-labelled. They
 | Check | How | Verdict |
 |---|---|---|
 | The checker's last look at reports | It allows `unchecked` for any delete that is written off. It does not ask whether the text was deleted again, as its comment says. The check after each poll allows that in fewer cases, and skips a start. | Too wide. It should demand that no target stands. Scripted tests pin `absent` and `unchecked`. |
-| The page's random colleague | For a paste in one patch, the record believes the peer's change. So a paste that dropped a word would pass, in half of the replacements. | It meets more, and demands less. It should compare the result with what was pasted. |
+| The page's random colleague | For a paste in one patch, the record believes the peer's change. So a paste that dropped a word would pass, in half of the replacements. | Since mended for a paste that crosses nothing (7f782e9a). One that crosses another change is still believed. |
 | The same, for `base-too-old` | A refusal passes if any covered character goes within the wait, also after the refusal. | Accepted. The API allows the refusal. |
 | `a rival whose wording has yet to come`, and three neighbours | Undo need no longer work until the mark has both wordings. | Accepted. The old demand was a guess, and new cases demand that the text stays. |
 | `bothTypeOver` | It waits for both wordings, so no browser test presses undo before they come. | Accepted, for the same reason. |
 | The story `upgrade` | Either wording passes from either release. | Accepted. Each names the version as the cause. |
 | `Voyage::sitting` | A word between two white spaces of a paste counts as written. | Accepted. Its typist did write it. |
 | `scenarios/short/costs.json`, **in no list** | In `huts`, the limit of `delay_p99` rose from 10.4 to 11.7 s, of `delay_p50` from 4.2 to 4.6 s, and of allocations by 7%. In `return`, that of bytes rose by 4%. | The two delays themselves fell. Those allocations rose by 5% and those bytes by 3%, and the commit explains only the gains. Memory's limits fell by 12 to 27%. |
+| The same file's `peak`, with lasting marks | The limit of bytes rose from 10.9 to 12.5, and of allocations by a third. That of `delay_p99` fell. | A real cost, and listed. With seven seeds at 10.2 to 10.8 bytes, a rise of 15% in those would now pass. |
 
 ## Stricter
 
@@ -34,6 +35,7 @@ By a reader who wrote none of the changes. The verdicts are model-labelled. They
 |---|---|
 | `a correction by hand leaves both wordings in the panel` | It demands another result, just as exactly. The old one undid a later correction. |
 | `stranded_edits_are_reissued_as_the_model_does` | The model follows the new rule, and still allows one anchor. A scripted case pins the text. |
+| `spoil_one`, in `fuzz --parcels` | The read comes before the state is noted, and before the parcel. Whatever the parcel changes still fails. |
 | The tour's story | It waits for the frame that it types into. |
 | The Fleet page's tests, and `render.test.ts` | Same facts, in other places. |
 | In no list: the count of rejected edits, the model's bounds, the layers, and `t0` of a story's socket | The count has the same sum, and the others only add. |

@@ -16,3 +16,5 @@ One old line that is added where nothing tells `echo >>` from a save goes in too
 
 A list whose lines come and go, as "Out / Anna" and then "Out / Boris", now reads as it was saved too, since `mirror` [counts loads](../counting-loads.md).
 If a second editor could have saved that, the line that went is the other side of a conflict. After three such rewrites it gets only a report.
+
+**Cost of counting loads.** After a stray read of the file, as by `grep`, a lone writer's deletion can look like a second editor's stale save. The line then stays, under a conflict: see [counting loads](../counting-loads.md).

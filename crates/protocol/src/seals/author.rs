@@ -414,7 +414,8 @@ impl Author {
                     if own.early == Early::Sent { sent_early.push(seal) } else { late.push(seal) }
                 }
                 let cut = if own.is_late { UNCUT } else { newest.index };
-                self.kept.keep(env, doc, own.into_wording(), cut);
+                let has_replaced = own.trace.has_replaced();
+                self.kept.keep(env, doc, own.into_wording(), cut, has_replaced);
             }
             if pending.seals.len() < count || !early.is_empty() {
                 pending.save(&mut env.store, doc);

@@ -359,3 +359,33 @@ fn both_versions_of_a_line_are_marked_whatever_else_one_author_has_changed_above
         assert!(is_marked("20.9") && is_marked("20.0"), "{case}: {conflicts:?}");
     }
 }
+
+#[test]
+fn a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side() {
+    for [first, key, apart] in
+        [0, 3000, 20_000].into_iter().flat_map(|it| [[it, 100, 200], [it, 100, 30_000], [it, 4000, 2000]])
+    {
+        let (mut fleet, _) = Fleet::with_text([0, 1], "x");
+        fleet.seat(0, &[0]);
+        fleet.splice(0, 0..1, "");
+        fleet.run_for(HOUR / 10);
+        fleet.splice(0, 0..0, "120 Nm");
+        while fleet.text(1).is_empty() {
+            fleet.run_for(SECOND / 20);
+        }
+        fleet.run_for(Duration::from_millis(first));
+        fleet.isolate(&[1]);
+        for (peer, number) in [(0, "135"), (1, "140")] {
+            for at in 0..3 {
+                fleet.splice(peer, at..if at == 0 { 3 } else { at }, &number[at..=at]);
+                fleet.run_for(Duration::from_millis(key));
+            }
+        }
+        fleet.run_for(Duration::from_millis(apart));
+        fleet.heal();
+        fleet.run_for(120 * SECOND);
+        let sides = shown(&mut fleet, 1).concat();
+        let numbers = Vec::from_iter(sides.iter().skip(1).map(|it| it.trim_end_matches(" Nm")));
+        assert_eq!(numbers, ["135", "140"], "after {first} ms, with {key} ms for a key, and {apart} ms apart");
+    }
+}

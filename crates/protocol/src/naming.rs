@@ -147,6 +147,16 @@ pub(crate) fn table_of(identity: &str) -> Option<(&str, Option<&str>)> {
     Some(rest.split_once('/').map_or((rest, None), |(name, folder)| (name, Some(folder))))
 }
 
+/// The name of each folder's table of attachments.
+pub const ATTACHMENTS: &str = "files";
+/// Ends a line of such a table that a revoked peer wrote, and that another has added again at an operator's word.
+pub const BROUGHT_BACK: &str = "\tbrought back";
+
+/// The folder whose table of attachments has this identity.
+pub fn attachments_of(identity: &str) -> Option<&str> {
+    table_of(identity).filter(|(name, _)| *name == ATTACHMENTS)?.1
+}
+
 /// What people call a hidden document. None for seals, and for any that is not hidden.
 pub fn label_of(identity: &str) -> Option<&str> {
     match parts_of(identity).0 {

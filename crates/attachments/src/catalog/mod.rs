@@ -11,13 +11,14 @@ pub use entry::{Contents, Entry, Stamp, State};
 
 use crate::Blob;
 use driftline_protocol::change::MAX_NAME_BYTES;
+use driftline_protocol::naming::{ATTACHMENTS, BROUGHT_BACK};
 use driftline_protocol::selection::folder_of;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What each folder's table is called.
-pub const TABLE: &str = "files";
+pub const TABLE: &str = ATTACHMENTS;
 
 /// An entry, with its line as the table has it.
 #[derive(Debug)]
@@ -66,7 +67,11 @@ impl Catalog {
     pub fn read(&mut self, tables: Vec<Reading>) {
         for (folder, lines) in tables {
             let parse = |(text, is_operators): (String, bool)| {
-                let entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
+                let mut entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
+                // A revoked peer's emptying must not count on the authority of whoever has brought it back.
+                if entry.state == State::Emptied && text.ends_with(BROUGHT_BACK) {
+                    entry.state = State::Trashed;
+                }
                 (entry.state != State::Emptied || is_operators).then(|| Arc::new(Line { text, entry }))
             };
             match lines.map(|lines| Vec::from_iter(lines.into_iter().filter_map(parse))) {
@@ -152,4 +157,17 @@ impl Catalog {
 fn trash_id(entry: &Entry) -> u64 {
     let hash = blake3::hash(format!("{}\t{}", entry.path, entry.contents.file).as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_emptying_that_is_brought_back_leaves_the_file_in_the_trash() {
+        let line = format!("E\t1\t2\t3\tm/a\t{}-1\t\t\t{BROUGHT_BACK}", blake3::hash(b"a"));
+        let mut catalog = Catalog::default();
+        catalog.read(vec![(folder_of("m/a").into(), Some(vec![(line, true)]))]);
+        assert_eq!((catalog.trash().len(), catalog.emptied().count()), (1, 0));
+    }
 }

@@ -10,6 +10,8 @@ use driftline_node::problem::Code;
 use driftline_protocol::api::Request;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::Ledger;
+use driftline_protocol::naming::attachments_of;
+use driftline_protocol::selection::TOP;
 use driftline_protocol::{revoked_edits, unconfirmed_docs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -44,7 +46,11 @@ pub struct RevokedDecision {
 fn listed(node: &mut NodeView) -> Vec<RevokedEdits> {
     let mut all = Vec::from_iter(revoked_edits(&mut node.peer).into_iter().map(|it| RevokedEdits {
         id: format!("{:016x}", it.key),
-        doc: node.peer.name_of(&it.doc),
+        doc: match attachments_of(&it.doc) {
+            Some(TOP) => "the attachments outside folders".into(),
+            Some(folder) => format!("the attachments in {folder}"),
+            None => node.peer.name_of(&it.doc),
+        },
         author: node.name_of(it.author),
         holder: node.name_of(it.holder),
         inserted: it.inserted,

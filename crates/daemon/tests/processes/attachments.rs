@@ -332,3 +332,29 @@ async fn a_replacement_that_crosses_a_rename_is_reported() {
     bo.start().await;
     ada.reaches("it warns", |it| it.warnings.iter().any(|it| it.text.starts_with("manual/a.pdf is out of date"))).await;
 }
+
+#[tokio::test]
+async fn what_a_revocation_unlists_is_told_and_brought_back() {
+    let [ada, bo, mut cy] = fleet(["ada", "bo", "cy"], "").await;
+    ada.says("voters ada");
+    for station in [&ada, &bo, &cy] {
+        crate::council::hears_of(station, &["ada"]).await;
+    }
+    let (old, new) = (make(&ada, "old.pdf", 100), make(&cy, "new.pdf", 20_000));
+    put(&ada, "m/old.pdf", "old.pdf", IfTaken::Refuse).await.unwrap();
+    gets(&bo, "m/old.pdf", &old).await;
+    gets(&cy, "m/old.pdf", &old).await;
+    ada.says("pause");
+    ada.reaches("it is cut off", |it| it.silence.is_some()).await;
+    cy.says("mv m/old.pdf m/moved.pdf");
+    cy.says("attach m/d.md new.pdf");
+    gets(&bo, "m/new.pdf", &new).await;
+    cy.stop();
+    ada.says("revoke cy");
+    ada.says("resume");
+    ada.reaches("it warns", |it| it.warnings.iter().any(|it| it.text.contains("the attachments in m"))).await;
+    assert_eq!(paths(&ada).await, ["m/old.pdf"]);
+    ada.says("revoked-edits bring-back cy");
+    gets(&ada, "m/new.pdf", &new).await;
+    until("the rename is back", async || (paths(&ada).await == ["m/moved.pdf", "m/new.pdf"]).then_some(())).await;
+}

@@ -16,10 +16,10 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden;
 use crate::identity::PeerId;
-use crate::naming::{Identity, hash_of, is_hidden};
+use crate::naming::{BROUGHT_BACK, Identity, attachments_of, hash_of, is_hidden};
 use crate::recovery::Recovery;
 use crate::reports::{DroppedEdits, DroppedList};
-use crate::retyped::Typist;
+use crate::retyped::{Retyped, Typist};
 use crate::store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -47,7 +47,7 @@ fn parse_listing(key: u64, rest: &str) -> Option<RevokedEdits> {
     let [holder, author, inserted, deleted, doc] = Vec::from_iter(rest.splitn(5, ' '))[..] else { return None };
     Some(RevokedEdits {
         key,
-        doc: Identity::parse(doc).filter(|it| !is_hidden(it))?.text(),
+        doc: Identity::parse(doc).filter(|it| !is_hidden(it) || attachments_of(it).is_some())?.text(),
         holder: PeerId(holder.parse().ok()?),
         author: PeerId(author.parse().ok()?),
         inserted: inserted.parse().ok()?,
@@ -168,6 +168,9 @@ fn bring_back(
     notes: DocId,
     edits: &DroppedEdits,
 ) -> Result<bool, Rejection> {
+    if is_hidden(&edits.doc) {
+        return bring_back_lines(env, documents, recovery, notes, edits);
+    }
     if !is_ready(documents, &edits.doc) || !edits.inserted.is_empty() && !homecoming.bring_back(env, edits) {
         return Ok(false);
     }
@@ -181,4 +184,35 @@ fn bring_back(
     }
     typist.retyped.note_done(&edits.ids.clone().into());
     typist.finish().map(|()| true)
+}
+
+/// The same for a table of attachments. A line that two holders add counts once there, so this needs no claim.
+fn bring_back_lines(
+    env: &mut Env,
+    documents: &mut Documents,
+    recovery: &mut Recovery,
+    notes: DocId,
+    edits: &DroppedEdits,
+) -> Result<bool, Rejection> {
+    if !is_ready(documents, &edits.doc) {
+        return Ok(false);
+    }
+    let doc = documents.intern(env, &Identity::recorded(&*edits.doc));
+    let mut retyped = Retyped::read(env, documents, notes, &edits.doc)?;
+    let settled = retyped.settled();
+    let characters = edits.inserted.iter().flat_map(|(ids, text)| (0..).map(|at| ids.start.plus(at)).zip(text.chars()));
+    let text = String::from_iter(characters.filter(|&(id, _)| !settled.contains(id)).map(|(_, it)| it));
+    let mut lines = BTreeSet::from_iter(text.lines().map(|line| format!("{line}{BROUGHT_BACK}")));
+    let deleted = Version::from(edits.deleted.clone());
+    let mut doomed = hidden::lines(env, documents, doc)?;
+    doomed.iter().for_each(|line| _ = lines.remove(&line.text));
+    doomed.retain(|line| deleted.contains(line.id));
+    for line in lines {
+        hidden::replace(env, documents, recovery, doc, &BTreeSet::new(), &[line])?;
+    }
+    for line in doomed {
+        hidden::replace(env, documents, recovery, doc, &[line.id].into(), &[])?;
+    }
+    retyped.note_done(&edits.ids.clone().into());
+    retyped.save(env, documents, recovery).map(|()| true)
 }

@@ -7,7 +7,7 @@ use crate::api::Cause;
 use crate::documents::Documents;
 use crate::env::{EditEvent, Env};
 use crate::first::First;
-use crate::naming::is_hidden;
+use crate::naming::{attachments_of, is_hidden};
 use crate::store::Kind;
 
 impl Reports {
@@ -28,7 +28,7 @@ impl Reports {
                     self.open_stranded(&mut env.store, documents, doc, changes, Cause::Waited);
                 }
                 EditEvent::Dropped { doc, mut changes, old_copy } => {
-                    if !is_hidden(documents.identity(doc)) {
+                    if !is_hidden(documents.identity(doc)) || attachments_of(documents.identity(doc)).is_some() {
                         DroppedList::add(&mut env.store, documents.identity(doc), &changes, &old_copy);
                         self.has_dropped = true;
                     }

@@ -1,6 +1,6 @@
 //! What each thing that a person can do to attachments does to the tables.
 
-use super::{Catalog, Contents, Entry, File, Stamp, State, TABLE};
+use super::{Catalog, Contents, Entry, File, Receipt, Stamp, State, TABLE};
 use driftline_protocol::api::{Rejection, Rewrite, Table};
 use driftline_protocol::check_name;
 use driftline_protocol::naming::composed;
@@ -77,14 +77,28 @@ impl<'a> Changes<'a> {
     }
 
     fn table(&mut self, path: &str) -> &mut Rewrite {
-        let rewrite = self.by_folder.entry(folder_of(path).into()).or_insert_with_key(|folder| Rewrite {
+        let rewrite = self.table_unchecked(path);
+        rewrite.names.push(path.into());
+        rewrite
+    }
+
+    /// For a line that changes no file, and so needs no right to a protected folder.
+    fn table_unchecked(&mut self, path: &str) -> &mut Rewrite {
+        self.by_folder.entry(folder_of(path).into()).or_insert_with_key(|folder| Rewrite {
             table: Table { name: TABLE, folder: Some(folder.clone()) },
             remove: Vec::new(),
             add: Vec::new(),
             names: Vec::new(),
-        });
-        rewrite.names.push(path.into());
-        rewrite
+        })
+    }
+
+    /// Leaves a receipt for a `request` that has taken so many of a folder's attachments, and clears that table's old ones.
+    pub fn note_request(&mut self, folder: &str, request: &str, count: usize) {
+        let (catalog, stamp, path) = (self.catalog, self.stamp, format!("{folder}/"));
+        let expired = catalog.receipts.get(&*folder_of(&path)).into_iter().flatten().filter(|it| it.has_expired(stamp));
+        let table = self.table_unchecked(&path);
+        table.remove.extend(expired.map(Receipt::line));
+        table.add.push(Receipt { key: Receipt::key_of(request, stamp), at: stamp.at, count }.line());
     }
 
     /// Writes each of the file's entries anew, at that path and in that state.

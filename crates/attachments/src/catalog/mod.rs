@@ -5,6 +5,7 @@
 
 mod changes;
 mod entry;
+mod receipts;
 
 pub use changes::{Addition, Changes, IfTaken, Refusal};
 pub use entry::{Contents, Entry, Stamp, State};
@@ -13,6 +14,7 @@ use crate::Blob;
 use driftline_protocol::change::MAX_NAME_BYTES;
 use driftline_protocol::naming::{ATTACHMENTS, BROUGHT_BACK};
 use driftline_protocol::selection::folder_of;
+use receipts::Receipt;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -50,6 +52,8 @@ impl File {
 #[derive(Default)]
 pub struct Catalog {
     tables: BTreeMap<String, Vec<Arc<Line>>>,
+    /// By folder, as the tables are.
+    receipts: BTreeMap<String, Vec<Receipt>>,
     live: BTreeMap<String, File>,
     trash: BTreeMap<u64, File>,
     /// By id.
@@ -66,6 +70,8 @@ impl Catalog {
     /// Takes in the tables that have changed.
     pub fn read(&mut self, tables: Vec<Reading>) {
         for (folder, lines) in tables {
+            let texts = lines.iter().flatten().map(|(text, _)| text.as_str());
+            self.receipts.insert(folder.clone(), texts.filter_map(Receipt::parse).collect());
             let parse = |(text, is_operators): (String, bool)| {
                 let mut entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
                 // A revoked peer's emptying must not count on the authority of whoever has brought it back.
@@ -79,7 +85,8 @@ impl Catalog {
                 None => self.tables.remove(&folder),
             };
         }
-        *self = Catalog { tables: std::mem::take(&mut self.tables), ..Catalog::default() };
+        let Catalog { tables, receipts, .. } = std::mem::take(self);
+        *self = Catalog { tables, receipts, ..Catalog::default() };
         let mut lines = Vec::from_iter(self.tables.values().flatten().cloned());
         lines.sort_by_key(|line| Reverse((line.entry.stamp.at, line.entry.contents.file, line.entry.id)));
         let mut rivals = Vec::new();
@@ -98,6 +105,17 @@ impl Catalog {
             let path = self.beside(&line.entry.path, line.entry.contents.file);
             self.live.entry(path).or_insert(File { lines: Vec::new() }).lines.push(line);
         }
+    }
+
+    /// Whether any folder has a table.
+    pub fn is_in_use(&self) -> bool {
+        !self.tables.is_empty()
+    }
+
+    /// How many attachments this peer's `request` took, if it has a [receipt](Changes::note_request).
+    pub fn taken_by(&self, request: &str, now: Stamp) -> Option<usize> {
+        let key = Receipt::key_of(request, now);
+        self.receipts.values().flatten().find(|it| it.key == key && !it.has_expired(now)).map(|it| it.count)
     }
 
     /// Whether other bytes than these are at that path.

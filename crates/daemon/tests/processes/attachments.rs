@@ -358,3 +358,20 @@ async fn what_a_revocation_unlists_is_told_and_brought_back() {
     gets(&ada, "m/new.pdf", &new).await;
     until("the rename is back", async || (paths(&ada).await == ["m/moved.pdf", "m/new.pdf"]).then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_folders_rename_that_is_retried_after_a_restart_moves_nothing() {
+    let [mut ada] = fleet(["ada"], "").await;
+    make(&ada, "a.pdf", 100);
+    ada.says("attach logs/d.md a.pdf");
+    let rename = serde_json::json!({"id": "r1", "to": "logs/2026"});
+    ada.client().post::<serde_json::Value>("/v1/folders/logs/rename", &rename).await.unwrap();
+    put(&ada, "logs/later.pdf", "a.pdf", IfTaken::Refuse).await.unwrap();
+    ada.kill();
+    ada.start().await;
+    until("the retry is answered", async || {
+        ada.client().post::<serde_json::Value>("/v1/folders/logs/rename", &rename).await.ok()
+    })
+    .await;
+    assert_eq!(paths(&ada).await, ["logs/2026/a.pdf", "logs/later.pdf"]);
+}

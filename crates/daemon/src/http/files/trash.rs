@@ -126,13 +126,13 @@ pub(in crate::http) async fn restore_with_folder<T>(
     folder: &str,
     documents: impl Future<Output = Result<Vec<T>, Problem>>,
 ) -> Result<(Vec<T>, usize), Problem> {
-    let folder = composed(folder).into_owned();
+    let prefix = composed(folder).into_owned();
     let plan = move |changes: &mut Changes, catalog: &Catalog| {
-        let last = last_deleted(catalog, |it| it.path.starts_with(&folder));
+        let last = last_deleted(catalog, |it| it.path.starts_with(&prefix));
         last.values().try_for_each(|&id| changes.restore(id, None).map(drop))?;
         Ok(last.len())
     };
-    along_with(app, retry_key, documents, plan).await
+    along_with(app, retry_key, folder, documents, plan).await
 }
 
 /// For each path, the last of the deleted files that pass the `test`.

@@ -1,6 +1,6 @@
 //! What each thing that a person can do to attachments does to the tables.
 
-use super::{Catalog, Contents, Entry, File, Receipt, Stamp, State, TABLE};
+use super::{Catalog, Contents, Entry, File, Move, Receipt, Stamp, State, TABLE};
 use driftline_protocol::api::{Rejection, Rewrite, Table};
 use driftline_protocol::check_name;
 use driftline_protocol::naming::composed;
@@ -56,6 +56,8 @@ pub struct Changes<'a> {
     catalog: &'a Catalog,
     stamp: Stamp,
     by_folder: BTreeMap<String, Rewrite>,
+    /// The one that these changes make.
+    moving: Option<Move>,
 }
 
 fn checked(path: &str) -> Result<String, Refusal> {
@@ -66,7 +68,7 @@ fn checked(path: &str) -> Result<String, Refusal> {
 impl<'a> Changes<'a> {
     /// None so far.
     pub fn new(catalog: &'a Catalog, stamp: Stamp) -> Changes<'a> {
-        Changes { catalog, stamp, by_folder: BTreeMap::new() }
+        Changes { catalog, stamp, by_folder: BTreeMap::new(), moving: None }
     }
 
     /// A table that only loses lines comes last, so that a file which moves is always in one of them.
@@ -101,6 +103,58 @@ impl<'a> Changes<'a> {
         table.add.push(Receipt { key: Receipt::key_of(request, stamp), at: stamp.at, count }.line());
     }
 
+    fn write(&mut self, entry: &Entry) {
+        let moves = self.catalog.moves_near(&entry.path).chain(&self.moving);
+        let seen = moves.filter(|it| entry.path.starts_with(&it.from)).map(|it| it.number).max();
+        let line = seen.map_or_else(|| entry.line(), |seen| format!("{}\t{seen}", entry.line()));
+        self.table(&entry.path).add.push(line);
+    }
+
+    /// Tells those who are apart of a folder's rename. Call it before [`Changes::refile_folder`].
+    pub fn note_move(&mut self, folder: &str, to: &str) {
+        let [from, to] = [folder, to].map(|it| format!("{}/", composed(it.trim_end_matches('/'))));
+        let known = self.catalog.moves.values().flatten().map(|it| it.number.saturating_add(1));
+        let moving = Move { number: known.fold(self.stamp.at, u64::max), from, to: to.trim_start_matches('/').into() };
+        self.table_unchecked(&moving.from).add.push(moving.line());
+        self.moving = Some(moving);
+    }
+
+    /// Has this peer's [strays](Catalog::has_strays) follow their folders. A new file waits while any of the `documents` is
+    /// still in the old folder, since the link to it may be there.
+    pub fn follow_moves(&mut self, documents: &[impl AsRef<str>]) {
+        let catalog = self.catalog;
+        for (file, (first, mut to)) in catalog.strays(self.stamp.by) {
+            let mut seen = first.number;
+            while let Some((next, further)) = catalog.next_move(&to, seen) {
+                (seen, to) = (next.number, further);
+            }
+            let has_id = |file: &File, id| file.entries().any(|it| it.id == id);
+            let is_predecessor = |old: &&File| {
+                let Entry { state, path, id, .. } = old.entry();
+                (*state, path) == (State::Replaced, &file.entry().path)
+                    && catalog.live.get(&to).is_some_and(|moved| has_id(moved, *id))
+            };
+            let replaced = catalog.trash.values().find(is_predecessor);
+            let may_be_linked_here = documents.iter().any(|name| first.apply(name.as_ref()).is_some());
+            if check_name(&to).is_err() || replaced.is_none() && may_be_linked_here {
+                continue;
+            }
+            if let Some(replaced) = replaced {
+                self.pin_rivals(&to);
+                self.refile(&catalog.live[&to], &to, State::Replaced);
+                self.refile(replaced, &to, State::Replaced);
+            }
+            self.refile(file, &to, State::Live);
+        }
+    }
+
+    /// Leaves this peer's strays where they are, for good.
+    pub fn settle_strays(&mut self) {
+        for (file, _) in self.catalog.strays(self.stamp.by) {
+            self.refile(file, &file.entry().path, State::Live);
+        }
+    }
+
     /// Writes each of the file's entries anew, at that path and in that state.
     fn refile(&mut self, file: &File, path: &str, state: State) {
         let mut written = Vec::new();
@@ -109,7 +163,7 @@ impl<'a> Changes<'a> {
             self.table(&line.entry.path).remove.push(line.text.clone());
             if !written.contains(&line.entry.id) {
                 written.push(line.entry.id);
-                self.table(path).add.push(Entry { path: path.into(), state, stamp, ..line.entry.clone() }.line());
+                self.write(&Entry { path: path.into(), state, stamp, ..line.entry.clone() });
             }
         }
     }
@@ -160,13 +214,13 @@ impl<'a> Changes<'a> {
         let contents =
             Contents { original: contents.original.or(same.and_then(|it| it.contents.original)), ..contents };
         let entry = Entry { id, state: State::Live, path, contents, stamp: Stamp { at, ..self.stamp } };
-        self.table(&entry.path).add.push(entry.line());
+        self.write(&entry);
         Ok(entry)
     }
 
     /// Writes a line again that the fleet has lost. If the path has been taken since, the two are rivals.
     pub fn add_again(&mut self, entry: &Entry) {
-        self.table(&entry.path).add.push(entry.line());
+        self.write(entry);
     }
 
     /// Returns the new path. With a `hash`, it fails unless that is still the file's.

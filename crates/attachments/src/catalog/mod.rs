@@ -5,6 +5,7 @@
 
 mod changes;
 mod entry;
+mod moves;
 mod receipts;
 
 pub use changes::{Addition, Changes, IfTaken, Refusal};
@@ -12,8 +13,10 @@ pub use entry::{Contents, Entry, Stamp, State};
 
 use crate::Blob;
 use driftline_protocol::change::MAX_NAME_BYTES;
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::{ATTACHMENTS, BROUGHT_BACK};
 use driftline_protocol::selection::folder_of;
+use moves::Move;
 use receipts::Receipt;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +57,7 @@ pub struct Catalog {
     tables: BTreeMap<String, Vec<Arc<Line>>>,
     /// By folder, as the tables are.
     receipts: BTreeMap<String, Vec<Receipt>>,
+    moves: BTreeMap<String, Vec<Move>>,
     live: BTreeMap<String, File>,
     trash: BTreeMap<u64, File>,
     /// By id.
@@ -71,6 +75,8 @@ impl Catalog {
     pub fn read(&mut self, tables: Vec<Reading>) {
         for (folder, lines) in tables {
             let texts = lines.iter().flatten().map(|(text, _)| text.as_str());
+            let moves = texts.clone().filter_map(Move::parse).filter(|it| folder_of(&it.from) == folder);
+            self.moves.insert(folder.clone(), moves.collect());
             self.receipts.insert(folder.clone(), texts.filter_map(Receipt::parse).collect());
             let parse = |(text, is_operators): (String, bool)| {
                 let mut entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
@@ -85,8 +91,8 @@ impl Catalog {
                 None => self.tables.remove(&folder),
             };
         }
-        let Catalog { tables, receipts, .. } = std::mem::take(self);
-        *self = Catalog { tables, receipts, ..Catalog::default() };
+        let Catalog { tables, receipts, moves, .. } = std::mem::take(self);
+        *self = Catalog { tables, receipts, moves, ..Catalog::default() };
         let mut lines = Vec::from_iter(self.tables.values().flatten().cloned());
         lines.sort_by_key(|line| Reverse((line.entry.stamp.at, line.entry.contents.file, line.entry.id)));
         let mut rivals = Vec::new();
@@ -116,6 +122,29 @@ impl Catalog {
     pub fn taken_by(&self, request: &str, now: Stamp) -> Option<usize> {
         let key = Receipt::key_of(request, now);
         self.receipts.values().flatten().find(|it| it.key == key && !it.has_expired(now)).map(|it| it.count)
+    }
+
+    fn moves_near(&self, path: &str) -> impl Iterator<Item = &Move> + use<'_> {
+        self.moves.get(&*folder_of(path)).into_iter().flatten()
+    }
+
+    /// The first move after the one with the number `seen` that takes this path, and where to.
+    fn next_move(&self, path: &str, seen: u64) -> Option<(&Move, String)> {
+        let later = self.moves_near(path).filter(|it| it.number > seen);
+        later.filter_map(|it| Some((it, it.apply(path)?))).min_by_key(|(it, _)| (it.number, &it.to))
+    }
+
+    /// This author's files that have crossed a move, each with the first such and where that takes it.
+    fn strays(&self, author: PeerId) -> impl Iterator<Item = (&File, (&Move, String))> {
+        self.live.values().filter(move |file| file.entry().stamp.by == author).filter_map(|file| {
+            let seen = file.lines.iter().map(|line| moves::seen_by(&line.text)).max()?;
+            Some((file, self.next_move(&file.entry().path, seen)?))
+        })
+    }
+
+    /// Whether this author has put a file in a folder that was renamed meanwhile.
+    pub fn has_strays(&self, author: PeerId) -> bool {
+        self.strays(author).next().is_some()
     }
 
     /// Whether other bytes than these are at that path.

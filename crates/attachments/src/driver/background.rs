@@ -33,6 +33,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
     let after = |time: Duration| Instant::now() + time.div_f64(clock_scale);
     let (mut news, mut retry_at, mut scrub_at) = (Vec::new(), None, None);
     let (mut unlisted, mut list_again_at) = (BTreeSet::new(), None);
+    let mut tries_to_follow = 0;
     // A laptop that is started each day may never finish a pass, so the first begins anywhere.
     let mut first_share = Some(usize::from(driftline_node::random::<1>()[0]));
     loop {
@@ -59,6 +60,16 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
         }
         if reads && !standing.as_ref().is_some_and(|it| it.is_complete) {
             retry_at.get_or_insert_with(|| after(RETRY));
+        }
+        if let Some(standing) = standing.as_ref().filter(|it| it.is_complete) {
+            if attachments.glance(|state| state.keeper.catalog().has_strays(standing.stamp.by)).await {
+                if retries || tries_to_follow == 0 {
+                    let _or_next_time = attachments.follow_moves(&mut tries_to_follow).await;
+                }
+                retry_at.get_or_insert_with(|| after(RETRY));
+            } else {
+                tries_to_follow = 0;
+            }
         }
         let has_all = standing.is_some_and(|it| it.chosen.is_all());
         let (news, share) = (std::mem::take(&mut news), first_share.filter(|_| scrubs));

@@ -37,6 +37,9 @@ pub const MAX_PREVIEW_BYTES: u64 = 64 << 10;
 /// How long an upload waits to be named as a preview or an original.
 const UPLOADS_WAIT: Duration = Duration::from_secs(3600);
 
+/// The documents' new names may come later than the table that tells of the move.
+const TRIES_TO_FOLLOW: u32 = 30;
+
 /// It is used only for its blocking threads, which start on demand and end when idle. The peer's own are for its text.
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     let pool = Builder::new_current_thread().max_blocking_threads(4).thread_name("attachments").build();
@@ -275,6 +278,26 @@ impl Attachments {
             changes.rewrites()
         });
         self.rewrite(planned.await, false).await
+    }
+
+    /// Has the files that this peer put in a folder while it was renamed follow it. After so many `tries` in contact, they stay.
+    async fn follow_moves(&self, tries: &mut u32) -> Result<(), Problem> {
+        let documents = self.0.engine.glance(|node| {
+            let is_current = node.peer.is_confirmed() && node.peer.health().behind == 0;
+            Ok(if is_current { Some(node.peer.names()?) } else { None })
+        });
+        let Some(documents) = documents.await? else { return Ok(()) };
+        *tries += 1;
+        let gives_up = *tries > TRIES_TO_FOLLOW;
+        let plan = move |changes: &mut Changes, _: &Catalog| {
+            if gives_up {
+                changes.settle_strays()
+            } else {
+                changes.follow_moves(&documents)
+            }
+            Ok(())
+        };
+        self.change(false, plan).await
     }
 
     /// Fails if no file could be added at that path, whatever its bytes. Ask before an upload.

@@ -325,7 +325,7 @@ async fn a_replacement_that_crosses_a_rename_is_reported() {
     let old = put(&ada, "m/a.pdf", "first", IfTaken::Refuse).await.unwrap();
     gets(&bo, "m/a.pdf", &first).await;
     bo.stop();
-    ada.says("mv m manual");
+    ada.says("mv m/a.pdf manual/a.pdf");
     bo.start_at_sea(["ada"]).await;
     put(&bo, "m/a.pdf", "second", IfTaken::Replace(&old.hash)).await.unwrap();
     bo.stop();
@@ -374,4 +374,28 @@ async fn a_folders_rename_that_is_retried_after_a_restart_moves_nothing() {
     })
     .await;
     assert_eq!(paths(&ada).await, ["logs/2026/a.pdf", "logs/later.pdf"]);
+}
+
+#[tokio::test]
+async fn files_that_cross_a_folders_rename_follow_it_and_later_ones_stay() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let (first, second, extra) = (make(&ada, "a.pdf", 100), make(&bo, "second", 100), make(&bo, "b.pdf", 100));
+    ada.says("attach m/d.md a.pdf");
+    gets(&bo, "m/a.pdf", &first).await;
+    until("bo has the document", async || bo.read("m/d.md").await.ok()).await;
+    bo.stop();
+    ada.says("mv m book");
+    ada.says("mv book manual");
+    put(&ada, "m/later.pdf", "a.pdf", IfTaken::Refuse).await.unwrap();
+    bo.start_at_sea(["ada"]).await;
+    put(&bo, "m/a.pdf", "second", IfTaken::Replace(&blake3::hash(&first).to_hex())).await.unwrap();
+    bo.says("attach m/d.md b.pdf");
+    bo.stop();
+    bo.start().await;
+    for station in [&ada, &bo] {
+        gets(station, "manual/a.pdf", &second).await;
+        gets(station, "manual/b.pdf", &extra).await;
+        let expected = ["m/later.pdf", "manual/a.pdf", "manual/b.pdf"];
+        until("no other is listed", async || (paths(station).await == expected).then_some(())).await;
+    }
 }

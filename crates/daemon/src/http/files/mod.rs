@@ -211,7 +211,10 @@ pub(super) async fn with_folder<T>(
     documents: impl Future<Output = Result<Vec<T>, Problem>>,
 ) -> Result<(Vec<T>, usize), Problem> {
     let (from, to) = (folder.to_owned(), to.map(String::from));
-    let plan = move |changes: &mut catalog::Changes, _: &Catalog| Ok(changes.refile_folder(&from, to.as_deref())?);
+    let plan = move |changes: &mut catalog::Changes, _: &Catalog| {
+        to.iter().for_each(|to| changes.note_move(&from, to));
+        Ok(changes.refile_folder(&from, to.as_deref())?)
+    };
     along_with(app, retry_key, folder, documents, plan).await
 }
 
@@ -234,7 +237,7 @@ async fn along_with<T>(
         Ok((count, changes.rewrites(), earlier.is_some(), catalog.is_in_use()))
     });
     let (mut count, rewrites, is_retry, is_in_use) = count.await?;
-    if !rewrites.is_empty() {
+    if rewrites.iter().any(|it| !it.names.is_empty()) {
         // A protected folder must refuse the attachments before any document has changed.
         let rewrites = rewrites.into_iter().map(|it| Rewrite { remove: Vec::new(), add: Vec::new(), ..it }).collect();
         app.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-720 mended, 43 partly mended, 38 open, and 11 that no program can mend.
+722 mended, 43 partly mended, 37 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,7 +9,6 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | open | see its file |
 | [Two different choices, made apart, raised no conflict](two-different-choices-raised-no-conflict.md) | wrong | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
@@ -51,7 +50,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | partly mended | `attachments_keep_step_with_what_is_done_to_documents` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | partly mended | `the_first_seeds_of_crossings_pass` |
-| [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | partly mended | `a_replacement_that_crosses_a_rename_is_reported` |
+| [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | partly mended | `files_that_cross_a_folders_rename_follow_it_and_later_ones_stay` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
@@ -109,6 +108,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [In about one crossing in 1,000, a choice took more than a rival wording](a-rare-choice-takes-more-than-a-rival.md) | lost | mended | `several_changes_by_both_leave_true_sides_and_no_undone_delete` |
 | [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
+| [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | mended | `what_a_revocation_unlists_is_told_and_brought_back` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
@@ -239,6 +239,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
+| [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |

@@ -34,6 +34,6 @@ test.each(readdirSync(KEPT))("typing that the page of format %s left in the brow
 test("the Fleet screen of the first laptop to be upgraded lists the others", async () => {
   const page = await visit(await keptPeer("7", "fleet", "ada"), "#/fleet");
   await comesToSay(page, "Last seen with an older version: 7");
-  await comesToSay(page, "bo at halley, version 14, a voter");
+  await comesToSay(page, "bo at halley, wire format 14, a voter");
   await isUsable(page);
 });

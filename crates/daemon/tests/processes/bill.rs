@@ -77,7 +77,8 @@ impl Link {
         let [sent, received] = until("the link is quiet", async || is_quiet_for(1).await).await;
         until("it stays so", async || is_quiet_for(4).await).await;
         assert_eq!(self.bytes()[0], sent);
-        assert!(self.bytes()[1] < received + 2000, "more than a few calls have come");
+        let came = self.bytes()[1] - received;
+        assert!(came < 2000, "more than a few calls have come: {came} bytes");
     }
 }
 

@@ -75,10 +75,11 @@ impl Link {
             (count(self.bytes()) == count(before)).then_some(before)
         };
         let [sent, received] = until("the link is quiet", async || is_quiet_for(1).await).await;
-        until("it stays so", async || is_quiet_for(4).await).await;
+        let has_few_calls = |[_, before]: &[u64; 2]| self.bytes()[1] < before + 2000;
+        until("it stays so, but for a few calls", async || is_quiet_for(5).await.filter(has_few_calls)).await;
         assert_eq!(self.bytes()[0], sent);
         let came = self.bytes()[1] - received;
-        assert!(came < 2000, "more than a few calls have come: {came} bytes");
+        assert!(came < 10_000, "more than one round of probes has come: {came} bytes");
     }
 }
 

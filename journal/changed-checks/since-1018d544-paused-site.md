@@ -1,0 +1,12 @@
+# Changed check: the calls to a paused site
+
+`a_guest_reads_at_a_paused_site_and_costs_it_nothing` failed once in `make test`, since over 2,000 bytes came from the hub. It then passed 780 runs, and 450 bytes came in each that printed it.
+With the hut's goodbye dropped on purpose, it failed 40 runs of 40, with about 6,500 bytes: the hub probes a link that has gone silent. The failed run left no count, so that this was its cause is likely, and not proved.
+
+The watch's own comment allows those probes, and the form that counts both ways begins again after them. The form that counts only the hut's bytes did not.
+
+| Demand | Before | Now |
+|---|---|---|
+| The hut sends nothing | All the while | The same |
+| Under 2,000 bytes come in five seconds | In the first five | In some five, as the watch begins again |
+| All that comes meanwhile | Under 2,000 bytes | Under 10,000: **weaker**, by one round of probes |

@@ -180,6 +180,7 @@ kept-folders: programs chromium
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep.py $$(git rev-parse --short=8 HEAD)
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_conflicts.py $$(git rev-parse --short=8 HEAD)
 	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_stolen.py $$(git rev-parse --short=8 HEAD)
+	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep_office.py $$(git rev-parse --short=8 HEAD)
 
 # One harm at a time to a ship with 5,000 unsent keystrokes: see rigs/promises/README.md.
 damage: toolchain

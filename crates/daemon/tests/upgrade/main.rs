@@ -6,6 +6,7 @@ mod history;
 mod interruptions;
 mod kept;
 mod mishaps;
+mod office;
 mod opening;
 mod retries;
 #[allow(dead_code, reason = "the other process tests use the rest")]

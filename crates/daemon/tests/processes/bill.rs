@@ -9,13 +9,20 @@ use driftline_node::Settings;
 use driftline_node::bill::Silence;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 /// The bytes that have left the hut and come to it, with the headers of UDP and IP.
 #[derive(Clone, Default)]
-struct Link(Arc<[AtomicU64; 2]>);
+struct Link(Arc<Carried>);
+
+#[derive(Default)]
+struct Carried {
+    bytes: [AtomicU64; 2],
+    last_from_the_hut: Mutex<Option<Instant>>,
+    drops_the_huts: AtomicBool,
+}
 
 impl Link {
     /// A front for the `hub`, for one laptop to dial.
@@ -24,15 +31,21 @@ impl Link {
     }
 
     fn open_slow(&self, hub: SocketAddr, per_packet: Duration) -> SocketAddr {
-        let (socket, counts) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Arc::downgrade(&self.0));
+        let (socket, carried) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Arc::downgrade(&self.0));
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         let front = socket.local_addr().unwrap();
         std::thread::spawn(move || {
             let (mut buffer, mut laptop) = ([0; 2048], front);
-            while let (received, Some(counts)) = (socket.recv_from(&mut buffer), counts.upgrade()) {
+            while let (received, Some(carried)) = (socket.recv_from(&mut buffer), carried.upgrade()) {
                 let Ok((len, from)) = received else { continue };
                 laptop = if from == hub { laptop } else { from };
-                counts[usize::from(from == hub)].fetch_add(len as u64 + 28, Ordering::Relaxed);
+                carried.bytes[usize::from(from == hub)].fetch_add(len as u64 + 28, Ordering::Relaxed);
+                if from != hub {
+                    if carried.drops_the_huts.load(Ordering::Relaxed) {
+                        continue;
+                    }
+                    *carried.last_from_the_hut.lock().unwrap() = Some(Instant::now());
+                }
                 std::thread::sleep(per_packet);
                 let _ = socket.send_to(&buffer[..len], if from == hub { laptop } else { hub });
             }
@@ -41,7 +54,7 @@ impl Link {
     }
 
     fn bytes(&self) -> [u64; 2] {
-        [0, 1].map(|way| self.0[way].load(Ordering::Relaxed))
+        [0, 1].map(|way| self.0.bytes[way].load(Ordering::Relaxed))
     }
 
     /// Waits until no more than keepalives pass, and each laptop knows of the other's bytes. For a while after one has joined,
@@ -69,6 +82,9 @@ impl Link {
             laptop.reaches("it is silent", |status| status.silence.is_some()).await;
         }
         hub.reaches("the hut has gone", |status| status.in_contact == 1).await;
+        // Without a goodbye, the hub knows only after four of its seconds of silence, which are 200 ms.
+        let noticed_after = self.0.last_from_the_hut.lock().unwrap().unwrap().elapsed();
+        let most = if noticed_after < Duration::from_millis(150) { 2000 } else { 10_000 };
         let is_quiet_for = async |seconds| {
             let before = self.bytes();
             tokio::time::sleep(Duration::from_secs(seconds)).await;
@@ -79,7 +95,7 @@ impl Link {
         until("it stays so, but for a few calls", async || is_quiet_for(5).await.filter(has_few_calls)).await;
         assert_eq!(self.bytes()[0], sent);
         let came = self.bytes()[1] - received;
-        assert!(came < 10_000, "more than one round of probes has come: {came} bytes");
+        assert!(came < most, "{came} bytes came, and the hub knew after {noticed_after:?}");
     }
 }
 
@@ -254,6 +270,15 @@ async fn a_guest_reads_at_a_paused_site_and_costs_it_nothing() {
     for laptop in [&ada, &bo] {
         is_silent(laptop, None).await;
     }
+}
+
+#[tokio::test]
+async fn a_hub_that_misses_the_goodbye_probes_for_a_while_and_gets_no_answer() {
+    let (hub, [mut ada, bo], link) = hub_and_hut("--metered").await;
+    advertise(&mut ada, &hub).await;
+    link.0.drops_the_huts.store(true, Ordering::Relaxed);
+    ada.says("pause");
+    link.assert_stands_still(&hub, [&ada, &bo], |[sent, _]| sent).await;
 }
 
 #[tokio::test]

@@ -82,9 +82,11 @@ impl Link {
             laptop.reaches("it is silent", |status| status.silence.is_some()).await;
         }
         hub.reaches("the hut has gone", |status| status.in_contact == 1).await;
-        // Without a goodbye, the hub knows only after four of its seconds of silence, which are 200 ms.
+        // Without a goodbye, the hub knows only after some of its seconds of silence, which are 50 ms each.
         let noticed_after = self.0.last_from_the_hut.lock().unwrap().unwrap().elapsed();
-        let most = if noticed_after < Duration::from_millis(150) { 2000 } else { 10_000 };
+        let may_have_missed_it =
+            noticed_after > Duration::from_millis(75) || self.0.drops_the_huts.load(Ordering::Relaxed);
+        let most = if may_have_missed_it { 10_000 } else { 2000 };
         let is_quiet_for = async |seconds| {
             let before = self.bytes();
             tokio::time::sleep(Duration::from_secs(seconds)).await;

@@ -116,3 +116,18 @@ The first lacks the lags, the heap and the reviews. **The surge writes two fifth
 - **That the largest peer stood for all.** "50 MiB on each peer" was three hubs.
 - **That letting packets pass would end the long turns.** A status then stopped each peer every five seconds instead.
 - **That a swamped disk came of too many commits.** Hardly any could go.
+
+## In turns with 1018d544
+
+Real `peak-short`, on an idle machine with 32 cores. The largest peer's memory was not captured.
+
+| Commit | Gates | `delay_p99` | `save_p99` | Rejected | Bytes an edit | Processor, with the lab |
+|---|---|--:|--:|--:|--:|--:|
+| 1018d544 | failed | 13.5 s | 9.3 s | 39,467 | 5.67 | 6,907 s |
+| 45b2b365 | passed | 3.2 s | 1.0 s | 17 | 5.03 | 5,635 s |
+| 1018d544 | failed | 5.0 s | 8.7 s | 45,399 | 5.37 | 5,967 s |
+| 45b2b365 | passed | 3.6 s | 2.1 s | 20 | 5.40 | 5,706 s |
+| 1018d544 | failed | 6.9 s | 9.5 s | 46,541 | 5.63 | 6,284 s |
+| 45b2b365 | passed | 3.4 s | 1.1 s | 17 | 5.15 | 5,765 s |
+
+The newer build saves 15% more edits with 9% less processor, and still misses 3 s. [Seals that leave early](seals-that-leave-early.md) came after it, and have not been timed on real peers.

@@ -201,6 +201,16 @@ pub enum Request {
         /// Refuses it unless this peer is an operator.
         needs_operator: bool,
     },
+    /// A `File` of a folder and a `RewriteTables`, both or neither, in one commit. Answers `Filed`.
+    /// The folder may have no documents if the rewrites name something in it. A retry of the filing rewrites nothing.
+    FileWithTables {
+        /// As for `File`.
+        id: Option<String>,
+        /// What to do to the documents.
+        filing: Filing,
+        /// None if the caller knows this for a retry. Then nothing changes, even if the first try found no documents.
+        rewrites: Option<Vec<Rewrite>>,
+    },
     /// Replaces [`Config::folders`](crate::config::Config::folders) until the next start, and answers `Done`.
     ChooseFolders(crate::selection::Selection),
     /// Has the sizes of the fleet's folders fetched anew, and answers `Done` at once.

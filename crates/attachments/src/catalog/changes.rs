@@ -1,11 +1,14 @@
 //! What each thing that a person can do to attachments does to the tables.
 
-use super::{Catalog, Contents, Entry, File, Move, Receipt, Stamp, State, TABLE};
+use super::lineage::Lineage;
+use super::moves::{Move, Moves, Seen};
+use super::{Catalog, Contents, Entry, File, Line, Receipt, Stamp, State, TABLE};
 use driftline_protocol::api::{Rejection, Rewrite, Table};
 use driftline_protocol::check_name;
 use driftline_protocol::naming::composed;
 use driftline_protocol::selection::folder_of;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// Why nothing is to change.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,10 +56,10 @@ pub struct Addition {
 
 /// Gathers changes to one catalog. Each is judged by the catalog alone, and not by the others.
 pub struct Changes<'a> {
-    catalog: &'a Catalog,
+    pub(super) catalog: &'a Catalog,
     stamp: Stamp,
     by_folder: BTreeMap<String, Rewrite>,
-    /// The one that these changes make.
+    /// The folder's rename that these changes make.
     moving: Option<Move>,
 }
 
@@ -71,10 +74,10 @@ impl<'a> Changes<'a> {
         Changes { catalog, stamp, by_folder: BTreeMap::new(), moving: None }
     }
 
-    /// A table that only loses lines comes last, so that a file which moves is always in one of them.
+    /// A table that loses lines comes last, so that a file which moves is always in one of them.
     pub fn rewrites(self) -> Vec<Rewrite> {
         let mut all = Vec::from_iter(self.by_folder.into_values());
-        all.sort_by_key(|it| it.add.is_empty());
+        all.sort_by_key(|it| !it.remove.is_empty());
         all
     }
 
@@ -103,69 +106,64 @@ impl<'a> Changes<'a> {
         table.add.push(Receipt { key: Receipt::key_of(request, stamp), at: stamp.at, count }.line());
     }
 
-    fn write(&mut self, entry: &Entry) {
-        let moves = self.catalog.moves_near(&entry.path).chain(&self.moving);
-        let seen = moves.filter(|it| entry.path.starts_with(&it.from)).map(|it| it.number).max();
-        let line = seen.map_or_else(|| entry.line(), |seen| format!("{}\t{seen}", entry.line()));
-        self.table(&entry.path).add.push(line);
+    pub(super) fn add_unchecked(&mut self, entry: &Entry, lineage: &Lineage) {
+        self.table_unchecked(&entry.path).add.push(entry.line() + &lineage.ending());
     }
 
-    /// Tells those who are apart of a folder's rename. Call it before [`Changes::refile_folder`].
-    pub fn note_move(&mut self, folder: &str, to: &str) {
-        let [from, to] = [folder, to].map(|it| format!("{}/", composed(it.trim_end_matches('/'))));
-        let known = self.catalog.moves.values().flatten().map(|it| it.number.saturating_add(1));
-        let moving = Move { number: known.fold(self.stamp.at, u64::max), from, to: to.trim_start_matches('/').into() };
+    pub(super) fn remove_unchecked(&mut self, line: &Line) {
+        self.table_unchecked(&line.entry.path).remove.push(line.text.clone());
+    }
+
+    /// As a person's doing, which crosses no rename that is known here.
+    fn write(&mut self, entry: &Entry, lineage: Lineage) {
+        let moving = self.moving.iter().filter(|it| entry.path.starts_with(&it.from));
+        let known = self.catalog.moves_around(&entry.path).into_iter().chain(moving).map(|it| it.number);
+        let lineage = Lineage { seen: Seen::default().and(known), step: None, ..lineage };
+        self.table(&entry.path).add.push(entry.line() + &lineage.ending());
+    }
+
+    /// Tells those who are apart of a rename.
+    fn note_move(&mut self, paths: [String; 2], family: Option<u64>) -> Move {
+        let seen = Seen::default().and(self.catalog.moves.values().flat_map(Moves::numbers));
+        let moving = Move::new(self.stamp, seen, paths, family);
         self.table_unchecked(&moving.from).add.push(moving.line());
-        self.moving = Some(moving);
+        moving
     }
 
-    /// Has this peer's [strays](Catalog::has_strays) follow their folders. A new file waits while any of the `documents` is
-    /// still in the old folder, since the link to it may be there.
-    pub fn follow_moves(&mut self, documents: &[impl AsRef<str>]) {
-        let catalog = self.catalog;
-        for (file, (first, mut to)) in catalog.strays(self.stamp.by) {
-            let mut seen = first.number;
-            while let Some((next, further)) = catalog.next_move(&to, seen) {
-                (seen, to) = (next.number, further);
+    /// Lists the file, which may be in the trash, at that path. A replacement of it that is made meanwhile will follow.
+    fn list_at(&mut self, file: &File, to: &str) {
+        let moved = file.lines.iter().filter(|line| line.entry.path != to);
+        for (from, family) in BTreeSet::from_iter(moved.map(|line| (&line.entry.path, line.family()))) {
+            // If this is only a rival or an old version, the file itself stays.
+            let has_left = self.catalog.live.get(from).is_some_and(|it| std::ptr::eq(it, file));
+            let mut others = self.catalog.live.values().filter(|it| !std::ptr::eq(*it, file)).flat_map(|it| &it.lines);
+            if has_left || !others.any(|line| (&line.entry.path, line.family()) == (from, family)) {
+                self.note_move([from.clone(), to.into()], Some(family));
             }
-            let has_id = |file: &File, id| file.entries().any(|it| it.id == id);
-            let is_predecessor = |old: &&File| {
-                let Entry { state, path, id, .. } = old.entry();
-                (*state, path) == (State::Replaced, &file.entry().path)
-                    && catalog.live.get(&to).is_some_and(|moved| has_id(moved, *id))
-            };
-            let replaced = catalog.trash.values().find(is_predecessor);
-            let may_be_linked_here = documents.iter().any(|name| first.apply(name.as_ref()).is_some());
-            if check_name(&to).is_err() || replaced.is_none() && may_be_linked_here {
-                continue;
-            }
-            if let Some(replaced) = replaced {
-                self.pin_rivals(&to);
-                self.refile(&catalog.live[&to], &to, State::Replaced);
-                self.refile(replaced, &to, State::Replaced);
-            }
-            self.refile(file, &to, State::Live);
         }
-    }
-
-    /// Leaves this peer's strays where they are, for good.
-    pub fn settle_strays(&mut self) {
-        for (file, _) in self.catalog.strays(self.stamp.by) {
-            self.refile(file, &file.entry().path, State::Live);
-        }
+        self.refile(file, to, State::Live);
     }
 
     /// Writes each of the file's entries anew, at that path and in that state.
     fn refile(&mut self, file: &File, path: &str, state: State) {
-        let mut written = Vec::new();
+        let catalog = self.catalog;
+        let mut written = BTreeMap::<u64, (Entry, Lineage)>::new();
         for line in &file.lines {
-            let stamp = if state == line.entry.state { line.entry.stamp } else { self.stamp };
             self.table(&line.entry.path).remove.push(line.text.clone());
-            if !written.contains(&line.entry.id) {
-                written.push(line.entry.id);
-                self.write(&Entry { path: path.into(), state, stamp, ..line.entry.clone() });
+            let stamp = if state == line.entry.state { line.entry.stamp } else { self.stamp };
+            let (_, Lineage { past_steps, .. }) = written.entry(line.entry.id).or_insert_with(|| {
+                let entry = Entry { path: path.into(), state, stamp, ..line.entry.clone() };
+                (entry, Lineage { family: line.lineage.family, ..Lineage::default() })
+            });
+            for step in line.lineage.steps().chain(catalog.steps_ahead_of(line)) {
+                past_steps.extend((!past_steps.contains(&step)).then_some(step));
             }
         }
+        // Such a line may be void only because of one that goes now.
+        let is_hidden_by_it =
+            |it: &&Arc<Line>| file.entries().any(|of| (of.id, &of.path) == (it.entry.id, &it.entry.path));
+        catalog.void.iter().filter(is_hidden_by_it).for_each(|line| self.remove_unchecked(line));
+        written.into_values().for_each(|(entry, lineage)| self.write(&entry, lineage));
     }
 
     /// Before the file at `path` leaves it. A rival would otherwise take the path, and change what links to it show.
@@ -188,7 +186,7 @@ impl<'a> Changes<'a> {
 
     /// Returns the entry that then stands for it, under the path at which it is listed.
     pub fn add(&mut self, Addition { path, contents, if_taken, is_linked, id }: Addition) -> Result<Entry, Refusal> {
-        let mut path = composed(&path).into_owned();
+        let (mut path, mut family) = (composed(&path).into_owned(), None);
         if !self.catalog.live.contains_key(&path) {
             check_name(&path)?;
         }
@@ -200,12 +198,16 @@ impl<'a> Changes<'a> {
                 let (_, old) = self.expected(&path, Some(hash))?;
                 self.pin_rivals(&path);
                 self.refile(old, &path, State::Replaced);
+                family = old.lines.last().map(|line| line.family());
             }
         }
-        let same = self.catalog.live.get(&path).map(File::entry).filter(|it| it.contents.file == contents.file);
+        let there = self.catalog.live.get(&path).map(|file| &*file.lines[0]);
+        let same = there.map(|line| &line.entry).filter(|it| it.contents.file == contents.file);
+        // A step's line may yet prove void, and a stray is about to leave.
+        let will_stay = there.is_some_and(|it| it.lineage.step.is_none() && self.catalog.crossed_by(it).is_empty());
         let lacks_nothing = |it: &&Entry| contents.original.is_none() || it.contents.original == contents.original;
         if let Some(same) =
-            same.filter(lacks_nothing).filter(|it| !is_linked && self.catalog.emptying_of(it.id).is_none())
+            same.filter(lacks_nothing).filter(|it| will_stay && !is_linked && self.catalog.emptying_of(it.id).is_none())
         {
             return Ok(Entry { path, ..same.clone() });
         }
@@ -214,13 +216,13 @@ impl<'a> Changes<'a> {
         let contents =
             Contents { original: contents.original.or(same.and_then(|it| it.contents.original)), ..contents };
         let entry = Entry { id, state: State::Live, path, contents, stamp: Stamp { at, ..self.stamp } };
-        self.write(&entry);
+        self.write(&entry, Lineage { family, ..Lineage::default() });
         Ok(entry)
     }
 
     /// Writes a line again that the fleet has lost. If the path has been taken since, the two are rivals.
     pub fn add_again(&mut self, entry: &Entry) {
-        self.write(entry);
+        self.write(entry, Lineage::default());
     }
 
     /// Returns the new path. With a `hash`, it fails unless that is still the file's.
@@ -231,7 +233,7 @@ impl<'a> Changes<'a> {
         } else if to != path {
             self.pin_rivals(path);
         }
-        self.refile(file, &to, State::Live);
+        self.list_at(file, &to);
         Ok(to)
     }
 
@@ -246,6 +248,9 @@ impl<'a> Changes<'a> {
     /// Moves all that lies under `folder` to the folder `to`, or else to the trash. Returns how many files that is.
     pub fn refile_folder(&mut self, folder: &str, to: Option<&str>) -> Result<usize, Refusal> {
         let prefix = format!("{}/", composed(folder.trim_end_matches('/')));
+        if let Some(to) = to.map(|to| format!("{}/", composed(to.trim_end_matches('/')))).filter(|to| *to != prefix) {
+            self.moving = Some(self.note_move([prefix.clone(), to.trim_start_matches('/').into()], None));
+        }
         let files = Vec::from_iter(self.catalog.live.iter().filter(|(path, _)| path.starts_with(&prefix)));
         for &(path, file) in &files {
             let Some(to) = to.map(|to| to.trim_end_matches('/')) else {
@@ -271,7 +276,7 @@ impl<'a> Changes<'a> {
             None if self.catalog.is_taken(path, *blob) => self.catalog.beside(path, *blob),
             None => path.clone(),
         };
-        self.refile(file, &to, State::Live);
+        self.list_at(file, &to);
         Ok(to)
     }
 

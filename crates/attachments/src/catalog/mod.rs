@@ -5,18 +5,20 @@
 
 mod changes;
 mod entry;
+mod lineage;
 mod moves;
 mod receipts;
+mod strays;
 
 pub use changes::{Addition, Changes, IfTaken, Refusal};
 pub use entry::{Contents, Entry, Stamp, State};
 
 use crate::Blob;
 use driftline_protocol::change::MAX_NAME_BYTES;
-use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::{ATTACHMENTS, BROUGHT_BACK};
 use driftline_protocol::selection::folder_of;
-use moves::Move;
+use lineage::Lineage;
+use moves::{Move, Moves};
 use receipts::Receipt;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +32,13 @@ pub const TABLE: &str = ATTACHMENTS;
 struct Line {
     text: String,
     entry: Entry,
+    lineage: Lineage,
+}
+
+impl Line {
+    fn family(&self) -> u64 {
+        self.lineage.family.unwrap_or(self.entry.id)
+    }
 }
 
 /// A file at a path, or in the trash. It has several lines if peers did the same while apart.
@@ -57,7 +66,9 @@ pub struct Catalog {
     tables: BTreeMap<String, Vec<Arc<Line>>>,
     /// By folder, as the tables are.
     receipts: BTreeMap<String, Vec<Receipt>>,
-    moves: BTreeMap<String, Vec<Move>>,
+    moves: BTreeMap<String, Moves>,
+    /// The lines that [steps](lineage) have made void, until a peer clears them.
+    void: Vec<Arc<Line>>,
     live: BTreeMap<String, File>,
     trash: BTreeMap<u64, File>,
     /// By id.
@@ -76,7 +87,7 @@ impl Catalog {
         for (folder, lines) in tables {
             let texts = lines.iter().flatten().map(|(text, _)| text.as_str());
             let moves = texts.clone().filter_map(Move::parse).filter(|it| folder_of(&it.from) == folder);
-            self.moves.insert(folder.clone(), moves.collect());
+            self.moves.insert(folder.clone(), Moves::of(moves));
             self.receipts.insert(folder.clone(), texts.filter_map(Receipt::parse).collect());
             let parse = |(text, is_operators): (String, bool)| {
                 let mut entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
@@ -84,7 +95,8 @@ impl Catalog {
                 if entry.state == State::Emptied && text.ends_with(BROUGHT_BACK) {
                     entry.state = State::Trashed;
                 }
-                (entry.state != State::Emptied || is_operators).then(|| Arc::new(Line { text, entry }))
+                let lineage = Lineage::parse(&text);
+                (entry.state != State::Emptied || is_operators).then(|| Arc::new(Line { text, entry, lineage }))
             };
             match lines.map(|lines| Vec::from_iter(lines.into_iter().filter_map(parse))) {
                 Some(lines) => self.tables.insert(folder, lines),
@@ -94,6 +106,8 @@ impl Catalog {
         let Catalog { tables, receipts, moves, .. } = std::mem::take(self);
         *self = Catalog { tables, receipts, moves, ..Catalog::default() };
         let mut lines = Vec::from_iter(self.tables.values().flatten().cloned());
+        self.void = strays::take_void(&mut lines);
+        self.ids.extend(self.void.iter().map(|line| line.entry.id));
         lines.sort_by_key(|line| Reverse((line.entry.stamp.at, line.entry.contents.file, line.entry.id)));
         let mut rivals = Vec::new();
         for line in lines {
@@ -113,38 +127,15 @@ impl Catalog {
         }
     }
 
-    /// Whether any folder has a table.
-    pub fn is_in_use(&self) -> bool {
-        !self.tables.is_empty()
-    }
-
     /// How many attachments this peer's `request` took, if it has a [receipt](Changes::note_request).
     pub fn taken_by(&self, request: &str, now: Stamp) -> Option<usize> {
         let key = Receipt::key_of(request, now);
         self.receipts.values().flatten().find(|it| it.key == key && !it.has_expired(now)).map(|it| it.count)
     }
 
-    fn moves_near(&self, path: &str) -> impl Iterator<Item = &Move> + use<'_> {
-        self.moves.get(&*folder_of(path)).into_iter().flatten()
-    }
-
-    /// The first move after the one with the number `seen` that takes this path, and where to.
-    fn next_move(&self, path: &str, seen: u64) -> Option<(&Move, String)> {
-        let later = self.moves_near(path).filter(|it| it.number > seen);
-        later.filter_map(|it| Some((it, it.apply(path)?))).min_by_key(|(it, _)| (it.number, &it.to))
-    }
-
-    /// This author's files that have crossed a move, each with the first such and where that takes it.
-    fn strays(&self, author: PeerId) -> impl Iterator<Item = (&File, (&Move, String))> {
-        self.live.values().filter(move |file| file.entry().stamp.by == author).filter_map(|file| {
-            let seen = file.lines.iter().map(|line| moves::seen_by(&line.text)).max()?;
-            Some((file, self.next_move(&file.entry().path, seen)?))
-        })
-    }
-
-    /// Whether this author has put a file in a folder that was renamed meanwhile.
-    pub fn has_strays(&self, author: PeerId) -> bool {
-        self.strays(author).next().is_some()
+    /// Those of this path, and of the folders around it.
+    fn moves_around<'a>(&'a self, path: &str) -> Vec<&'a Move> {
+        self.moves.get(&*folder_of(path)).map(|moves| moves.around(path)).unwrap_or_default()
     }
 
     /// Whether other bytes than these are at that path.
@@ -202,8 +193,12 @@ impl Catalog {
 }
 
 fn trash_id(entry: &Entry) -> u64 {
-    let hash = blake3::hash(format!("{}\t{}", entry.path, entry.contents.file).as_bytes());
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    number_of(&format!("{}\t{}", entry.path, entry.contents.file))
+}
+
+/// One that every peer works out alike.
+fn number_of(text: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 #[cfg(test)]
@@ -216,5 +211,20 @@ mod tests {
         let mut catalog = Catalog::default();
         catalog.read(vec![(folder_of("m/a").into(), Some(vec![(line, true)]))]);
         assert_eq!((catalog.trash().len(), catalog.emptied().count()), (1, 0));
+    }
+
+    #[test]
+    fn the_lines_of_earlier_builds_still_tell_of_a_crossing() {
+        let [old, new] = [b"a", b"b"].map(|it| blake3::hash(it));
+        let line = |state, id, path, hash, seen| (format!("{state}\t{id}\t2\t3\t{path}\t{hash}-1\t\t\t{seen}"), false);
+        let mut lines = vec![line("L", 1, "m/z", old, ""), line("R", 1, "m/a", old, ""), line("L", 2, "m/a", new, "")];
+        lines.extend([("M\t1800000000\tm/x/\tm/y/".into(), false), line("L", 3, "m/x/later", new, "\t1800000000")]);
+        let (mut catalog, all) = (Catalog::default(), driftline_protocol::selection::Selection::default());
+        catalog.read(vec![(folder_of("m/a").into(), Some(lines.clone()))]);
+        assert_eq!(catalog.out_of_date(), [("m/z".into(), "m/a".into())]);
+        assert!(catalog.authors_of_strays(&all).is_empty());
+        lines.push(line("L", 4, "m/x/crossed", new, ""));
+        catalog.read(vec![(folder_of("m/a").into(), Some(lines))]);
+        assert_eq!(catalog.authors_of_strays(&all).len(), 1);
     }
 }

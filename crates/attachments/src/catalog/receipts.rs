@@ -15,8 +15,7 @@ pub(super) struct Receipt {
 
 impl Receipt {
     pub fn key_of(request: &str, stamp: Stamp) -> u64 {
-        let hash = blake3::hash(format!("{}\n{request}", stamp.by.0).as_bytes());
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+        super::number_of(&format!("{}\n{request}", stamp.by.0))
     }
 
     pub fn line(&self) -> String {

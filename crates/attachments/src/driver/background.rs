@@ -23,6 +23,11 @@ const BETWEEN_SCRUBS: Duration = Duration::from_secs(7 * 86_400);
 /// can leave one table a while before it comes to the other.
 const UNLISTED_FOR: Duration = Duration::from_secs(300);
 
+/// A file that has crossed a rename waits so long, since the documents' new names may come just after the tables.
+const AUTHOR_FOLLOWS: Duration = Duration::from_secs(2);
+/// Its author may be away, so each other peer does it too, after a random share of this more. The first spares the rest the work.
+const OTHERS_FOLLOW: Duration = Duration::from_secs(20);
+
 /// Runs until the engine stops. Timers run `clock_scale` times as fast as real time.
 pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<BackgroundNews>, clock_scale: f64) {
     let Ok(mut edition) = attachments.0.engine.follow_tables().await else { return };
@@ -33,7 +38,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
     let after = |time: Duration| Instant::now() + time.div_f64(clock_scale);
     let (mut news, mut retry_at, mut scrub_at) = (Vec::new(), None, None);
     let (mut unlisted, mut list_again_at) = (BTreeSet::new(), None);
-    let mut tries_to_follow = 0;
+    let (mut follow_at, mut has_followed) = (None, false);
     // A laptop that is started each day may never finish a pass, so the first begins anywhere.
     let mut first_share = Some(usize::from(driftline_node::random::<1>()[0]));
     loop {
@@ -47,6 +52,10 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             }
             Some(()) = due(retry_at) => (reads, retries, retry_at) = (true, true, None),
             Some(()) = due(scrub_at) => scrubs = true,
+            Some(()) = due(follow_at) => {
+                has_followed = attachments.follow_moves().await.unwrap_or(false);
+                (reads, follow_at) = (true, None);
+            }
             Some(()) = due(list_again_at) => {
                 let _or_next_time = attachments.list_again(std::mem::take(&mut unlisted)).await;
                 (reads, list_again_at) = (true, None);
@@ -61,15 +70,15 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
         if reads && !standing.as_ref().is_some_and(|it| it.is_complete) {
             retry_at.get_or_insert_with(|| after(RETRY));
         }
-        if let Some(standing) = standing.as_ref().filter(|it| it.is_complete) {
-            if attachments.glance(|state| state.keeper.catalog().has_strays(standing.stamp.by)).await {
-                if retries || tries_to_follow == 0 {
-                    let _or_next_time = attachments.follow_moves(&mut tries_to_follow).await;
-                }
-                retry_at.get_or_insert_with(|| after(RETRY));
-            } else {
-                tries_to_follow = 0;
-            }
+        if let Some(standing) = standing.as_ref().filter(|it| it.is_complete && follow_at.is_none()) {
+            let authors = attachments.glance(|state| state.keeper.catalog().authors_of_strays(&standing.chosen)).await;
+            let share = f64::from(driftline_node::random::<1>()[0]) / 256.0;
+            let wait = match authors.contains(&standing.stamp.by) {
+                _ if std::mem::take(&mut has_followed) => Duration::ZERO,
+                true => AUTHOR_FOLLOWS,
+                false => 2 * AUTHOR_FOLLOWS + OTHERS_FOLLOW.mul_f64(share),
+            };
+            follow_at = (!authors.is_empty()).then(|| after(wait));
         }
         let has_all = standing.is_some_and(|it| it.chosen.is_all());
         let (news, share) = (std::mem::take(&mut news), first_share.filter(|_| scrubs));

@@ -19,7 +19,7 @@ use crate::store::Opened;
 use driftline_node::Folder;
 use driftline_node::engine::{Engine, Handle};
 use driftline_node::problem::{Code, Problem};
-use driftline_protocol::api::{Request, Rewrite, Table};
+use driftline_protocol::api::{Filing, Known, Reply, Request, Rewrite, Table};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::composed;
 use driftline_protocol::selection::{Selection, folder_of};
@@ -36,9 +36,6 @@ use tokio::sync::{Mutex, Notify, watch};
 pub const MAX_PREVIEW_BYTES: u64 = 64 << 10;
 /// How long an upload waits to be named as a preview or an original.
 const UPLOADS_WAIT: Duration = Duration::from_secs(3600);
-
-/// The documents' new names may come later than the table that tells of the move.
-const TRIES_TO_FOLLOW: u32 = 30;
 
 /// It is used only for its blocking threads, which start on demand and end when idle. The peer's own are for its text.
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
@@ -280,24 +277,54 @@ impl Attachments {
         self.rewrite(planned.await, false).await
     }
 
-    /// Has the files that this peer put in a folder while it was renamed follow it. After so many `tries` in contact, they stay.
-    async fn follow_moves(&self, tries: &mut u32) -> Result<(), Problem> {
+    /// Has the files that have crossed a rename take a step after it. False if the documents' new names may still be coming.
+    async fn follow_moves(&self) -> Result<bool, Problem> {
+        let Standing { chosen, .. } = self.refresh().await?;
         let documents = self.0.engine.glance(|node| {
-            let is_current = node.peer.is_confirmed() && node.peer.health().behind == 0;
+            let is_current = node.peer.health().behind == 0;
             Ok(if is_current { Some(node.peer.names()?) } else { None })
         });
-        let Some(documents) = documents.await? else { return Ok(()) };
-        *tries += 1;
-        let gives_up = *tries > TRIES_TO_FOLLOW;
+        let Some(documents) = documents.await? else { return Ok(false) };
         let plan = move |changes: &mut Changes, _: &Catalog| {
-            if gives_up {
-                changes.settle_strays()
-            } else {
-                changes.follow_moves(&documents)
-            }
-            Ok(())
+            changes.follow_moves(&chosen, &documents);
+            Ok(true)
         };
         self.change(false, plan).await
+    }
+
+    /// Makes a `filing` of a folder's documents, and what `plan` does to its attachments, in one commit.
+    /// Returns the documents, and how many attachments `plan` has said. A retry with the same `id` changes neither.
+    pub async fn file_folder(
+        &self,
+        id: Option<String>,
+        filing: Filing,
+        folder: String,
+        plan: impl FnOnce(&mut Changes, &Catalog) -> Result<usize, Refusal> + Send + 'static,
+    ) -> Result<(Vec<Known>, usize), Problem> {
+        let (this, key) = (self.clone(), id.as_ref().map(|id| request_key(id, &filing, &folder)));
+        to_the_end(async move {
+            let (_writing, noted) = (this.0.writing.lock().await, key.clone());
+            let planned = this.look(move |State { keeper, .. }, Standing { stamp, .. }| {
+                if let Some(count) = noted.as_ref().and_then(|key| keeper.catalog().taken_by(key, *stamp)) {
+                    return Ok((count, None));
+                }
+                let mut changes = Changes::new(keeper.catalog(), *stamp);
+                let count = plan(&mut changes, keeper.catalog())?;
+                noted.iter().for_each(|key| changes.note_request(&folder, key, count));
+                Ok((count, Some(changes.rewrites())))
+            });
+            let (count, rewrites) = planned.await?;
+            let Reply::Filed(docs) = this.0.engine.request(Request::FileWithTables { id, filing, rewrites }).await?
+            else {
+                unreachable!("a filing is answered with its documents")
+            };
+            // The peer may have known it for a retry that has no receipt here, and then nothing was written.
+            let taken = this.look(move |State { keeper, .. }, standing| {
+                Ok(key.map_or(count, |key| keeper.catalog().taken_by(&key, standing.stamp).unwrap_or_default()))
+            });
+            Ok((docs, taken.await?))
+        })
+        .await
     }
 
     /// Fails if no file could be added at that path, whatever its bytes. Ask before an upload.
@@ -419,6 +446,14 @@ impl Attachments {
         }
         self.step(move |state| state.keeper.suspect(blob)).await;
         read().await.map_err(|_| Code::Damaged.because("the file is damaged on this disk, and is being fetched again"))
+    }
+}
+
+/// A client's id names one request only together with what that asks.
+fn request_key(id: &str, filing: &Filing, folder: &str) -> String {
+    match filing {
+        Filing::MoveFolder { to, .. } => format!("{id}\n{folder}\n{to}"),
+        _ => format!("{id}\n{folder}"),
     }
 }
 

@@ -8,6 +8,7 @@ use driftline_attachments::store::{Disk, Draft, WriteAt};
 use driftline_protocol::api::Rewrite;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::network::background::{Happening, MAX_MESSAGE_BYTES, Neighbour, Pipe};
+use driftline_protocol::selection::Selection;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -257,6 +258,32 @@ impl Fleet {
         self.rewrite(peer, rewrites);
         self.advance(peer);
         Some(outcome)
+    }
+
+    fn chosen(&self, peer: usize) -> Selection {
+        Selection::of_folders(self.peers[peer].tables.keys().copied())
+    }
+
+    pub fn has_strays(&self, peer: usize) -> bool {
+        !self.peers[peer].keeper.catalog().authors_of_strays(&self.chosen(peer)).is_empty()
+    }
+
+    /// Takes one step, as the driver does. Returns whether there was any.
+    pub fn follow_moves(&mut self, peer: usize, documents: &[String]) -> bool {
+        let (had_strays, chosen) = (self.has_strays(peer), self.chosen(peer));
+        let follow = |changes: &mut Changes| {
+            changes.follow_moves(&chosen, documents);
+            Ok(())
+        };
+        self.change(peer, follow).unwrap();
+        had_strays
+    }
+
+    /// Every peer hears all, and this one has the strays follow to the end.
+    pub fn settle_strays(&mut self, peer: usize, documents: &[String]) {
+        self.share_all_tables();
+        assert!((0..200).any(|_| !self.follow_moves(peer, documents)), "the strays never come to rest");
+        self.share_all_tables();
     }
 
     fn upload(&mut self, peer: usize, bytes: &[u8]) -> Option<Draft> {

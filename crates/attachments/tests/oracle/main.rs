@@ -2,6 +2,7 @@
 //!
 //! `SEEDS=1000..4000 cargo test --release -p driftline-attachments --test oracle` plays other seeds.
 
+mod crossings;
 mod disk;
 mod fleet;
 mod play;
@@ -15,19 +16,29 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 const FREE: Tariff = Tariff { is_metered: false, is_near_budget: false };
 const METERED: Tariff = Tariff { is_metered: true, ..FREE };
 
-#[test]
-fn no_fault_loses_a_file_or_shows_wrong_bytes() {
+fn play_seeds(play: fn(u64, &mut play::Counts), rare_paths: usize) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..200".into());
     let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
     let mut counts = play::Counts::new();
     let failed = Vec::from_iter((first..end).filter(|&seed| {
-        catch_unwind(AssertUnwindSafe(|| play::play(seed, &mut counts)))
-            .inspect_err(|_| eprintln!("in seed {seed}"))
-            .is_err()
+        catch_unwind(AssertUnwindSafe(|| play(seed, &mut counts))).inspect_err(|_| eprintln!("in seed {seed}")).is_err()
     }));
     println!("{counts:?}");
     assert_eq!(failed, [0; 0]);
-    assert!(end - first < 200 || counts.len() == 8 && counts.values().all(|&count| count > 0), "a rare path never ran");
+    assert!(
+        end - first < 200 || counts.len() == rare_paths && counts.values().all(|&count| count > 0),
+        "a rare path never ran"
+    );
+}
+
+#[test]
+fn no_fault_loses_a_file_or_shows_wrong_bytes() {
+    play_seeds(play::play, 9);
+}
+
+#[test]
+fn files_follow_the_renames_that_they_have_crossed() {
+    play_seeds(crossings::play, 3);
 }
 
 fn bytes(count: usize) -> Vec<u8> {

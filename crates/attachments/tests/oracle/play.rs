@@ -12,6 +12,8 @@ use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, BTreeSet};
 
 const NAMES: [&str; 3] = ["a.png", "b.pdf", "deep/c"];
+const MOVES: [(&str, &str); 4] =
+    [("ice/deep", "crew/deep"), ("crew/deep", "ice/deep"), ("ice", "crew/old"), ("crew", "crew/deep")];
 
 pub type Counts = BTreeMap<&'static str, u64>;
 
@@ -80,17 +82,22 @@ impl Play<'_> {
     fn act(&mut self) {
         let count = self.fleet.peers.len();
         let (peer, other) = (self.fleet.rng.random_range(0..count), self.fleet.rng.random_range(0..count));
-        match self.fleet.rng.random_range(0..100) {
+        match self.fleet.rng.random_range(0..106) {
             0..28 => (0..self.fleet.rng.random_range(1..40)).for_each(|_| _ = self.fleet.deliver()),
             28..46 => self.fleet.share_table(peer, other, FOLDERS[(peer + self.fleet.lines.len()) % 2]),
             46..50 => self.fleet.share_all_tables(),
             50..60 => self.add(peer),
-            60..76 => self.refile(peer),
+            60..76 => {
+                let had_strays = self.fleet.has_strays(peer);
+                self.refile(peer);
+                assert!(had_strays || !self.fleet.has_strays(peer), "peer {peer} has crossed its own rename");
+            }
             76..80 => self.empty(),
             80..84 => self.read(peer),
             84..87 => self.request(peer),
             87..89 => self.damage(peer),
-            _ => self.fail(peer),
+            89..100 => self.fail(peer),
+            _ => self.follow_moves(peer),
         }
     }
 
@@ -120,13 +127,22 @@ impl Play<'_> {
                 assert_eq!(self.paths_of(peer), rest, "no other path changes when {path} goes to the trash");
             }
             (4..6, Some((path, _)), _) => _ = self.fleet.change(peer, |changes| changes.rename(&path, None, &to)),
-            (6, ..) => _ = self.fleet.change(peer, |changes| changes.refile_folder("ice/deep", Some("crew/deep"))),
+            (6, ..) => {
+                let &(from, to) = MOVES.choose(&mut self.fleet.rng).unwrap();
+                self.fleet.change(peer, |changes| changes.refile_folder(from, Some(to)));
+            }
             (7.., _, Some(id)) => {
                 let is_restored = self.fleet.change(peer, |changes| changes.restore(id, None)).is_some();
                 self.count("restored", is_restored);
             }
             _ => {}
         }
+    }
+
+    fn follow_moves(&mut self, peer: usize) {
+        let documents = [self.path() + ".md"];
+        let has_followed = self.fleet.follow_moves(peer, &documents);
+        self.count("followed a rename", has_followed);
     }
 
     fn paths_of(&self, peer: usize) -> BTreeMap<String, Blob> {
@@ -145,6 +161,10 @@ impl Play<'_> {
         let entries = Vec::from_iter(self.fleet.peers[OPERATOR].keeper.catalog().trash()[&id].entries().cloned());
         if self.fleet.rng.random_bool(0.2) {
             return self.fleet.write_line(1, &Entry { state: State::Emptied, ..entries[0].clone() });
+        }
+        // A stray that stayed listed in its old folder too has an id that no client was told.
+        for entry in &entries {
+            self.saved.entry(entry.id).or_insert_with(|| entry.contents.blobs().collect());
         }
         self.emptied.extend(entries.iter().map(|it| it.id));
         self.fleet.change(OPERATOR, |changes| changes.empty(id)).unwrap();
@@ -254,7 +274,7 @@ impl Play<'_> {
         let is_whole = fleet.links.len() == tree.len();
         let tree = if is_whole { fleet.links.iter().map(|link| link.ends).collect() } else { tree };
         fleet.set_links(&tree);
-        fleet.share_all_tables();
+        fleet.settle_strays(OPERATOR, &[]);
         for peer in &mut fleet.peers {
             while peer.keeper.scrub(None, 64) {}
             peer.keeper.try_again();

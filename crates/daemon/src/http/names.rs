@@ -41,10 +41,15 @@ pub(super) fn name_and_identity(Known { identity, name, is_trashed }: Known) -> 
     ((!is_trashed).then(|| name.to_string()), identity.to_string())
 }
 
+impl From<Known> for Filed {
+    fn from(it: Known) -> Filed {
+        Filed { name: it.name.to_string(), identity: it.identity.to_string() }
+    }
+}
+
 pub(super) async fn file(app: &App, request: Request) -> Result<Vec<Filed>, Problem> {
-    let filed = |it: Known| Filed { name: it.name.to_string(), identity: it.identity.to_string() };
     match app.engine.request(request).await? {
-        Reply::Filed(docs) => Ok(docs.into_iter().map(filed).collect()),
+        Reply::Filed(docs) => Ok(docs.into_iter().map(Filed::from).collect()),
         other => unreachable!("a change of names was answered with {other:?}"),
     }
 }
@@ -53,8 +58,8 @@ async fn refile(app: &App, id: Option<String>, filing: Filing) -> Answer<Refiled
     Ok(Json(Refiled { docs: file(app, Request::File { id, filing }).await?, files: None }))
 }
 
-fn with_files((docs, files): (Vec<Filed>, usize)) -> Json<Refiled> {
-    Json(Refiled { docs, files: (files > 0).then_some(files) })
+fn with_files((docs, files): (Vec<Known>, usize)) -> Json<Refiled> {
+    Json(Refiled { docs: docs.into_iter().map(Filed::from).collect(), files: (files > 0).then_some(files) })
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -100,9 +105,10 @@ pub(super) async fn rename_folder(
     Path(InFolder { folder }): Path<InFolder>,
     Body(Rename { id, to }): Body<Rename>,
 ) -> Answer<Refiled> {
-    let key = id.as_ref().map(|id| format!("{id}\n{folder}\n{to}"));
-    let docs = file(&app, Request::File { id, filing: Filing::MoveFolder { folder: folder.clone(), to: to.clone() } });
-    files::with_folder(&app, key, &folder, Some(&to), docs).await.map(with_files)
+    let (filing, from) = (Filing::MoveFolder { folder: folder.clone(), to: to.clone() }, folder.clone());
+    let filed =
+        app.attachments.file_folder(id, filing, folder, move |changes, _| changes.refile_folder(&from, Some(&to)));
+    filed.await.map(with_files)
 }
 
 /// Move all that is in a folder to the trash
@@ -111,8 +117,9 @@ pub(super) async fn discard_folder(
     State(app): State<App>,
     Path(InFolder { folder }): Path<InFolder>,
 ) -> Answer<Refiled> {
-    let docs = file(&app, Request::File { id: None, filing: Filing::TrashFolder { folder: folder.clone() } });
-    files::with_folder(&app, None, &folder, None, docs).await.map(with_files)
+    let (filing, from) = (Filing::TrashFolder { folder: folder.clone() }, folder.clone());
+    let filed = app.attachments.file_folder(None, filing, folder, move |changes, _| changes.refile_folder(&from, None));
+    filed.await.map(with_files)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -216,10 +223,10 @@ pub(super) async fn take_back(
     if !named.name.ends_with('/') {
         return refile(&app, id, filing).await;
     }
-    let key = id.as_ref().map(|id| format!("{id}\n{}", named.name));
-    files::trash::restore_with_folder(&app, key, &named.name, file(&app, Request::File { id, filing }))
-        .await
-        .map(with_files)
+    let filed = app.attachments.file_folder(id, filing, named.name.to_string(), move |changes, catalog| {
+        files::trash::restore_folder(changes, catalog, &named.name)
+    });
+    filed.await.map(with_files)
 }
 
 /// Delete what is in the trash for good, but for documents that were edited there

@@ -319,9 +319,9 @@ async fn attachments_keep_step_with_what_is_done_to_documents() {
 }
 
 #[tokio::test]
-async fn a_replacement_that_crosses_a_rename_is_reported() {
+async fn a_replacement_follows_the_rename_of_its_file() {
     let [ada, mut bo] = fleet(["ada", "bo"], "").await;
-    let (first, _) = (make(&ada, "first", 100), make(&bo, "second", 100));
+    let (first, second) = (make(&ada, "first", 100), make(&bo, "second", 100));
     let old = put(&ada, "m/a.pdf", "first", IfTaken::Refuse).await.unwrap();
     gets(&bo, "m/a.pdf", &first).await;
     bo.stop();
@@ -330,7 +330,11 @@ async fn a_replacement_that_crosses_a_rename_is_reported() {
     put(&bo, "m/a.pdf", "second", IfTaken::Replace(&old.hash)).await.unwrap();
     bo.stop();
     bo.start().await;
-    ada.reaches("it warns", |it| it.warnings.iter().any(|it| it.text.starts_with("manual/a.pdf is out of date"))).await;
+    for station in [&ada, &bo] {
+        gets(station, "manual/a.pdf", &second).await;
+        until("no other is listed", async || (paths(station).await == ["manual/a.pdf"]).then_some(())).await;
+    }
+    ada.reaches("it has no warning", |it| it.warnings.iter().all(|it| !it.text.contains("a.pdf"))).await;
 }
 
 #[tokio::test]
@@ -397,5 +401,56 @@ async fn files_that_cross_a_folders_rename_follow_it_and_later_ones_stay() {
         gets(station, "manual/b.pdf", &extra).await;
         let expected = ["m/later.pdf", "manual/a.pdf", "manual/b.pdf"];
         until("no other is listed", async || (paths(station).await == expected).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_retried_rename_takes_neither_a_fleets_first_attachment_nor_a_folders_first_document() {
+    let [mut ada] = fleet(["ada"], "").await;
+    make(&ada, "a.pdf", 100);
+    let rename = async |ada: &Station, folder: &str| {
+        let body = serde_json::json!({"id": "r1", "to": format!("old/{folder}")});
+        ada.client().post::<serde_json::Value>(&format!("/v1/folders/{folder}/rename"), &body).await.ok()
+    };
+    ada.says("append logs/d.md");
+    rename(&ada, "logs").await.unwrap();
+    put(&ada, "logs/first.pdf", "a.pdf", IfTaken::Refuse).await.unwrap();
+    put(&ada, "scans/a.pdf", "a.pdf", IfTaken::Refuse).await.unwrap();
+    rename(&ada, "scans").await.unwrap();
+    ada.says("append scans/d.md");
+    ada.kill();
+    ada.start().await;
+    until("the retry is answered", async || rename(&ada, "logs").await).await;
+    assert_eq!(rename(&ada, "scans").await.unwrap()["files"], 1);
+    assert_eq!(paths(&ada).await, ["logs/first.pdf", "old/scans/a.pdf"]);
+    ada.read("scans/d.md").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_fleets_first_file_follows_into_a_protected_folder_while_its_author_is_away() {
+    let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "").await;
+    let (chart, photo) = (make(&bo, "chart.pdf", 100), make(&bo, "photo.png", 100));
+    ada.says("append m/d.md");
+    for station in [&bo, &cy] {
+        until("it has the document", async || station.read("m/d.md").await.ok()).await;
+    }
+    bo.stop();
+    cy.stop();
+    ada.says("mv m book/m");
+    ada.says("folders protect book --editors member:ada");
+    ada.stop();
+    bo.start().await;
+    cy.start().await;
+    bo.says("attach m/d.md chart.pdf");
+    // This document does not follow, so its picture must stay too.
+    bo.says("attach m/new.md photo.png");
+    gets(&cy, "m/chart.pdf", &chart).await;
+    gets(&cy, "m/photo.png", &photo).await;
+    until("cy has the document", async || cy.read("m/new.md").await.ok()).await;
+    bo.stop();
+    ada.start().await;
+    for station in [&ada, &cy] {
+        gets(station, "book/m/chart.pdf", &chart).await;
+        gets(station, "m/photo.png", &photo).await;
     }
 }

@@ -347,6 +347,7 @@ pub fn needs_room(request: &Request) -> bool {
         | Settle { .. } => true,
         // An operator's may be the way to free space.
         RewriteTables { needs_operator, .. } => !needs_operator,
+        FileWithTables { rewrites, .. } => rewrites.iter().flatten().any(|it| !it.names.is_empty()),
         // A pack may be the only way to get the edits off a full disk.
         Pack { .. } => false,
         // A filing is a short line, and the way to empty the trash.

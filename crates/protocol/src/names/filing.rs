@@ -17,6 +17,7 @@ use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
 /// A change to the names that has passed every check, and is yet to be saved.
+#[derive(Default)]
 pub struct Plan {
     /// To the visible text of the names. None if all is as it should be already.
     pub splices: Vec<Splice>,

@@ -2,8 +2,8 @@
 
 use super::access::{self, Use, put_off_if_on_its_way};
 use super::replica::Replica;
-use super::{Peer, protection};
-use crate::api::{Filing, Rejection, Reply};
+use super::{Peer, protection, tables};
+use crate::api::{Filing, Rejection, Reply, Rewrite};
 use crate::change::{DocId, Index, MAX_NAME_BYTES};
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::{self, Attempt};
@@ -63,6 +63,16 @@ pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
 
 /// It is saved as an edit to the names, so it has a receipt, and a report if it is ever refused.
 pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Result<Reply, Rejection> {
+    file_with_tables(peer, id, filing, Some(&[]))
+}
+
+/// See [`Request::FileWithTables`](crate::api::Request::FileWithTables).
+pub(super) fn file_with_tables(
+    peer: &mut Peer,
+    id: Option<String>,
+    filing: &Filing,
+    rewrites: Option<&[Rewrite]>,
+) -> Result<Reply, Rejection> {
     let may_be_retried = id.is_some();
     let id = match id {
         Some(id) if !(1..=MAX_NAME_BYTES).contains(&id.len()) => return Err(Rejection::BadId),
@@ -80,6 +90,7 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
         Some(answer) => return answer.map_err(|rejection| put_off_if_on_its_way(peer, source, rejection)),
         None => {}
     }
+    let Some(rewrites) = rewrites else { return Ok(Reply::Filed(Vec::new())) };
     require_standing(peer, matches!(filing, Filing::Empty { .. }))?;
     // Until it has every document it cannot know which names are free, or what a folder holds.
     if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
@@ -90,14 +101,21 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     }
     protection::require_no_escape(peer, filing)?;
     let Replica { documents, names, .. } = &mut peer.replica;
-    let Plan { splices, docs, changed } = filing::plan(&mut peer.env, documents, names, source, filing)?;
+    let Plan { splices, docs, changed } = match filing::plan(&mut peer.env, documents, names, source, filing) {
+        Err(Rejection::NoSuchFolder | Rejection::NotInTrash) if rewrites.iter().any(|it| !it.names.is_empty()) => {
+            Plan::default()
+        }
+        plan => plan?,
+    };
     protection::require_editor(peer, &changed)?;
+    let rewritten = tables::check(peer, rewrites, false)?;
     let (env, Replica { documents, reports, recovery, .. }) = (&mut peer.env, &mut peer.replica);
     if !splices.is_empty() {
         // Without a base it leaves a stub, by which its retry is known after a lost disk.
         let draft = Draft::Patches((!may_be_retried).then_some(documents.catalog[source].revision), splices);
         edit::save(env, documents, reports, recovery, source, Attempt { id, run: None }, draft)?;
     }
+    tables::apply(peer, rewrites, rewritten)?;
     Ok(filed(peer, &docs))
 }
 

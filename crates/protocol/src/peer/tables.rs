@@ -27,11 +27,21 @@ fn require_here(peer: &Peer, identity: &Identity) -> Result<(), Rejection> {
 }
 
 pub(super) fn rewrite(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: bool) -> Result<Reply, Rejection> {
+    let docs = check(peer, rewrites, needs_operator)?;
+    apply(peer, rewrites, docs).map(|()| Reply::Done)
+}
+
+fn most_bytes(peer: &Peer) -> usize {
+    MOST_BYTES_IN_A_CHANGE.min(peer.env.thresholds.limits.most_deleted())
+}
+
+/// Fails unless all can be made. Returns the tables' documents, for [`apply`].
+pub(super) fn check(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: bool) -> Result<Vec<DocId>, Rejection> {
     filing::require_standing(peer, needs_operator)?;
     if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
         return Err(Rejection::Joining);
     }
-    let most = MOST_BYTES_IN_A_CHANGE.min(peer.env.thresholds.limits.most_deleted());
+    let most = most_bytes(peer);
     let mut docs = Vec::new();
     for Rewrite { table, add, names, .. } in rewrites {
         super::protection::require_editor(peer, if needs_operator { &[] } else { &names[..] })?;
@@ -46,6 +56,11 @@ pub(super) fn rewrite(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: boo
         peer.replica.documents.view(&mut peer.env, doc)?;
         docs.push(doc);
     }
+    Ok(docs)
+}
+
+pub(super) fn apply(peer: &mut Peer, rewrites: &[Rewrite], docs: Vec<DocId>) -> Result<(), Rejection> {
+    let most = most_bytes(peer);
     let (env, Replica { documents, recovery, .. }) = (&mut peer.env, &mut peer.replica);
     for (Rewrite { remove, add, .. }, doc) in rewrites.iter().zip(docs) {
         let remove = BTreeSet::from_iter(remove.iter().map(String::as_str));
@@ -60,7 +75,7 @@ pub(super) fn rewrite(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: boo
             hidden::replace(env, documents, recovery, doc, &removed.iter().map(|line| line.id).collect(), added)?;
         }
     }
-    Ok(Reply::Done)
+    Ok(())
 }
 
 /// Takes lines from the front until there is no more `room`. The last may overdraw it.

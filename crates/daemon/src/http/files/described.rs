@@ -208,16 +208,10 @@ impl FileSummary {
     }
 
     pub(super) fn of(state @ State { keeper, .. }: &State) -> FileSummary {
-        let mut sum = FileSummary::default();
-        let trashed = keeper.catalog().trash().values().flat_map(catalog::File::entries);
-        let replaced =
-            trashed.filter(|it| it.state == catalog::State::Replaced && keeper.catalog().live().contains_key(&it.path));
-        let replaced = std::collections::BTreeMap::from_iter(replaced.map(|it| (it.id, &it.path)));
+        let mut sum = FileSummary { crossed: keeper.catalog().out_of_date(), ..FileSummary::default() };
         for (path, file) in keeper.catalog().live() {
             let Entry { contents, path: wanted, .. } = file.entry();
             let progress = keeper.progress(contents.file);
-            let elsewhere = file.entries().find_map(|it| replaced.get(&it.id).filter(|&&at| at != wanted));
-            sum.crossed.extend(elsewhere.map(|&at| (path.clone(), at.clone())));
             sum.count += 1;
             sum.here += usize::from(progress == Progress::Here);
             sum.bytes_here += keeper.store().held_bytes(contents.file);

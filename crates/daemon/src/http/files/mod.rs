@@ -17,7 +17,6 @@ use driftline_attachments::catalog::{self, Catalog, Entry, Refusal};
 use driftline_attachments::{Blob, MAX_BYTES, driver};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Rejection;
-use driftline_protocol::api::{Request, Rewrite};
 use driftline_protocol::naming::composed;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -29,12 +28,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(25);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(400);
 /// The status must not wait for a slow disk.
 const PATIENCE_OF_STATUS: Duration = Duration::from_millis(500);
-
-const REMEMBERED_REFILINGS: usize = 1024;
-
-/// The requests about folders that had an id, since the start, each with how many attachments it took. A retry takes none.
-/// Once the fleet has attachments, the tables have receipts too, which outlast a restart.
-pub(super) type Refilings = tokio::sync::Mutex<std::collections::VecDeque<(String, usize)>>;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -200,67 +193,6 @@ pub(super) async fn rename_file(
     app.attachments.require_writable(&it.to).await?;
     let to = app.attachments.change(false, move |changes, _| Ok(changes.rename(&at.path, hash, &it.to)?)).await?;
     describe(&app, &to).await
-}
-
-/// Has a folder's attachments follow its documents, to the folder `to` or else to the trash. Returns both, or how many.
-pub(super) async fn with_folder<T>(
-    app: &App,
-    retry_key: Option<String>,
-    folder: &str,
-    to: Option<&str>,
-    documents: impl Future<Output = Result<Vec<T>, Problem>>,
-) -> Result<(Vec<T>, usize), Problem> {
-    let (from, to) = (folder.to_owned(), to.map(String::from));
-    let plan = move |changes: &mut catalog::Changes, _: &Catalog| {
-        to.iter().for_each(|to| changes.note_move(&from, to));
-        Ok(changes.refile_folder(&from, to.as_deref())?)
-    };
-    along_with(app, retry_key, folder, documents, plan).await
-}
-
-/// Changes the documents, and then the attachments. It fails for want of documents only if there are no attachments either.
-async fn along_with<T>(
-    app: &App,
-    retry_key: Option<String>,
-    folder: &str,
-    documents: impl Future<Output = Result<Vec<T>, Problem>>,
-    plan: impl Fn(&mut catalog::Changes, &Catalog) -> Result<usize, Problem> + Clone + Send + 'static,
-) -> Result<(Vec<T>, usize), Problem> {
-    let mut done = app.refiled_folders.lock().await;
-    let earlier = done.iter().find(|(key, _)| Some(key) == retry_key.as_ref()).map(|&(_, count)| count);
-    let (trial, key) = (plan.clone(), retry_key.clone());
-    let count = app.attachments.look(move |state, standing| {
-        let catalog = state.keeper.catalog();
-        let mut changes = catalog::Changes::new(catalog, standing.stamp);
-        let earlier = earlier.or_else(|| catalog.taken_by(&key?, standing.stamp));
-        let count = earlier.map_or_else(|| trial(&mut changes, catalog), Ok)?;
-        Ok((count, changes.rewrites(), earlier.is_some(), catalog.is_in_use()))
-    });
-    let (mut count, rewrites, is_retry, is_in_use) = count.await?;
-    if rewrites.iter().any(|it| !it.names.is_empty()) {
-        // A protected folder must refuse the attachments before any document has changed.
-        let rewrites = rewrites.into_iter().map(|it| Rewrite { remove: Vec::new(), add: Vec::new(), ..it }).collect();
-        app.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
-    }
-    let documents = match documents.await {
-        Err(problem) if problem.code == Code::NoSuchDocument && count > 0 => Vec::new(),
-        documents => documents?,
-    };
-    if !is_retry {
-        let (folder, key) = (folder.to_owned(), retry_key.clone());
-        let noted = move |changes: &mut catalog::Changes, catalog: &Catalog| {
-            let count = plan(changes, catalog)?;
-            key.iter().for_each(|key| changes.note_request(&folder, key, count));
-            Ok(count)
-        };
-        if is_in_use {
-            count = app.attachments.change(false, noted).await?;
-        }
-        done.extend(retry_key.map(|key| (key, count)));
-        let surplus = done.len().saturating_sub(REMEMBERED_REFILINGS);
-        done.drain(..surplus);
-    }
-    Ok((documents, count))
 }
 
 /// Fails if an attachment has this path, unless a document has it too, as when the two were made apart.

@@ -1,6 +1,6 @@
 //! The attachments' part of the trash.
 
-use super::{AtPath, File, along_with, describe, described, parse_hash};
+use super::{AtPath, File, describe, described, parse_hash};
 use crate::http::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -120,19 +120,15 @@ pub(in crate::http) async fn empty_file(State(app): State<App>, Path(it): Path<I
 }
 
 /// Has the attachments that were deleted under a folder come back with its documents: the last of each path.
-pub(in crate::http) async fn restore_with_folder<T>(
-    app: &App,
-    retry_key: Option<String>,
+pub(in crate::http) fn restore_folder(
+    changes: &mut Changes,
+    catalog: &Catalog,
     folder: &str,
-    documents: impl Future<Output = Result<Vec<T>, Problem>>,
-) -> Result<(Vec<T>, usize), Problem> {
-    let prefix = composed(folder).into_owned();
-    let plan = move |changes: &mut Changes, catalog: &Catalog| {
-        let last = last_deleted(catalog, |it| it.path.starts_with(&prefix));
-        last.values().try_for_each(|&id| changes.restore(id, None).map(drop))?;
-        Ok(last.len())
-    };
-    along_with(app, retry_key, folder, documents, plan).await
+) -> Result<usize, Refusal> {
+    let prefix = composed(folder);
+    let last = last_deleted(catalog, |it| it.path.starts_with(&*prefix));
+    last.values().try_for_each(|&id| changes.restore(id, None).map(drop))?;
+    Ok(last.len())
 }
 
 /// For each path, the last of the deleted files that pass the `test`.

@@ -1,0 +1,125 @@
+//! Having *strays* follow: the listed files that have crossed a [rename](super::moves).
+//!
+//! A stray takes one rename at a time, and takes along the versions that it has replaced. What is written depends only on its line
+//! and on that rename, so [any peer may do it](super::lineage), at any time.
+
+use super::lineage::{Lineage, step_of};
+use super::moves::Move;
+use super::{Catalog, Changes, Entry, File, Line, State};
+use driftline_protocol::check_name;
+use driftline_protocol::identity::PeerId;
+use driftline_protocol::selection::Selection;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+impl Catalog {
+    /// The first renames that this line has crossed, each with where it leads. There are several if their authors were apart.
+    pub(super) fn crossed_by(&self, line: &Line) -> Vec<(&Move, String)> {
+        let is_meant = |it: &&Move| !line.lineage.seen.has(it) && it.family.is_none_or(|it| it == line.family());
+        let crossed = self.moves_around(&line.entry.path).into_iter().filter(is_meant);
+        let crossed = Vec::from_iter(crossed.filter_map(|it| Some((it, it.apply(&line.entry.path)?))));
+        let is_first = |it: &Move| !crossed.iter().any(|(other, _)| it.seen.has(other));
+        crossed.iter().filter(|(it, to)| is_first(it) && check_name(to).is_ok()).cloned().collect()
+    }
+
+    /// Those that another peer may be taking for this line just now. One that has been heard of is a listed file of its own.
+    pub(super) fn steps_ahead_of(&self, line: &Line) -> Vec<u64> {
+        let mut paths = Vec::from_iter(self.crossed_by(line).into_iter().map(|(_, to)| to));
+        paths.extend((!paths.is_empty()).then(|| line.entry.path.clone()));
+        let is_taken = |step: &u64| self.tables.values().flatten().any(|it| it.lineage.step == Some(*step));
+        paths.iter().map(|to| step_of(&line.text, to)).filter(|step| !is_taken(step)).collect()
+    }
+
+    fn can_follow(&self, line: &Line, chosen: &Selection) -> bool {
+        let crossed = self.crossed_by(line);
+        !crossed.is_empty() && chosen.has_name(&line.entry.path) && crossed.iter().all(|(_, to)| chosen.has_name(to))
+    }
+
+    fn strays(&self, chosen: &Selection) -> impl Iterator<Item = &Arc<Line>> {
+        self.live.values().flat_map(|file| &file.lines).filter(|line| self.can_follow(line, chosen))
+    }
+
+    fn void_in(&self, chosen: &Selection) -> impl Iterator<Item = &Arc<Line>> {
+        self.void.iter().filter(|line| chosen.has_name(&line.entry.path))
+    }
+
+    /// The authors of the lines that [`Changes::follow_moves`] would change.
+    pub fn authors_of_strays(&self, chosen: &Selection) -> BTreeSet<PeerId> {
+        self.strays(chosen).chain(self.void_in(chosen)).map(|line| line.entry.stamp.by).collect()
+    }
+
+    /// The listed files that somebody has replaced at another path, each with that path. It lasts only if no line tells of the
+    /// rename, as with one made by a build of wire format 19.
+    pub fn out_of_date(&self) -> Vec<(String, String)> {
+        let trashed = self.trash.values().flat_map(File::entries);
+        let replaced = trashed.filter(|it| it.state == State::Replaced && self.live.contains_key(&it.path));
+        let replaced = BTreeMap::from_iter(replaced.map(|it| (it.id, &it.path)));
+        let elsewhere = |(path, file): (&String, &File)| {
+            let at = file.entries().find_map(|it| replaced.get(&it.id).filter(|&&at| *at != file.entry().path))?;
+            Some((path.clone(), (*at).clone()))
+        };
+        self.live.iter().filter_map(elsewhere).collect()
+    }
+}
+
+/// Takes out and returns the lines that steps have made void: repeated steps, and versions whose replacement has followed them.
+pub(super) fn take_void(lines: &mut Vec<Arc<Line>>) -> Vec<Arc<Line>> {
+    let past = BTreeSet::from_iter(lines.iter().flat_map(|line| line.lineage.past_steps.iter().copied()));
+    let mut void = Vec::from_iter(lines.extract_if(.., |line| line.lineage.step.is_some_and(|it| past.contains(&it))));
+    let replaced = lines.iter().filter(|line| line.lineage.step.is_some() && line.entry.state == State::Replaced);
+    let replaced = BTreeSet::from_iter(replaced.map(|line| (line.entry.id, line.entry.path.clone())));
+    let is_replaced = |it: &Entry| it.state == State::Live && replaced.contains(&(it.id, it.path.clone()));
+    void.extend(lines.extract_if(.., |line| !replaced.is_empty() && is_replaced(&line.entry)));
+    void
+}
+
+impl<'a> Changes<'a> {
+    /// Has the strays in the `chosen` folders take their next step, and clears void lines. Repeat it until nothing changes.
+    ///
+    /// If any of the `documents` is still in the old folder it may link to the file, which is then listed there too.
+    /// This needs no right to a protected folder, since like an edit it was accepted before its author knew of the rename.
+    pub fn follow_moves(&mut self, chosen: &Selection, documents: &[impl AsRef<str>]) {
+        let catalog = self.catalog;
+        catalog.void_in(chosen).for_each(|line| self.remove_unchecked(line));
+        let mut with_documents = BTreeMap::new();
+        let mut paths = BTreeSet::new();
+        for line in catalog.strays(chosen) {
+            paths.insert(&line.entry.path);
+            let crossed = self.take_step(line);
+            let has_documents = |it: &&Move| {
+                let find = || documents.iter().any(|name| it.apply(name.as_ref()).is_some());
+                it.family.is_none() && *with_documents.entry(it.number).or_insert_with(find)
+            };
+            if crossed.iter().all(has_documents) {
+                // An id of its own, so that emptying the trash of it says nothing of the one that has moved.
+                let id = step_of(&line.text, &line.entry.path);
+                let around = catalog.moves_around(&line.entry.path).into_iter().map(|it| it.number);
+                let (seen, step) = (line.lineage.seen.clone().and(around), Some(id));
+                self.add_unchecked(&Entry { id, ..line.entry.clone() }, &Lineage { seen, step, ..Lineage::default() });
+            }
+        }
+        for line in catalog.trash.values().flat_map(|file| &file.lines) {
+            let Entry { state, path, .. } = &line.entry;
+            if *state == State::Replaced && paths.contains(path) && catalog.can_follow(line, chosen) {
+                self.take_step(line);
+            }
+        }
+    }
+
+    /// Returns the renames that it has followed.
+    fn take_step(&mut self, line: &Line) -> Vec<&'a Move> {
+        self.remove_unchecked(line);
+        let mut followed = Vec::new();
+        for (it, path) in self.catalog.crossed_by(line) {
+            let lineage = Lineage {
+                seen: line.lineage.seen.clone().and(it.seen.numbers()).and([it.number]),
+                family: line.lineage.family,
+                past_steps: line.lineage.steps().collect(),
+                step: Some(step_of(&line.text, &path)),
+            };
+            self.add_unchecked(&Entry { path, ..line.entry.clone() }, &lineage);
+            followed.push(it);
+        }
+        followed
+    }
+}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-722 mended, 43 partly mended, 37 open, and 11 that no program can mend.
+724 mended, 41 partly mended, 37 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -47,10 +47,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
-| [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | partly mended | `attachments_keep_step_with_what_is_done_to_documents` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | partly mended | `the_first_seeds_of_crossings_pass` |
-| [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | partly mended | `files_that_cross_a_folders_rename_follow_it_and_later_ones_stay` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
@@ -235,6 +233,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
+| [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | mended | `attachments_keep_step_with_what_is_done_to_documents` |
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
@@ -251,6 +250,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [Deleting a document that is arriving answers `damaged`](arriving-document-is-called-damaged.md) | wrong | mended | `a_document_that_is_arriving_is_not_called_damaged_when_it_is_to_be_deleted` |
+| [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | mended | `files_that_cross_a_folders_rename_follow_it_and_later_ones_stay` |
 | [The bill and the silence go by the roster, which may not know who is aboard](bill-goes-by-the-roster.md) | wrong | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |

@@ -27,9 +27,8 @@ pub struct Merge {
     /// Where to write the report, as JSON.
     #[arg(long)]
     report: Option<PathBuf>,
-    /// Where to draw it, as a page with plots.
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
+    #[command(flatten)]
+    views: real::Views,
 }
 
 impl Host {
@@ -40,7 +39,7 @@ impl Host {
 
 impl Merge {
     pub fn execute(self) -> Result<bool> {
-        let report = real::merge(&Scenario::read(&self.file)?, &self.records, &self.destroyed, self.html.as_deref())?;
+        let report = real::merge(&Scenario::read(&self.file)?, &self.records, &self.destroyed, &self.views)?;
         publish(&report, &self.file, self.report)
     }
 }

@@ -129,13 +129,19 @@ fn three_hosts_pass_though_one_is_cut_short_and_one_destroyed() {
         let Output { status, stdout, stderr } = run.lab(&format!("merge scenario.toml {words}")).output().unwrap();
         (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
     };
-    let (passed, said) = merge("2.record 0.record 1.record --destroyed 2 --report report.json --html report.html");
+    let (passed, said) = merge(
+        "2.record 0.record 1.record --destroyed 2 --report report.json --html report.html --details details.json",
+    );
     assert!(passed, "{said}");
     let report: Value = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
     assert_eq!(report["hosts"]["resumed"][0]["host"], 1);
     assert_eq!(report["hosts"]["clocks"]["compared"], 3);
     assert!(report["delay_p50"].as_f64().unwrap() > 0.4, "most pairs cross two links");
     assert_eq!(fs::read_to_string(folder.join("report.html")).unwrap().matches("<svg").count(), 8);
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../time_spent.py");
+    let tables = Command::new("python3").arg("-B").arg(script).arg(folder.join("details.json")).output().unwrap();
+    let (tables, errors) = (String::from_utf8(tables.stdout).unwrap(), String::from_utf8(tables.stderr).unwrap());
+    assert!(tables.contains("| Computing |") && errors.is_empty(), "{tables}{errors}");
 
     let fails = |words, why| assert!(matches!(merge(words), (false, said) if said.contains(why)), "{why}");
     fails("0.record 1.record 2.record", "host 2 did not reach the end");

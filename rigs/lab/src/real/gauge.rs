@@ -1,5 +1,6 @@
 //! What the kernel says that processes use. They are not asked.
 
+use super::threads::{Threads, Turns};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +17,7 @@ pub struct Work {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Reading {
     pub work: Work,
+    pub turns: Turns,
     /// None while it is stopped.
     pub resident_bytes: Option<u64>,
     pub peak_resident_bytes: u64,
@@ -28,6 +30,7 @@ pub struct Gauge {
     data: PathBuf,
     /// The process last read, and its totals then.
     counted: (u32, Work),
+    threads: Threads,
     reading: Reading,
 }
 
@@ -48,6 +51,7 @@ impl Gauge {
         reading.work.cpu_seconds += cpu_seconds - counted.cpu_seconds;
         reading.work.written_bytes += written_bytes - counted.written_bytes;
         self.counted = (pid, Work { cpu_seconds, written_bytes });
+        self.threads.read(pid, &mut reading.turns);
     }
 
     pub fn take(&mut self) -> Reading {
@@ -69,6 +73,11 @@ pub fn cpu_seconds(pid: u32) -> Option<f64> {
 /// For how long the machine's cores have had nothing to do, or waited for a disk.
 pub fn idle_seconds() -> Option<f64> {
     seconds(fs::read_to_string("/proc/stat").ok()?.split_whitespace().skip(4).take(2))
+}
+
+/// For how long the machine's cores were taken away from it, if it is a virtual one.
+pub fn stolen_seconds() -> Option<f64> {
+    seconds(fs::read_to_string("/proc/stat").ok()?.split_whitespace().skip(8).take(1))
 }
 
 fn field(pid: u32, file: &str, label: &str) -> Option<u64> {

@@ -19,6 +19,7 @@ mod recorder;
 mod setup;
 mod side_channel;
 mod socket;
+mod threads;
 mod usage;
 mod user;
 
@@ -45,9 +46,19 @@ pub struct Options {
     /// Keeps each peer's log there
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,
+    #[command(flatten)]
+    pub views: Views,
+}
+
+/// What a merge can write beside the report.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Views {
     /// Draws the report there, as a page with plots
     #[arg(long, value_name = "FILE")]
     pub html: Option<PathBuf>,
+    /// Writes every sampled pair and every reading there, as JSON, for rigs/time_spent.py
+    #[arg(long, value_name = "FILE")]
+    pub details: Option<PathBuf>,
 }
 
 /// One host's part in a run on many.
@@ -82,7 +93,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
     let places = Places { peers: scratch.path().into(), notes, logs, program: options.program.clone() };
     let setup = HostSetup::new(scenario, Hosts::alone(), places)?;
     let set_up = host_runner::play(&setup, None)? - began;
-    let mut report = merge(scenario, &[setup.record()], &[], options.html.as_deref())?;
+    let mut report = merge(scenario, &[setup.record()], &[], &options.views)?;
     report.note("set_up_seconds", set_up.as_secs());
     report.note("wall_seconds", began.elapsed().as_secs());
     Ok(report)

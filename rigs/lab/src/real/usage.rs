@@ -18,6 +18,7 @@ pub struct Usage {
     pub traffic: Vec<(usize, Traffic)>,
     pub lab_cpu_seconds: f64,
     pub idle_seconds: f64,
+    pub stolen_seconds: f64,
     pub strain: Strain,
     /// Packets that met a full socket, in this runner's time. They are counted only in the last slice.
     pub dropped_at_emulator: u64,
@@ -30,6 +31,7 @@ struct Totals {
     traffic: Vec<(usize, Traffic)>,
     lab_cpu_seconds: f64,
     idle_seconds: f64,
+    stolen_seconds: f64,
 }
 
 impl Totals {
@@ -40,6 +42,7 @@ impl Totals {
             traffic: emulator.fabric(|fabric| sites.map(|site| (site, fabric.site_traffic(site))).collect()),
             lab_cpu_seconds: gauge::cpu_seconds(std::process::id()).unwrap_or(0.0),
             idle_seconds: gauge::idle_seconds().unwrap_or(0.0),
+            stolen_seconds: gauge::stolen_seconds().unwrap_or(0.0),
         }
     }
 }
@@ -58,6 +61,7 @@ pub async fn follow(host: &HostRunner<'_>) {
             traffic: now.traffic.iter().zip(&then.traffic).map(since).collect(),
             lab_cpu_seconds: now.lab_cpu_seconds - then.lab_cpu_seconds,
             idle_seconds: now.idle_seconds - then.idle_seconds,
+            stolen_seconds: now.stolen_seconds - then.stolen_seconds,
             strain: setup.emulator.take_strain(),
             dropped_at_emulator: dropped(&mut setup.fronts.iter().chain(trunk).copied()),
             dropped_at_peers: dropped(&mut setup.listens.values().copied()),

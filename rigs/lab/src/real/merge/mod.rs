@@ -1,10 +1,11 @@
 //! Makes one report out of the records of all the hosts of a run.
 //!
 //! Each record gives the `summary` of its host, and an `account` of each of its peers. Once the hosts' `clocks` are set by
-//! one another, the checker judges those. `resources` adds what was used, and `page` draws it.
+//! one another, the checker judges those. `resources` adds what was used, `page` draws it, and `details` lists it.
 
 mod account;
 mod clocks;
+mod details;
 mod page;
 mod resources;
 mod summary;
@@ -12,7 +13,7 @@ mod summary;
 use super::clock::Clock;
 use super::hosts::host_of;
 use super::record_file::{self, Opening, Record};
-use super::setup;
+use super::{Views, setup};
 use crate::check::{self, FleetRecord};
 use crate::delay;
 use crate::load::Load;
@@ -31,7 +32,7 @@ use std::time::Duration;
 use summary::HostSummary;
 
 /// The `destroyed` hosts lost their disks where their records stop, and their observation files lie beside those.
-pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: Option<&Path>) -> Result<Report> {
+pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], views: &Views) -> Result<Report> {
     let read = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     let bytes: Vec<Vec<u8>> = files.iter().map(read).collect::<Result<_>>()?;
     let (start, files, records) = in_order(scenario, files, &bytes)?;
@@ -97,9 +98,13 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let resources = Resources { scenario, timeline, summaries: &summaries, seen: &seen, pairs: &pairs, paths };
     resources.note(&mut report);
     report.check_bounds(scenario);
-    if let Some(path) = html {
-        let page = page::draw(&report, &resources);
-        std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
+    let write =
+        |path: &Path, text| std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
+    if let Some(path) = &views.html {
+        write(path, page::draw(&report, &resources))?;
+    }
+    if let Some(path) = &views.details {
+        write(path, details::list(&resources).to_string())?;
     }
     Ok(report)
 }

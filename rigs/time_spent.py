@@ -153,7 +153,7 @@ def main() -> None:
         map(run.delays, phases),
     )
     print_table(
-        "Shares of the time, for each site's busiest peer: the median site, and the highest. Disk and link work beside it.",
+        "Shares of the time of each site's busiest peer: the median site, and the highest. Disk and link overlap.",
         ["Phase", "Computing", "Waiting for a core", "On disk", "Uplink in use", "Waiting for input"],
         (run.shares(phase, group) for phase in phases for group in groups),
     )

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-724 mended, 41 partly mended, 37 open, and 11 that no program can mend.
+725 mended, 41 partly mended, 36 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,7 +9,6 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [Two different choices, made apart, raised no conflict](two-different-choices-raised-no-conflict.md) | wrong | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
@@ -474,6 +473,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
 | ["55 psi" and "45 bar" gave "55 bar", unmarked](two-changes-to-one-sentence-merged-unmarked.md) | wrong | mended | `changes_within_one_sentence_are_a_conflict_after_a_short_outage_too` |
+| [Two different choices, made apart, raised no conflict](two-different-choices-raised-no-conflict.md) | wrong | mended | `two_settlements_that_type_one_word_alike_and_differ_in_another_are_a_conflict` |
 | [Two first entries of a log ran together](two-first-entries-ran-together.md) | wrong | mended | `web/tests/conflict-sides.test.ts` |
 | [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |

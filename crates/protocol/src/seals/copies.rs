@@ -3,12 +3,16 @@
 //! This is the only text that a peer deletes by itself, so it takes proof. Both copies are the whole of what a settlement or a
 //! restore typed in one place, by the word of its own seal. Neither author had the other's. They stand side by side, untouched,
 //! and read the same. The one with the lower ids stays, so peers that see them in different orders still leave one.
+//!
+//! A seal whose copy has gone no longer speaks for its author. So both copies stay, under a conflict, if the two settlements
+//! differ anywhere else in their passage.
 
 use super::changed::Changed;
 use super::passage::Origin;
 use super::seal::{Demand, Seal};
-use super::text::{Text, hull};
+use super::text::{Text, covers, hull};
 use driftline_text::{Id, Span, Splice, Version};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// More wait for the next review, so that one change can hold them.
@@ -24,18 +28,34 @@ struct Piece<'a> {
 /// The places of the copy that stays and of the spare one, for each pair in which one seal `is_own`.
 fn pairs(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec<[Range<usize>; 2]> {
     let records = seals.iter().filter(|seal| seal.demand == Demand::Settled);
-    let mut pieces = Vec::from_iter(records.flat_map(|seal| pieces_of(text, seal)));
+    let mut pieces = Vec::from_iter(records.flat_map(|seal| pieces_of(text, seal).flatten()));
     pieces.sort_by_key(|piece| (piece.place.start, piece.seal.is_answer));
     pieces.dedup_by_key(|piece| piece.place.clone());
+    let mut are_alike = BTreeMap::new();
     let pairs = pieces.iter().zip(pieces.iter().skip(1)).filter(|(left, right)| {
         (is_own(left.seal) || is_own(right.seal))
             && left.place.end == right.place.start
             && !left.was_typed_beside(text, right)
             && !right.was_typed_beside(text, left)
             && text.slice(left.place.clone()) == text.slice(right.place.clone())
+            && *are_alike
+                .entry([left.seal.key(), right.seal.key()])
+                .or_insert_with(|| !overrules(text, left.seal, right.seal) && !overrules(text, right.seal, left.seal))
     });
     let by_age = pairs.map(|(left, right)| if left.first < right.first { [left, right] } else { [right, left] });
     by_age.map(|pair| pair.map(|it| it.place.clone())).collect()
+}
+
+/// Whether `theirs` has deleted from the passage that `ours` kept, or has typed there what `ours` has not.
+fn overrules(text: Text, theirs: &Seal, ours: &Seal) -> bool {
+    let kept = Version::from_iter(ours.passage.runs.iter().filter(|run| !run.is_added()).map(|run| run.ids));
+    let has_deleted = kept.without(&theirs.passage.found().collect()).spans().any(|ids| !text.has_all(ids));
+    let place = ours.passage.place(text).unwrap_or_default();
+    let end = if ours.passage.right.is_none() { text.len() } else { place.end };
+    let mut typed = pieces_of(text, theirs).flatten().filter(|it| covers(&(place.start..end), &it.place));
+    // A piece that is no longer whole may have gone as the spare copy of a third settlement's.
+    let mut own = pieces_of(text, ours).map(|it| it.map(|it| text.slice(it.place)));
+    has_deleted || !typed.all(|it| own.any(|own| own.is_none_or(|own| own == text.slice(it.place.clone()))))
 }
 
 /// Deletes the spare copies, from right to left, of those pairs in which one seal `is_own`.
@@ -70,10 +90,10 @@ pub fn ticks_a_box(text: Text, changed: &Changed, splices: &[Splice]) -> bool {
     matches!((&*was, &*typed), (" [ ]", "x" | "X") | (" [x]" | " [X]", " "))
 }
 
-/// Those that nobody has touched.
-fn pieces_of<'a>(text: Text, seal: &'a Seal) -> impl Iterator<Item = Piece<'a>> {
+/// From left to right. None for each that somebody has touched.
+fn pieces_of<'a>(text: Text, seal: &'a Seal) -> impl Iterator<Item = Option<Piece<'a>>> {
     let pastes = seal.passage.runs.chunk_by(|a, b| a.origin == b.origin).filter(|it| it[0].origin == Origin::Pasted);
-    pastes.filter_map(move |runs| {
+    pastes.map(move |runs| {
         let place = hull(runs.iter().flat_map(|run| text.stretches(run.ids)))?;
         let is_untouched = runs.iter().all(|run| text.has_all(run.ids))
             && runs.iter().map(|run| run.ids.len).sum::<u64>() == place.len() as u64;

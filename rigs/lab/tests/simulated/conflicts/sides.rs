@@ -389,3 +389,33 @@ fn a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side() {
         assert_eq!(numbers, ["135", "140"], "after {first} ms, with {key} ms for a key, and {apart} ms apart");
     }
 }
+
+#[test]
+fn two_settlements_that_type_one_word_alike_and_differ_in_another_are_a_conflict() {
+    for [first, second] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        for other in ["Set 55 psi by hand.\n", "Set 55 psi now or never by hand.\n", "Set 55 psi soon by hand.\n"] {
+            let mut fleet = apart("Pump\nSet 45 psi now by hand.\nEnd\n", |fleet| {
+                fleet.splice(SHIP, 5..29, "Set 50 psi now by hand.\n");
+                fleet.splice(SHORE, 9..11, "48");
+            });
+            let conflict = fleet.conflicts(READER).unwrap().remove(0);
+            let wordings = ["Set 55 psi now by hand.\n", other].map(|it| format!("{it}End"));
+            fleet.isolate(&[SHIP, MATE]);
+            for (peer, wording) in [first, second].into_iter().zip(&wordings) {
+                fleet.settle_conflict(peer, &conflict, Some(wording)).unwrap();
+            }
+            meet(&mut fleet);
+            let mut due = wordings.map(|it| format!("Pump\n{it}\n"));
+            due.sort();
+            assert_eq!(choices(&mut fleet), due);
+        }
+    }
+}
+
+#[test]
+fn a_choice_is_not_overruled_when_its_only_new_words_are_also_the_rival_choices() {
+    for seed in [613000443, 771002947] {
+        let tally = fuzz::run_crossings(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}

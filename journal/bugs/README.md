@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-725 mended, 41 partly mended, 36 open, and 11 that no program can mend.
+726 mended, 40 partly mended, 36 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -47,7 +47,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
-| [A rival's line can stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | partly mended | `the_first_seeds_of_crossings_pass` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
@@ -242,6 +241,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
+| [A rival's line could stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | mended | `a_rivals_line_is_one_conflict_with_the_text_that_was_typed_anew_though_lines_were_added_after_that` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |

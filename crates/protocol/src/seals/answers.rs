@@ -1,6 +1,8 @@
 //! What an author has to add to the conflicts of a text.
 
 use super::conflicts::Clash;
+use super::crossing::overlap;
+use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::passage::{Origin, Run, stand_in_a_row, stand_in_order};
 use super::retyping::{Gone, dispute_over_the_end};
@@ -109,14 +111,10 @@ fn due(
             });
             rivals.find_map(|(theirs, place)| gone.dispute_with(text, theirs, place)).map(Due::Objection)
         };
-        let candidate = match ours.judge(text) {
-            Verdict::Intact(extent) => Candidate { ours, cut, extent, is_broken: false },
-            Verdict::Broken(extent) => Candidate { ours, cut, extent, is_broken: true },
-            Verdict::Spent => {
-                // The markers may go within seconds of the checkpoint that has it, so this cannot wait for that.
-                let is_published = || seals.iter().any(|seal| seal.key() == ours.key());
-                return Gone::of(text, ours).filter(|_| may_object(cut) || is_published()).and_then(object_if_retyped);
-            }
+        let Some(candidate) = Candidate::of(text, ours, cut) else {
+            // The markers may go within seconds of the checkpoint that has it, so this cannot wait for that.
+            let is_published = || seals.iter().any(|seal| seal.key() == ours.key());
+            return Gone::of(text, ours).filter(|_| may_object(cut) || is_published()).and_then(object_if_retyped);
         };
         let at = clashes.partition_point(|clash| clash.extent.end < candidate.extent.start);
         let clash = clashes.get(at).filter(|clash| touch(&clash.extent, &candidate.extent));
@@ -205,6 +203,12 @@ fn due(
         let is_later = |new: Seal| Seal { bounds: Bounds { is_later: true, ..new.bounds }, ..new };
         due.extend(new.map(|new| (ours.clone(), if ours.bounds.is_later { is_later(new) } else { new })));
     }
+    let mut bridges = Vec::<Seal>::new();
+    let ends = kept.iter().filter(|(_, it)| it.seen != UNCUT && it.bounds.has_cut_the_end);
+    for (cut, ours) in ends.filter(|_| !clashes.is_empty() && !is_crowded) {
+        let bridge = Candidate::of(text, ours, *cut).and_then(|it| it.bridge(text, clashes, seals));
+        bridges.extend(bridge.filter(|new| bridges.iter().all(|it| it.passage.right != new.passage.right)));
+    }
     let lines = LazyCell::new(|| moves::Lines::of(text));
     marked.extend(due.iter().filter(|(_, it)| !it.is_answer).filter_map(|(_, it)| it.place(text)));
     for (cut, swap) in kept.iter().filter(|(cut, it)| it.seen != UNCUT && may_object(*cut) && !intact.is_empty()) {
@@ -219,8 +223,8 @@ fn due(
             due.extend(all.into_iter().map(|(dispute, _)| (swap.clone(), dispute)));
         }
     }
-    let (spent, new) = due.into_iter().rev().unzip();
-    Response { new, spent, ..Response::default() }
+    let (spent, new): (_, Vec<_>) = due.into_iter().rev().unzip();
+    Response { new: [new, bridges].concat(), spent, ..Response::default() }
 }
 
 /// `ours`, which lies in this `cut`, with those of its author's later edits that crossed the same `seals`.
@@ -284,10 +288,30 @@ fn with_runs_joined(mut seal: Seal) -> Seal {
     seal
 }
 
-impl Candidate<'_> {
+impl<'c> Candidate<'c> {
+    /// None if the wording is spent.
+    fn of(text: Text, ours: &'c Seal, cut: Index) -> Option<Candidate<'c>> {
+        match ours.judge(text) {
+            Verdict::Intact(extent) => Some(Candidate { ours, cut, extent, is_broken: false }),
+            Verdict::Broken(extent) => Some(Candidate { ours, cut, extent, is_broken: true }),
+            Verdict::Spent => None,
+        }
+    }
+
+    /// This wording has replaced the end of the text. A rival's version of those lines stands behind all that was appended
+    /// since, and readers join only seals that touch. So this is an answer that only marks the appended lines. The conflict
+    /// then reaches the wording, which answers it in the next review.
+    fn bridge(&self, text: Text, clashes: &[Clash], seals: &[&Seal]) -> Option<Seal> {
+        let clash = clashes.iter().filter(|it| self.extent.end < it.extent.start).find(|clash| {
+            clash.seals.iter().any(|&at| self.has_displaced(text, seals[at])) && self.answers(text, clash, seals)
+        })?;
+        let mark = dispute(text, self.extent.end..clash.extent.start, Vec::new(), self.ours.edit, UNCUT);
+        Some(Seal { is_answer: true, ..mark.without_context().brief() })
+    }
+
     /// Whether it is a side of `clash`, of which the published seals say less.
     fn answers(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
-        let is_late = seals.iter().any(|seal| self.is_published_as(seal));
+        let is_late = seals.iter().any(|seal| self.is_published_as(seal) || self.has_taken_in(seal));
         let (all, mut seals) = (seals, clash.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.only_marks()));
         let others = seals.clone().map(Seal::author).filter(|&author| author != self.ours.author());
         if BTreeSet::from_iter(others).len() >= MOST_SIDES {
@@ -330,7 +354,7 @@ impl Candidate<'_> {
         !self.ours.demand.only_adds()
             && !demand.only_adds()
             && self.ours.passage.added().next().is_some()
-            && (self.may_have_crossed(rival) || is_an_objection(rival))
+            && (have_missed_each_other(self.ours, self.cut, rival) || is_an_objection(rival))
             && passage.remains(text).is_some_and(has_lost_it)
     }
 
@@ -388,7 +412,7 @@ impl Candidate<'_> {
         })
     }
 
-    /// Whether another prompt author has typed in it since. That one's wording has this one in it.
+    /// Whether another prompt author has typed in it since. That one's wording has this one in it, unless it has only added lines.
     fn is_superseded(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
         let late = clash
             .seals
@@ -399,8 +423,14 @@ impl Candidate<'_> {
         let streams = BTreeSet::from_iter(late.clone().map(|seal| seal.edit.stream));
         let known = late.flat_map(|Seal { passage, .. }| passage.found().chain(passage.added_with_corrections(text)));
         let known = Version::from_iter(known);
+        let is_known = |ids: &Span| known.covers(*ids) || streams.contains(&ids.start.stream);
         self.ours.passage.remains(text).is_some_and(|place| {
-            !text.ids(place).into_iter().all(|ids| known.covers(ids) || streams.contains(&ids.start.stream))
+            let mut at = place.start;
+            text.ids(place).chunk_by(|a, b| is_known(a) == is_known(b)).any(|all| {
+                let start = at;
+                at += all.iter().map(|ids| ids.len as usize).sum::<usize>();
+                !is_known(&all[0]) && !text.is_whole_lines(start..at)
+            })
         })
     }
 
@@ -515,6 +545,12 @@ impl Candidate<'_> {
         seal.key() == self.ours.key()
     }
 
+    /// Whether it has been brought up to date from its author's published `seal`, and so has another key.
+    fn has_taken_in(&self, seal: &Seal) -> bool {
+        let has_added = |ids: Span| self.ours.passage.added().any(|it| overlap(it, ids));
+        !seal.is_answer && seal.author() == self.ours.author() && seal.newest().is_some_and(has_added)
+    }
+
     fn may_have_crossed(&self, seal: &Seal) -> bool {
         may_have_crossed(self.ours, self.cut, seal)
     }
@@ -522,9 +558,13 @@ impl Candidate<'_> {
 
 /// Whether `ours`, which lies in this `cut`, was made without seeing the edit of `seal`, whose author may not have seen it.
 fn may_have_crossed(ours: &Seal, cut: Index, seal: &Seal) -> bool {
+    !seal.is_answer && have_missed_each_other(ours, cut, seal)
+}
+
+/// The same, of a `seal` that may be an answer.
+fn have_missed_each_other(ours: &Seal, cut: Index, seal: &Seal) -> bool {
     let is_pasted = |ids: &Span| ours.passage.runs.iter().any(|run| run.ids == *ids && run.origin == Origin::Pasted);
-    !seal.is_answer
-        && seal.seen < cut
+    seal.seen < cut
         && seal.author() != ours.author()
         && !has_met(ours, seal)
         && !seal.has_seen(ours.edit)

@@ -419,3 +419,48 @@ fn a_choice_is_not_overruled_when_its_only_new_words_are_also_the_rival_choices(
         assert!(tally.failures.is_empty(), "{tally}");
     }
 }
+
+#[test]
+fn a_rivals_line_is_one_conflict_with_the_text_that_was_typed_anew_though_lines_were_added_after_that() {
+    const TEXT: &str = "Pump\nSet 45 psi.\nPress start.\n";
+    for case in 0..2 * 4 * 2 * 4 * 2 {
+        let [[busy, mate], [rival, _]] = [[[SHIP, MATE], [SHORE, READER]], [[SHORE, READER], [SHIP, MATE]]][case % 2];
+        let tail = ["", "Wait.\nStop it.\n"][case / 64];
+        let mut fleet = apart(&[TEXT, tail].concat(), |fleet| {
+            match case / 2 % 4 {
+                0 => fleet.splice(busy, 0..TEXT.len(), &TEXT.replace("Pump", "Bilge")),
+                1 => fleet.import_lines(busy, 0..TEXT.len(), &TEXT.replace("Pump", "Bilge")),
+                way => {
+                    fleet.splice(busy, 0..TEXT.len(), "");
+                    [Fleet::restore_text, Fleet::undo_to][way - 2](fleet, busy, 0..0, TEXT);
+                }
+            }
+            [Fleet::splice, Fleet::import_lines][case / 8 % 2](fleet, rival, 5..17, "Set 48 psi.\n");
+            fleet.run_for(HOUR / 10);
+            let end = fleet.text(busy).len() - tail.len();
+            match case / 16 % 4 {
+                0 => fleet.splice(busy, end..end, "Log it.\nGo in.\n"),
+                1 => fleet.splice(mate, end..end, "Log it.\nGo in.\n"),
+                2 => fleet.import_lines(busy, end..end, "Log it.\nGo in.\n"),
+                _ => {
+                    fleet.crash(busy, Crash::PowerLoss);
+                    fleet.start(busy);
+                    fleet.run_for(HOUR / 10);
+                    fleet.splice(busy, end..end, "Log it.\n");
+                }
+            }
+        });
+        let conflicts = fleet.conflicts(READER).unwrap();
+        let [it] = &conflicts[..] else { panic!("{case}: {conflicts:?}") };
+        assert!(it.text.contains("45") && it.text.contains("48") && it.sides.len() > 1, "{case}: {it:?}");
+        assert!(it.choices.iter().flatten().all(|choice| choice.matches("Log it.").count() == 1), "{case}: {it:?}");
+    }
+}
+
+#[test]
+fn each_copy_of_a_line_is_marked_whatever_stands_between_them() {
+    for seed in [630, 771000203, 771000356, 771000491, 771001038, 771001155] {
+        let tally = fuzz::run_crossings(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-726 mended, 40 partly mended, 36 open, and 11 that no program can mend.
+727 mended, 40 partly mended, 36 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -247,6 +247,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
+| [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [Deleting a document that is arriving answers `damaged`](arriving-document-is-called-damaged.md) | wrong | mended | `a_document_that_is_arriving_is_not_called_damaged_when_it_is_to_be_deleted` |
 | [Attachments that are added or replaced at sea do not follow a folder that is renamed meanwhile](attachments-do-not-follow-a-folder-renamed-elsewhere.md) | wrong | mended | `files_that_cross_a_folders_rename_follow_it_and_later_ones_stay` |

@@ -260,10 +260,17 @@ impl Review {
             };
             let is_at_odds =
                 !clashes.is_empty() || has_a_rival && seals.iter().any(|it| is_gone(it) && may_be_undone(it));
-            let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || is_at_odds;
-            let wordings = wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?)));
-            let wordings = Vec::from_iter(wordings.chain(author.pending_wordings(doc)));
-            let mut response = answers::respond(text, &seals, &clashes, &wordings, &is_crew);
+            let respond = |with_uncut: bool| {
+                let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || with_uncut;
+                let wordings = wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?)));
+                let wordings = Vec::from_iter(wordings.chain(author.pending_wordings(doc)));
+                answers::respond(text, &seals, &clashes, &wordings, &is_crew)
+            };
+            let mut response = respond(is_at_odds);
+            // A wording that no checkpoint has calls for nothing by itself, but it may have outdated one that does.
+            if !is_at_odds && !response.new.is_empty() {
+                response = respond(true);
+            }
             if is_renamed && !had_returned && seals.iter().all(|it| it.demand != Demand::FirstText) {
                 let own = seals.iter().filter(|it| is_own(it));
                 response.new.extend(own.filter_map(|it| entering::as_a_first_text(text, it, &is_crew)));

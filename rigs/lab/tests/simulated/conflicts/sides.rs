@@ -464,3 +464,9 @@ fn each_copy_of_a_line_is_marked_whatever_stands_between_them() {
         assert!(tally.failures.is_empty(), "{tally}");
     }
 }
+
+#[test]
+fn a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import() {
+    let tally = fuzz::run_crossings(771001599, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

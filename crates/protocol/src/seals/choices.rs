@@ -90,6 +90,16 @@ fn is_a_dispute(seal: &Seal) -> bool {
     matches!(seal.demand, Demand::Disputed(_))
 }
 
+/// Whether a word stands more often in a `result` than in either of its `sources`.
+fn doubles_a_word(result: &[Placed], sources: [&[Word]; 2]) -> bool {
+    let mut counts = BTreeMap::<String, [usize; 3]>::new();
+    let result = Vec::from_iter(result.iter().map(|it| it.word));
+    for (text, words) in [&result, sources[0], sources[1]].into_iter().enumerate() {
+        words.iter().for_each(|word| counts.entry(word.text()).or_default()[text] += 1);
+    }
+    counts.into_values().any(|[result, side, merged]| result > side.max(merged))
+}
+
 /// The longest stretches of `words` that all pass the `test`.
 fn runs(words: &[Word], test: impl Fn(&Word) -> bool) -> Vec<Range<usize>> {
     let mut runs = Vec::from_iter((0..words.len()).filter(|&at| test(&words[at])).map(|at| at..at + 1));
@@ -234,6 +244,10 @@ impl<'a> Merged<'a> {
         // What seems later may be the wording of a rival who has yet to answer.
         let has_a_rival = self.rivals(side).any(|it| self.quotations[it].author != *author || wording.pieces.is_none());
         if !has_a_rival && result.iter().any(|it| it.source == Source::Later) {
+            return None;
+        }
+        // Without ids, words that the side has in another order seem to be gone, and would come back beside themselves.
+        if wording.pieces.is_none() && doubles_a_word(&result, [&own_words, &all]) {
             return None;
         }
         Some(self.spell_out(&result, &own))

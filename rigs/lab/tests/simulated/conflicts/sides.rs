@@ -470,3 +470,9 @@ fn a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the
     let tally = fuzz::run_crossings(771001599, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+#[test]
+fn no_choice_doubles_words_once_a_settlement_is_undone() {
+    let tally = fuzz::run_corrections(772001404, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

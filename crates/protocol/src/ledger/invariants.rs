@@ -16,7 +16,7 @@ impl Ledger {
         assert!(self.claims.is_sorted_by(|one, next| one.index < next.index), "no two claims share an index");
         assert!(self.newest_claim() <= index, "no claim lies ahead");
 
-        for (number, epoch) in (1..).zip(&self.history) {
+        for (number, epoch) in (1..).zip(self.history()) {
             assert!(epoch.number == number && epoch.follows < epoch.index && epoch.index <= index, "{epoch:?}");
         }
         assert!(self.history.is_sorted_by_key(|epoch| epoch.index), "epochs are in order");

@@ -86,7 +86,8 @@ pub struct Ledger {
     pub(super) fleet: u64,
     pub(super) head: Head,
     pub(super) roster: Roster,
-    pub(super) history: Vec<Epoch>,
+    /// Each update is tried on a clone, which shares the long lists. Three years of epochs take 2 MB.
+    pub(super) history: Arc<Vec<Epoch>>,
     pub(super) newest: Checkpoint,
     pub(super) stable: Checkpoint,
     pub(super) table: AckTable,
@@ -375,7 +376,7 @@ impl Ledger {
         if epoch.event == EpochKind::Restored {
             self.restored = epoch.index;
         }
-        self.history.push(epoch);
+        Arc::make_mut(&mut self.history).push(epoch);
     }
 }
 

@@ -474,7 +474,7 @@ fn an_expelled_key_never_returns_whoever_relays_its_ledger() {
         },
         // Another epoch under the true seal.
         |it| {
-            it.ledger.history[1].event = EpochKind::Removed;
+            std::sync::Arc::make_mut(&mut it.ledger.history)[1].event = EpochKind::Removed;
             line(it, 9).standing = Standing::Removed;
         },
     ];

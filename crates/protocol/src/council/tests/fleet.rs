@@ -125,7 +125,7 @@ impl Fleet {
             secret: crate::ledger::tests::secret(peer as u16),
             ..Config::new(profile.clone())
         };
-        let council = Council::open(&mut store, &config, seed, self.now);
+        let council = Council::open(&mut store, Index(0), &config, seed, self.now);
         let next_id = Id { stream: id(peer).stream(seed), counter: 0 };
         *running = Some(Running { council, store, next_id, acknowledged: None });
     }

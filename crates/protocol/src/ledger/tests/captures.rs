@@ -61,7 +61,7 @@ fn a_revocation_needs_an_operators_signature() {
     for claimed in [0, 4] {
         let mut forged = shore();
         let order = SignedMotion { from: PeerId(claimed), ..forged.sign(4, claimed, revoke(1)) };
-        forged.history.last_mut().unwrap().warrant = Some(Box::new(order.into()));
+        std::sync::Arc::make_mut(&mut forged.history).last_mut().unwrap().warrant = Some(Box::new(order.into()));
         assert!(!gives_way(&restored(fleet(), 1), &forged));
     }
 }

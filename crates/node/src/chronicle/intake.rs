@@ -264,7 +264,7 @@ impl Intake {
 
     /// Drops all its records, which are on the shelves, and keeps what they added up to. If that fails, nothing has changed.
     /// The next [`Intake::sync`] makes it durable.
-    pub fn begin_anew(&mut self, documents: &FxHashMap<DocKey, Progress>) -> io::Result<()> {
+    pub fn begin_anew(&mut self, documents: &FxHashMap<DocKey, Box<Progress>>) -> io::Result<()> {
         let mut next = Intake {
             file: Some(self.folder.create(DRAFT)?),
             damaged_ms: self.damaged_ms,

@@ -20,6 +20,14 @@ pub struct Times {
     pub now: u64,
 }
 
+/// Each of thousands of documents has such lists, mostly of one or two items. `push` would make room for four, and then double.
+fn push_tightly<T>(list: &mut Vec<T>, item: T) {
+    if list.len() == list.capacity() {
+        list.reserve_exact(1 + list.len() / 4);
+    }
+    list.push(item);
+}
+
 impl Progress {
     /// From a document's records, oldest first.
     pub fn of(records: Vec<Record>) -> Progress {
@@ -58,7 +66,7 @@ impl Progress {
             Record::Seen(serial) => (self.seen, self.last_serial) = (Some(*serial), self.last_serial.max(*serial)),
             Record::Progress(progress) => self.clone_from(progress),
             Record::Stamp(stamp) => {
-                self.stamps.push(*stamp);
+                push_tightly(&mut self.stamps, *stamp);
                 self.last_serial = self.last_serial.max(stamp.moment.serial);
             }
             Record::Chapter(chapter, told) => {
@@ -72,8 +80,8 @@ impl Progress {
                 self.recorded = self.recorded.spanning(*at_ms, *at_ms);
             }
             Record::Spilled(_) => (self.stamps, self.has_spilled) = (Vec::new(), true),
-            Record::Filed(moment, is_trashed) => self.filings.push((*moment, *is_trashed)),
-            Record::Found(found) => self.found.push(found.clone()),
+            Record::Filed(moment, is_trashed) => push_tightly(&mut self.filings, (*moment, *is_trashed)),
+            Record::Found(found) => push_tightly(&mut self.found, found.clone()),
             Record::Compacted(from, to) if *from <= self.told.level => self.told.level = self.told.level.max(*to),
             // A chapter before it is lost.
             Record::Compacted(..) => {}

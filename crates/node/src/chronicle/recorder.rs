@@ -48,7 +48,8 @@ pub struct Recorder {
     clock: Clock,
     intake: Intake,
     shelves: Shelves,
-    documents: FxHashMap<DocKey, Progress>,
+    /// Boxed, since up to half of a table is empty.
+    documents: FxHashMap<DocKey, Box<Progress>>,
     cap_bytes: u64,
     /// At the last reading of the clock.
     uptime_ms: u64,
@@ -82,7 +83,7 @@ pub struct Recorder {
 impl Recorder {
     pub fn open(folder: Rc<dyn Folder>, clock: Clock, cap_bytes: u64, started: Reading) -> io::Result<Recorder> {
         let (mut documents, mut undone, mut owes_erasure) =
-            (FxHashMap::<_, Progress>::default(), FxHashSet::default(), false);
+            (FxHashMap::<_, Box<Progress>>::default(), FxHashSet::default(), false);
         let shelves = Shelves { folder: folder.clone() };
         let recall = |timeline: &mut _| shelves.recall(timeline);
         let intake = Intake::open(folder, started.wall_ms, recall, |key, record| {
@@ -90,7 +91,7 @@ impl Recorder {
             undone.extend(matches!(record, Record::Undone(_)).then_some(key));
             owes_erasure |= matches!(record, Record::Erased(..) | Record::Expired(..));
         })?;
-        documents.extend(intake.progress_of(&undone));
+        documents.extend(intake.progress_of(&undone).map(|(key, it)| (key, Box::new(it))));
         let mut recorder = Recorder {
             awaited: FxHashMap::default(),
             typing: FxHashMap::default(),
@@ -233,7 +234,7 @@ impl Recorder {
     fn begin(&mut self, now_ms: u64, docs: Vec<Held>, may_be_old: bool) {
         self.close_stamps();
         let last_of = |it: &Progress| it.stamps.last().map_or(it.told_ms, |stamp| stamp.moment.at_ms());
-        let last_ms = self.documents.values().map(last_of).max().unwrap_or(0);
+        let last_ms = self.documents.values().map(|it| last_of(it)).max().unwrap_or(0);
         let (is_old, begun_ms) = (std::mem::take(&mut self.intake.is_old), self.intake.begun_ms);
         let (since_ms, lacks_compactions) =
             (self.intake.complete_ms + 1, std::mem::take(&mut self.intake.lacks_compactions));
@@ -470,7 +471,7 @@ impl Recorder {
             self.record(key, Record::Together(records));
         } else if erases || is_news && !may_be_erased && !self.is_blocked() {
             chapter.erasures = if erases { due } else { obeyed };
-            let since = if erases { &Progress::default() } else { &self.documents[&key] };
+            let since = if erases { &Progress::default() } else { &*self.documents[&key] };
             chapter.text = since.wants_text(&chapter).then(|| text.clone());
             let record = Record::Chapter(chapter, told);
             // Damage that took only the first would leave the order obeyed, and the secret in the files.

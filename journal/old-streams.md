@@ -109,3 +109,4 @@ With that same past on 40 peers, and links of 352 kbit/s, an open document shows
 The last needs the whole past before it reads anything. Seven real peers with 650,000 starts took 36 MiB resident at most, against 29 MiB.
 Groups that are known only by their digests could spare that. But every loop over a version would have to say what it means for one, and a loop that skips it acknowledges a checkpoint that it lacks.
 The epochs and claims, about 1 MB, would be left anyway.
+Old groups have since [moved to a swap file](resident-memory.md#old-streams), which changes no loop.

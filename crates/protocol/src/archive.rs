@@ -4,16 +4,21 @@
 //! generation that it was coded against, which is today's archive without the later additions. So nothing is ever rewritten
 //! or collected. The archive means nothing by itself: it may have ids that are in no cut.
 //!
+//! A start decodes it, and moves its old groups to the driver's swap file. Every cut shares them there.
+//!
 //! It is kept twice. If an addition is lost even so, the later ones go too, and the cuts that rest on them read as damaged.
 
 use crate::codec::{decode_version, encode_version};
 use crate::config::DecodedArchive;
 use crate::store::{Damaged, Kind, Store};
-use driftline_text::{StreamId, Version};
+use driftline_text::{Pager, StreamId, Version};
 use serde::{Deserialize, Serialize};
 
 /// A larger addition is made in several, so that none takes much memory to code.
 const MOST_STREAMS_AT_ONCE: usize = 4096;
+
+/// A start pages out after reading so many streams, which take 320 kB. A smaller archive stays in memory.
+const STREAMS_WORTH_PAGING: usize = 1 << 15;
 
 /// A cut as it is stored. It takes a byte or two for each stream that is recent, however old the fleet is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,19 +74,32 @@ fn digest(cut: &Version) -> [u8; 8] {
 /// The whole archive. The first call reads it, and deletes what follows any damage.
 pub fn open(store: &mut Store) -> &Version {
     if store.archive.generation.is_none() {
-        let mut generation = 0;
+        let (mut generation, mut unpaged) = (0, 0);
         for number in store.numbers(Kind::Archive) {
             match addition(store, number) {
                 Ok(ids) if number == generation + 1 => {
                     store.archive.ids.merge(&ids);
-                    generation = number;
+                    (generation, unpaged) = (number, unpaged + ids.stream_count());
                 }
                 _ => store.delete(Kind::Archive.slot(number)),
+            }
+            if unpaged >= STREAMS_WORTH_PAGING {
+                unpaged = 0;
+                page_out(store);
             }
         }
         store.archive.generation = Some(generation);
     }
     &store.archive.ids
+}
+
+fn page_out(store: &mut Store) {
+    if store.archive.pager.is_none() {
+        store.archive.pager = store.take_swap_file().map(Pager::new);
+    }
+    if let Some(pager) = &store.archive.pager {
+        store.archive.ids.page_out(pager);
+    }
 }
 
 /// Adds those of `ids` that it lacks.
@@ -117,7 +135,8 @@ pub fn decode(store: &mut Store, like: &Version) -> DecodedArchive {
 mod tests {
     use super::*;
     use crate::store::{MemoryDisk, encode};
-    use driftline_text::Span;
+    use driftline_text::{Span, SwapFile};
+    use std::sync::{Arc, Mutex};
 
     /// Each stream goes on growing for a while after the next has begun.
     fn cut_after(starts: u32) -> Version {
@@ -142,6 +161,43 @@ mod tests {
             assert!(encode(&stored).len() < 1500, "{}", encode(&stored).len());
             assert_eq!(stored.load(&mut store), Ok(cut));
         }
+    }
+
+    #[derive(Clone, Default)]
+    struct FileInMemory(Arc<Mutex<Vec<u8>>>);
+
+    impl SwapFile for FileInMemory {
+        fn write_at(&self, _: u64, bytes: &[u8]) -> bool {
+            self.0.lock().unwrap().extend(bytes);
+            true
+        }
+
+        fn read_at(&self, offset: u64, out: &mut [u8]) -> bool {
+            out.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..out.len()]);
+            true
+        }
+    }
+
+    #[test]
+    fn a_start_pages_old_streams_out_and_nothing_is_committed_once_they_cannot_be_read() {
+        let (disk, cut, file) = (MemoryDisk::new(), cut_after(100_000), FileInMemory::default());
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
+        let stored = StoredCut::new(&mut store, &cut);
+        store.commit().unwrap();
+
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
+        store.archive.pager = Some(Pager::new(Box::new(file.clone())));
+        let loaded = stored.load(&mut store).unwrap();
+        assert!(file.0.lock().unwrap().len() > 600_000);
+        assert!(loaded.spans().eq(cut.spans()));
+        store.commit().unwrap();
+
+        file.0.lock().unwrap().fill(0);
+        let wrong = Version::from_iter(loaded.spans());
+        assert_ne!(wrong, cut);
+        StoredCut::new(&mut store, &wrong);
+        assert!(store.commit().is_err());
+        assert_eq!(open(&mut Store::open(Box::new(disk)).unwrap()), &cut);
     }
 
     #[test]

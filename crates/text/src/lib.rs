@@ -104,5 +104,5 @@ pub use rivals::Rivals;
 pub use runs::last_ids;
 pub use segment::Segment;
 pub use thin::with_markers_of;
-pub use version::{Counters, Version};
+pub use version::{Counters, Pager, SwapFile, Version};
 pub use withdraw::Undo;

@@ -20,6 +20,7 @@ mod room;
 mod scratch;
 mod sectors;
 mod survey;
+mod swap;
 mod synced;
 mod table;
 mod tally;
@@ -48,13 +49,14 @@ use blobs::{Blobs, Prelude};
 use driftline_protocol::store::{
     Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore, is_amid_a_flush,
 };
+use driftline_text::SwapFile;
 use lock::LOCK_FILE;
 use logs::{LOGS, Logs};
 use renewal::Renewal;
 use room::has_room_for;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::Notify;
 use writer::Writer;
@@ -71,6 +73,8 @@ pub struct FileDisk {
     log_change: Option<Prelude>,
     /// They are set aside before either is emptied.
     are_logs_given_up: bool,
+    /// Where a swap file may be made.
+    swap_folder: Option<PathBuf>,
     /// Before the table, which it may be reading.
     renewal: Renewal,
     blobs: Blobs,
@@ -104,6 +108,7 @@ impl FileDisk {
             chosen: 0,
             log_change: None,
             are_logs_given_up: false,
+            swap_folder: None,
             renewal: Renewal::of(data),
             blobs,
             _lock,
@@ -123,6 +128,11 @@ impl FileDisk {
     /// Has it notify the driver whenever a sync that nobody waits for has ended.
     pub fn notify_when_synced(&self, notify: Arc<Notify>) {
         self.writer.notify_when_synced(notify);
+    }
+
+    /// Lets the peer keep its fleet's old streams in a swap file in this folder, and not in memory.
+    pub fn allow_swap_file(&mut self, folder: &Path) {
+        self.swap_folder = Some(folder.to_owned());
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
@@ -332,6 +342,10 @@ impl Disk for FileDisk {
 
     fn clear_free_space(&mut self) -> Result<(), DiskError> {
         self.renewal.begin(&mut self.blobs)
+    }
+
+    fn take_swap_file(&mut self) -> Option<Box<dyn SwapFile>> {
+        swap::create(&self.swap_folder.take()?)
     }
 
     fn used_bytes(&self) -> u64 {

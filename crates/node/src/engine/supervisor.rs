@@ -309,7 +309,11 @@ impl Supervisor {
     }
 
     fn open_without(&mut self, lost: &BadPages, clock: &Clock) -> Result<Peer, DiskError> {
-        let disk = FileDisk::open_without(&self.folder.data(), lost)?;
+        let mut disk = FileDisk::open_without(&self.folder.data(), lost)?;
+        // On a disk that has failed once, the swap file could fail again and again.
+        if self.failures == 0 {
+            disk.allow_swap_file(self.folder.path());
+        }
         self.config.storage_id = disk.storage_id();
         disk.notify_when_synced(self.synced.clone());
         self.synced_ends = Some(disk.synced_ends());

@@ -1,6 +1,7 @@
 //! All that the protocol asks of a disk: two logs, which are appended to by turns, and a table of blobs that changes
 //! atomically.
 
+use driftline_text::SwapFile;
 use std::sync::Arc;
 
 /// The bytes under one key of a disk's table.
@@ -147,6 +148,11 @@ pub trait Disk: Send {
     /// Begins to rid its files of the blobs that have been replaced or deleted. It finishes that by itself, even after a crash.
     fn clear_free_space(&mut self) -> Result<(), DiskError> {
         Ok(())
+    }
+
+    /// An empty file for the fleet's old streams, which otherwise stay in memory. Only a start asks.
+    fn take_swap_file(&mut self) -> Option<Box<dyn SwapFile>> {
+        None
     }
 
     /// The space that the logs and the blobs take.

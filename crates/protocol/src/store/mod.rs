@@ -269,7 +269,16 @@ impl Store {
 
     /// Fails if a read has failed.
     pub(crate) fn check(&self) -> Result<(), DiskError> {
-        self.contents.check()
+        self.contents.check()?;
+        match &self.archive.pager {
+            Some(pager) if pager.has_failed() => Err(DiskError::Failed("the swap file cannot be read".into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// See [`Disk::take_swap_file`].
+    pub(crate) fn take_swap_file(&mut self) -> Option<Box<dyn driftline_text::SwapFile>> {
+        self.contents.disk.take_swap_file()
     }
 
     /// Panics if what the store has in memory contradicts itself. It is slow, and meant for tests.

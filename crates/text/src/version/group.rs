@@ -1,43 +1,15 @@
 //! The ids of one group of streams, in ten bytes for each stream that is a single range from zero.
 
+use super::entries::{Entries, Entry, IRREGULAR, Loaded, key_of, search};
+use super::pager::Pager;
 use super::part::{Census, Part, join};
 use super::ranges::{Counters, List, Ranges};
-use crate::id::GROUP_SHIFT;
 use crate::{Span, StreamId};
 use std::ops::{Range, RangeInclusive};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 /// So many ranges are merged in quicker one by one.
 const FEW_RANGES: usize = if cfg!(test) { 1 } else { 16 };
-
-/// An entry's value from here up is a place in [`Group::irregular`].
-const IRREGULAR: u32 = 1 << 31;
-
-/// The low 48 bits of a stream's id, and where its counters end.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[repr(C, packed(2))]
-struct Entry {
-    low: u32,
-    high: u16,
-    value: u32,
-}
-
-impl Entry {
-    #[inline]
-    fn key(self) -> u64 {
-        u64::from(self.high) << u32::BITS | u64::from(self.low)
-    }
-
-    #[inline]
-    fn place(self) -> Option<usize> {
-        self.value.checked_sub(IRREGULAR).map(|place| place as usize)
-    }
-}
-
-#[inline]
-fn key_of(stream: StreamId) -> u64 {
-    stream.0 & ((1 << GROUP_SHIFT) - 1)
-}
 
 /// The end of counters that an entry can hold by itself.
 #[inline]
@@ -50,7 +22,7 @@ fn plain_end(counters: &[Range<u64>]) -> Option<u32> {
 pub struct Group {
     number: u16,
     /// Sorted. None is empty.
-    entries: Vec<Entry>,
+    entries: Entries,
     /// The streams that have a hole, do not begin at zero, or are very long, in any order.
     irregular: Vec<(StreamId, Ranges)>,
     digest: OnceLock<[u8; 16]>,
@@ -59,28 +31,29 @@ pub struct Group {
 impl Group {
     /// Each stream with its counters, in order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (StreamId, Counters<'_>)> {
-        self.entries.iter().map(|&entry| self.read(entry))
+        self.entries.load().into_range(0..self.entries.len()).map(|entry| self.read(entry))
     }
 
     pub fn by(&self, author: u16) -> impl DoubleEndedIterator<Item = (StreamId, Counters<'_>)> {
-        let author_of = |entry: &Entry| StreamId(u64::from(self.number) << GROUP_SHIFT | entry.key()).author();
-        let first = self.entries.partition_point(|entry| author_of(entry) < author);
-        (first..self.entries.partition_point(|entry| author_of(entry) <= author)).filter_map(|place| self.nth(place))
+        let entries = if self.entries.may_have(author) { self.entries.load() } else { Loaded::Borrowed(&[]) };
+        let first = entries.partition_point(|&entry| self.stream(entry).author() < author);
+        let end = entries.partition_point(|&entry| self.stream(entry).author() <= author);
+        entries.into_range(first..end).map(|entry| self.read(entry))
     }
 
     pub fn nth(&self, place: usize) -> Option<(StreamId, Counters<'_>)> {
-        self.entries.get(place).map(|&entry| self.read(entry))
+        self.entries.load().get(place).map(|&entry| self.read(entry))
     }
 
     #[inline]
     pub fn counters(&self, stream: StreamId) -> Counters<'_> {
-        self.search(stream).map_or(Counters::NONE, |at| self.read(self.entries[at]).1)
+        self.find(stream).map_or(Counters::NONE, |entry| self.read(entry).1)
     }
 
     /// The first range of the stream that holds `counter` or lies after it.
     #[inline]
     pub fn reaching(&self, stream: StreamId, counter: u64) -> Option<Range<u64>> {
-        let entry = self.entries[self.search(stream).ok()?];
+        let entry = self.find(stream)?;
         match entry.place() {
             None => Some(0..entry.value.into()).filter(|range| counter < range.end),
             Some(place) => self.irregular[place].1.reaching(counter).cloned(),
@@ -96,9 +69,10 @@ impl Group {
             self.add_entry(at, stream);
             at
         });
-        let entry = self.entries[at];
+        let entries = self.entries.to_mut();
+        let entry = entries[at];
         if entry.value < IRREGULAR && new.start <= entry.value.into() && new.end < IRREGULAR.into() {
-            return self.entries[at].value = entry.value.max(new.end as u32);
+            return entries[at].value = entry.value.max(new.end as u32);
         }
         let place = entry.place().unwrap_or_else(|| {
             let before = List::from_iter((entry.value > 0).then_some(0..entry.value.into()));
@@ -109,10 +83,10 @@ impl Group {
         if let Ranges::List(list) = ranges
             && let Some(end) = plain_end(list)
         {
-            self.entries[at].value = end;
+            self.entries.to_mut()[at].value = end;
             self.irregular.swap_remove(place);
             if let Some(Ok(moved)) = self.irregular.get(place).map(|(stream, _)| self.search(*stream)) {
-                self.entries[moved].value = entry.value;
+                self.entries.to_mut()[moved].value = entry.value;
             }
         }
     }
@@ -126,14 +100,14 @@ impl Group {
         self.digest.take();
         self.add_entry(at, stream);
         match plain_end(counters) {
-            Some(end) => self.entries[at].value = end,
+            Some(end) => self.entries.to_mut()[at].value = end,
             None => _ = self.make_irregular(at, stream, counters.iter().cloned().collect()),
         }
     }
 
     /// The same with no spare room, since a finished group is kept for ever.
     pub fn finish(mut self) -> Group {
-        self.entries.shrink_to_fit();
+        self.entries.to_mut().shrink_to_fit();
         self.irregular.shrink_to_fit();
         self.irregular.iter_mut().for_each(|(_, ranges)| ranges.shrink_to_fit());
         self
@@ -152,28 +126,21 @@ impl Group {
         })
     }
 
-    /// As `binary_search`. Streams are spread about evenly, so a guess by proportion saves most of the cache misses.
+    /// As `binary_search`.
     #[inline]
     pub fn search(&self, stream: StreamId) -> Result<usize, usize> {
-        const NEAR: usize = 4;
-        let (entries, key) = (&self.entries[..], key_of(stream));
-        if let [first, .., last] = entries
-            && entries.len() > 4 * NEAR
-        {
-            let share = key.saturating_sub(first.key()) as f64 / (last.key() - first.key()) as f64;
-            let start = ((share * entries.len() as f64) as usize).clamp(NEAR, entries.len() - NEAR) - NEAR;
-            let near = &entries[start..start + 2 * NEAR];
-            if (near[0].key()..=near[2 * NEAR - 1].key()).contains(&key) {
-                let at = start + near.iter().filter(|other| other.key() < key).count();
-                return if entries[at].key() == key { Ok(at) } else { Err(at) };
-            }
-        }
-        entries.binary_search_by_key(&key, |entry| entry.key())
+        search(&self.entries.load(), key_of(stream))
+    }
+
+    #[inline]
+    fn find(&self, stream: StreamId) -> Option<Entry> {
+        let entries = self.entries.load();
+        search(&entries, key_of(stream)).ok().map(|at| entries[at])
     }
 
     #[inline]
     fn stream(&self, entry: Entry) -> StreamId {
-        StreamId(u64::from(self.number) << GROUP_SHIFT | entry.key())
+        entry.stream(self.number)
     }
 
     #[inline]
@@ -187,12 +154,12 @@ impl Group {
 
     fn add_entry(&mut self, at: usize, stream: StreamId) {
         self.number = stream.group();
-        self.entries.insert(at, Entry { low: stream.0 as u32, high: (stream.0 >> u32::BITS) as u16, value: 0 });
+        self.entries.to_mut().insert(at, Entry::new(key_of(stream), 0));
     }
 
     fn make_irregular(&mut self, at: usize, stream: StreamId, ranges: List) -> usize {
         let place = self.irregular.len();
-        self.entries[at].value = IRREGULAR + place as u32;
+        self.entries.to_mut()[at].value = IRREGULAR + place as u32;
         if place == 0 {
             // Many versions are a single span.
             self.irregular.reserve_exact(1);
@@ -204,15 +171,15 @@ impl Group {
     /// Each of its entries, with `other`'s for that stream. Two groups mostly have the same streams, so the place after
     /// the last match is tried before a search.
     fn beside<'a>(&'a self, other: &'a Group) -> impl Iterator<Item = (Entry, Option<Entry>)> {
-        let mut next = 0;
-        self.entries.iter().map(move |&ours| {
-            let found = match other.entries.get(next) {
+        let (mut next, theirs) = (0, other.entries.load());
+        self.entries.load().into_range(0..self.entries.len()).map(move |ours| {
+            let found = match theirs.get(next) {
                 Some(guess) if guess.key() == ours.key() => Ok(next),
-                Some(guess) if guess.key() < ours.key() => other.search(self.stream(ours)),
+                Some(guess) if guess.key() < ours.key() => search(&theirs, ours.key()),
                 _ => Err(next),
             };
             next = found.map_or_else(|place| place, |at| at + 1);
-            (ours, found.ok().map(|at| other.entries[at]))
+            (ours, found.ok().map(|at| theirs[at]))
         })
     }
 
@@ -241,7 +208,7 @@ impl Group {
 
 impl Part for Group {
     fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.len() == 0
     }
 
     fn census(&self) -> Census {
@@ -249,7 +216,8 @@ impl Part for Group {
     }
 
     fn bounds(&self) -> RangeInclusive<StreamId> {
-        self.stream(self.entries[0])..=self.stream(self.entries[self.entries.len() - 1])
+        let [first, last] = self.entries.ends();
+        self.stream(first)..=self.stream(last)
     }
 
     fn includes(&self, other: &Group) -> bool {
@@ -286,13 +254,20 @@ impl Part for Group {
     }
 
     fn within(&self, streams: &RangeInclusive<StreamId>) -> Group {
-        let first = self.entries.partition_point(|&entry| self.stream(entry) < *streams.start());
-        let (rest, mut part) = (self.entries[first..].iter().map(|&entry| self.read(entry)), Group::default());
+        let entries = self.entries.load();
+        let first = entries.partition_point(|&entry| self.stream(entry) < *streams.start());
+        let (rest, mut part) = (entries[first..].iter().map(|&entry| self.read(entry)), Group::default());
         rest.take_while(|(stream, _)| stream <= streams.end()).for_each(|(stream, it)| part.push(stream, &it));
         part
     }
 
     fn share(&mut self, _: &Group) {}
+
+    fn page_out(&mut self, pager: &Arc<Pager>) {
+        // Comparisons go by the digest, and so need not read the file.
+        self.digest();
+        self.entries.page_out(self.number, pager);
+    }
 
     fn copy_like(&self, _: Option<&Group>) -> Group {
         self.clone()
@@ -308,7 +283,7 @@ impl PartialEq for Group {
             Some((ours, theirs)) => self.irregular[ours] == other.irregular[theirs],
             None => ours == theirs,
         };
-        self.entries.len() == other.entries.len() && self.entries.iter().zip(&other.entries).all(is_same)
+        self.entries.len() == other.entries.len() && self.entries.load().iter().zip(&*other.entries.load()).all(is_same)
     }
 }
 

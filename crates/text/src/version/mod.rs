@@ -8,12 +8,15 @@
 //! are one [group](StreamId::group), which stops changing when they have ended. Versions share such groups, and whole
 //! **shelves** of them. So a copy, a comparison or a difference costs only what is recent. Sharing never changes an answer.
 
+mod entries;
 mod group;
+mod pager;
 mod part;
 mod ranges;
 #[cfg(test)]
 mod tests;
 
+pub use pager::{Pager, SwapFile};
 pub use ranges::Counters;
 
 use crate::{Id, Span, StreamId};
@@ -23,9 +26,12 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::{Range, RangeInclusive};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 const GROUPS_ON_A_SHELF: u16 = if cfg!(test) { 2 } else { 64 };
+
+/// The newest shelves still change, and have most of the streams that edits name.
+const SHELVES_IN_MEMORY: usize = if cfg!(test) { 1 } else { 2 };
 
 static NO_GROUP: LazyLock<Group> = LazyLock::new(Group::default);
 
@@ -223,6 +229,12 @@ impl Version {
     /// Gives up its own copy of whatever `other` has just the same. That only saves memory and time.
     pub fn share(&mut self, other: &Version) {
         self.0.share(&other.0);
+    }
+
+    /// Moves its old groups to the pager's file, unless another version shares them. Versions that are made from it later
+    /// share them there. No answer changes while the file can be read, but a lookup in such a group takes a read.
+    pub fn page_out(&mut self, pager: &Arc<Pager>) {
+        self.0.page_out_all_but(SHELVES_IN_MEMORY, pager);
     }
 
     /// A copy that shares nothing with it, and what it can with `like`. For a caller that accounts for who holds memory.

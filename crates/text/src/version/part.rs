@@ -1,5 +1,6 @@
 //! The tree of a version. A [`Row`] is a sorted list of parts, and an operation on two rows skips the parts that they share.
 
+use super::pager::Pager;
 use crate::StreamId;
 use smallvec::SmallVec;
 use std::ops::RangeInclusive;
@@ -24,6 +25,7 @@ pub trait Part: Clone + Default + PartialEq {
     fn without(&self, other: &Self) -> Self;
     fn within(&self, streams: &RangeInclusive<StreamId>) -> Self;
     fn share(&mut self, other: &Self);
+    fn page_out(&mut self, pager: &Arc<Pager>);
     fn copy_like(&self, like: Option<&Self>) -> Self;
 }
 
@@ -65,6 +67,12 @@ impl<T: Part> Row<T> {
             (Err(at), false) => self.parts.insert(at, (key, Arc::new(part))),
             (Err(_), true) => {}
         }
+    }
+
+    /// Pages out all but the last `kept` parts. One that another version shares would stay in memory anyway, and is skipped.
+    pub fn page_out_all_but(&mut self, kept: usize, pager: &Arc<Pager>) {
+        let old = self.parts.iter_mut().rev().skip(kept).rev();
+        old.filter_map(|(_, part)| Arc::get_mut(part)).for_each(|part| part.page_out(pager));
     }
 
     /// How many streams lie in the parts before this key.
@@ -168,6 +176,10 @@ impl<T: Part> Part for Row<T> {
             let is_inside = streams.contains(part.bounds().start()) && streams.contains(part.bounds().end());
             (*key, if is_inside { part.clone() } else { Arc::new(part.within(streams)) })
         }))
+    }
+
+    fn page_out(&mut self, pager: &Arc<Pager>) {
+        self.page_out_all_but(0, pager);
     }
 
     fn copy_like(&self, like: Option<&Row<T>>) -> Row<T> {

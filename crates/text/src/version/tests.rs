@@ -1,6 +1,36 @@
 use super::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// A swap file with room for so many bytes, which counts its reads.
+#[derive(Default)]
+struct FileInMemory {
+    room: usize,
+    bytes: Mutex<Vec<u8>>,
+    reads: AtomicUsize,
+}
+
+impl SwapFile for Arc<FileInMemory> {
+    fn write_at(&self, offset: u64, new: &[u8]) -> bool {
+        let mut bytes = self.bytes.lock().unwrap();
+        assert_eq!(offset, bytes.len() as u64);
+        bytes.extend(new);
+        bytes.len() <= self.room
+    }
+
+    fn read_at(&self, offset: u64, out: &mut [u8]) -> bool {
+        self.reads.fetch_add(1, Relaxed);
+        let bytes = self.bytes.lock().unwrap();
+        bytes.get(offset as usize..offset as usize + out.len()).map(|bytes| out.copy_from_slice(bytes)).is_some()
+    }
+}
+
+fn pager_with_room(room: usize) -> (Arc<Pager>, Arc<FileInMemory>) {
+    let file = Arc::new(FileInMemory { room, ..FileInMemory::default() });
+    (Pager::new(Box::new(file.clone())), file)
+}
 
 fn ids(spans: impl Iterator<Item = Span>) -> BTreeSet<Id> {
     spans.flat_map(|span| (0..span.len).map(move |n| span.start.plus(n))).collect()
@@ -17,15 +47,63 @@ fn random_span(rng: &mut SmallRng, groups: u16) -> Span {
 
 #[test]
 fn behaves_like_a_set_of_ids() {
+    compare_with_sets(|_| {});
+}
+
+#[test]
+fn behaves_the_same_when_paged_out_even_if_the_file_fills_up() {
+    let (pager, file) = pager_with_room(100_000);
+    compare_with_sets(|version| version.page_out(&pager));
+    assert!(file.reads.load(Relaxed) > 10_000, "{:?}", file.reads);
+    assert!(file.bytes.lock().unwrap().len() > file.room, "the file never filled up");
+    assert!(!pager.has_failed());
+}
+
+/// Fifty streams in each of a hundred groups. Each group has a new author.
+fn old_fleet() -> Version {
+    let stream = |start: u32| StreamId::grouped((start / 50) as u16, (start / 50 + start % 2) as u16, start);
+    (0..5000).map(|start| Span::new(stream(start), 0..9)).collect()
+}
+
+#[test]
+fn what_is_recent_needs_no_read() {
+    let ((pager, file), mut old) = (pager_with_room(usize::MAX), old_fleet());
+    old.page_out(&pager);
+    assert_eq!(file.bytes.lock().unwrap().len(), 49_000);
+    let (mut new, span) = (old.clone(), Span::new(StreamId::grouped(99, 7, 1), 0..1));
+    new.insert(span);
+    assert!(new.includes(&old) && new.spans_not_in(&old).eq([span]) && new.without(&old).spans().eq([span]));
+    assert_eq!((old.digest(), old.stream_count()), (old_fleet().digest(), 5000));
+    assert_eq!((old.spans_by(100).count(), old.spans_by(500).count()), (25, 0));
+    assert_eq!(file.reads.load(Relaxed), 0);
+    assert_eq!((old.spans_by(40).count(), file.reads.load(Relaxed)), (50, 2));
+}
+
+#[test]
+fn a_damaged_or_unreadable_file_is_noticed() {
+    let harms: [fn(&mut Vec<u8>); 2] = [|bytes| bytes[20_006] ^= 1, |bytes| bytes.truncate(20_000)];
+    for harm in harms {
+        let ((pager, file), mut old) = (pager_with_room(usize::MAX), old_fleet());
+        old.page_out(&pager);
+        assert!(old.spans().eq(old_fleet().spans()) && !pager.has_failed());
+        harm(&mut file.bytes.lock().unwrap());
+        assert!(old.streams().is_sorted_by(|a, b| a < b) && old.streams().count() == 5000);
+        assert!(pager.has_failed());
+    }
+}
+
+fn compare_with_sets(prepare: impl Fn(&mut Version)) {
     let rng = &mut SmallRng::seed_from_u64(1);
     for round in 0..6000 {
         let groups = 1 + round % 6;
         // Both begin as copies of one version, and so share some of their groups.
-        let common = Version::from_iter((0..rng.random_range(0..20)).map(|_| random_span(rng, groups)));
+        let mut common = Version::from_iter((0..rng.random_range(0..20)).map(|_| random_span(rng, groups)));
+        prepare(&mut common);
         let [(a, a_ids), (b, b_ids)] = [8, 3].map(|most| {
             let spans = Vec::from_iter((0..rng.random_range(0..most)).map(|_| random_span(rng, groups)));
             let mut version = common.clone();
             version.extend(spans.iter().copied());
+            prepare(&mut version);
             (version, ids(common.spans().chain(spans)))
         });
         assert_eq!(ids(a.spans()), a_ids);

@@ -1,0 +1,61 @@
+# What is resident in a peer
+
+All figures are **real** peers, in a slice of the target: its 10,000 documents and three years of past, two hubs, and 93 ships.
+There is one run of each build, on tmpfs, on a machine with four to eight times more work than cores. So sizes count, and times hardly do.
+
+## The problem
+
+At the target a hub took 198 to 246 MiB where 128 are allowed, its childless shipmate about 100, and a ship 66. What a link costs explains only the first.
+
+## How we looked
+
+We read each peer's anonymous and mapped pages from `/proc` every two seconds, and preloaded a sampling heap profiler that dumped at each new peak.
+
+| MiB, at 5d386a62 | Ship | Hub's shipmate | Floor |
+|---|--:|--:|---|
+| The program's pages | 34 | 37 | What runs, perhaps 8. The kernel maps 64 kB around each page that is touched, so nearly all of it counts. |
+| Old streams | 16 | 16 | 0.1: a digest for each group |
+| The ledger, and its clone during each update | 3 + 2 | 3 + 2 | 2, as it is stored |
+| History | 1 | 10 | 1: a hundred bytes a document |
+| The catalog, and the store's lists of blobs | 1 | 6 | 1.5 |
+| Views, while every document is being read | 8 | 8 | Their budget |
+
+Anonymous memory was within 2 MiB of the live heap, with stacks and redb's cache of half a megabyte. So another allocator had nothing to gain.
+
+## The program
+
+`cargo install` leaves no debug information in. It leaves the symbols, which are never mapped. But `release` had 34 MB of code, where the downloads have 22.
+
+| Profile | Code, MB | Resident, MiB | |
+|---|--:|--:|---|
+| `release` as it was | 33.8 | 33 to 37 | |
+| `dist`, as the downloads are built | 21.7 | 24 to 25 | The protocol alone takes five minutes of one core. |
+| **Our own crates in fewer units, and those around the protocol optimised for size** | 23.4 | 25 to 28 | Chosen. Libraries are built as before. |
+
+Unmapping the pages after a start was [rejected before](the-peak-and-the-disk.md#not-taken): it changes only the figure.
+
+## Old streams
+
+| Option | Gain | |
+|---|---|---|
+| Pack them in memory | 5 MiB (reasoned) | 32 bits of each are random. |
+| Map a file | 0 to 6 MiB, in a prototype | One lookup maps 25 groups, and the first digest maps all. A bad sector is a signal. |
+| Read them from the archive | 15 MiB | An addition takes 0.4 ms to decode, for each lookup (reasoned). |
+| **Read each group from a swap file** | 14 MiB | Chosen. A lookup is one read of 2.5 kB. |
+
+A group's digest, length and ends stay in memory, so comparing, hashing and cutting a version read nothing. A hub made under 20,000 reads of all kinds in three minutes.
+`status` looks for its own peer's first and last stream, so the pager remembers in which groups each author has any.
+
+A version's methods cannot fail. A read that fails, or fails its checksum, gives made-up streams and marks the pager. The store then refuses every commit, as after any failed read,
+so nothing that rests on them is stored or sent. The peer opens again without a swap file. An assertion might trip on the made-up streams first, which is a crash, and loses nothing either.
+
+**It costs** 15 MB of disk while the peer runs, written at each start. The file has no name, so neither `status` nor the lab's `peak_disk` counts it.
+Only a start pages out: a newcomer keeps its fleet's past in memory until its next.
+
+## Smaller things
+
+| Change | By itself, from the heap's profile |
+|---|---|
+| A clone of the ledger shares its epochs | 2.3 MiB become 0.4, at each checkpoint. |
+| A start reads the ledger once | It was 18% of a start, in an earlier profile. |
+| History boxes each document's progress, and its lists grow by a quarter | 10 MiB become 6 for 10,000 documents. |

@@ -1,12 +1,14 @@
 """Clients that a story runs beside the usual load. All that they send and get is recorded, and the story judges it."""
 
 import contextlib
+import http.client
+import json
 import random
 import threading
 import time
 import traceback
 
-from fleet import UNSURE, SetUp
+from fleet import UNANSWERED, UNSURE, SetUp
 
 
 def ask(peer, where, body=None, method=None):
@@ -61,3 +63,36 @@ def meanwhile(fleet, peers, step, pause=0.15):
         over.set()
         for thread in threads:
             thread.join()
+
+
+def raw(peer, where, data=None, method=None, token=None):
+    """One try, with bytes for a body, and perhaps a person's token. The status is 0 if no whole answer came."""
+    began, connection = peer.fleet.now(), http.client.HTTPConnection(peer.http, timeout=20)
+    if isinstance(data, dict) and "id" in data:
+        peer.note("aside", id=data["id"], request=data)
+    try:
+        headers = {"Authorization": f"Bearer {token or peer.token()}"}
+        if isinstance(data, dict):
+            data, headers["Content-Type"] = json.dumps(data).encode(), "application/json"
+        connection.request(method or ("GET" if data is None else "POST"), where, data, headers)
+        reply = connection.getresponse()
+        status, answer = reply.status, reply.read()
+        if "json" in reply.getheader("Content-Type", ""):
+            answer = json.loads(answer)
+    except UNANSWERED:
+        status, answer = 0, None
+    finally:
+        connection.close()
+    shown = len(answer) if isinstance(answer, bytes) else answer
+    peer.note("raw", t0=began, where=where, method=method, sent=len(data or ""), status=status, body=shown)
+    return status, answer
+
+
+def answered(peer, where, data=None, method=None, token=None):
+    """As `raw`, until there is an answer, or the disk is lost."""
+    disk, deadline = peer.disk, time.monotonic() + 300
+    while (reply := raw(peer, where, data, method, token))[0] in UNSURE and peer.disk == disk:
+        if time.monotonic() > deadline:
+            raise SetUp(f"{peer.name} answers {where}")
+        time.sleep(0.1)
+    return reply

@@ -23,7 +23,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import ageing, bills, camps, conflicts, guests, mirror, names, restores, retries  # More stories.
+import ageing, attached, bills, camps, conflicts, guests, mirror, names, parcels, people, restores, retries  # More stories.
 from fleet import PROGRAM, Fleet, SetUp
 from judge import Facts, Record, Verdict, judge
 from judge.record import load

@@ -104,7 +104,7 @@ class Uploads:
 
 @story
 def files_in_a_storm(fleet):
-    """All add, replace, rename and delete files, while a ship is removed, and disks are put back, emptied and harmed."""
+    """All add, replace, rename and delete files, while a ship is away and disks are put back, emptied and harmed."""
     peers = ada, bo, cy, di, sam, tim = fleet.found()
     uploads, rng, fleet.load = Uploads(fleet), fleet.rng, 1
     with meanwhile(fleet, peers, uploads.step, pause=0.25):
@@ -164,7 +164,33 @@ def files_replaced_apart(fleet):
     uploads.put(ada, "manuals/large.bin", 24 << 20)
     fleet.probe(peers, minutes=2)
     claim(fleet, "J6", "text-goes-first", [it["here"] for it in listed(sam) if it["size"] > 1 << 20], [False])
-    claim(fleet, "J6", "memory", [[it.name, before[it], peak_mib(it)] for it in peers if peak_mib(it) > before[it] + 16], [])
+    grown = [[it.name, before[it], peak_mib(it)] for it in peers if peak_mib(it) > before[it] + 16]
+    claim(fleet, "J6", "memory", grown, [])
     mishaps(fleet, peers, 4)
     fleet.heal()
     uploads.judge(peers)
+
+
+@story
+def files_on_request(fleet):
+    """A metered ship gets only the file that one laptop asks for, once, though that laptop is killed on the way."""
+    ada, _, _ = shore = fleet.found("ada:A bo:B cy:C")
+    sam, tim = ship = [fleet.admit(it, "V", ada, metered=True) for it in ("sam", "tim")]
+    uploads, size, fleet.load = Uploads(fleet), 6 << 20, 1
+    hashes = [uploads.put(ada, name, size)[1] for name in (SHARED, "manuals/unasked.bin")]
+    fleet.until("the ship lists them", lambda: all(len(listed(it)) == 2 for it in ship))
+    mishaps(fleet, shore + ship, 2, network=False)
+    fleet.until("the ship lists them", lambda: all(len(listed(it)) == 2 for it in ship))
+    claim(fleet, "J7", "unasked", [file["received"] for it in ship for file in listed(it)], [0] * 4)
+    before = fleet.tell_relay("count")["down"]["V"]
+    answered(asker := fleet.rng.choice(ship), file_path(SHARED) + "/fetch", b"")
+    fleet.until("it is half way", lambda: any(it["received"] > size / 2 for it in listed(asker)))
+    asker.restart()
+
+    def have_it():
+        return all([file["hash"] for file in listed(it) if file["here"]] == hashes[:1] for it in (sam, tim))
+
+    claim(fleet, "J7", "asked-for", fleet.soon(have_it, 40))
+    crossed = (fleet.tell_relay("count")["down"]["V"] - before) / size
+    fleet.note("crossed", times=crossed)
+    claim(fleet, "J7", "crosses-once", crossed < 1.4 or crossed)

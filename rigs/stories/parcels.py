@@ -115,7 +115,18 @@ def removed_by_parcel(fleet):
     fleet.until("the shore is confirmed", lambda: all((it.status() or {}).get("confirmed") for it in peers[:4]))
     courier.exchange()
     claim(fleet, "B4", "is-told", fleet.soon(lambda: all(state(it) != "member" for it in courier.camp), 2))
-    claim(fleet, "B4", "returns", courier.brings(lambda: all(state(it) == "member" for it in courier.camp), 2))
+    courier.exchange()
+    fleet.sleep(1)
+    mark = fleet.fresh(1, keep=True)
+    courier.camp[0].edit(DOCS[0], lambda text: [[0, 0, mark]])
+    fleet.until("the camp has it", lambda: all(it.shows(DOCS[0], mark) for it in courier.camp))
+
+    def is_back():
+        return all(state(it) == "member" for it in courier.camp)
+
+    claim(fleet, "B4", "returns", courier.brings(is_back, 1))
+    claim(fleet, "B4", "edits-come-home", fleet.soon(lambda: peers[1].shows(DOCS[0], mark), 2))
+    claim(fleet, "B4", "returns-at-all", is_back() or courier.brings(is_back, 5))
     courier.brings_in_step(peers)
 
 

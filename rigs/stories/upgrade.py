@@ -119,7 +119,9 @@ def upgrade_at_work(fleet: Fleet) -> None:
     def look() -> dict:
         where = path(conflicts.DOC) + "/versions"
         history = [[it["authors"], must(sam, f"{where}/{it['id']}")["text"]] for it in must(sam, where)]
-        sides = {row: [[by["author"], by["text"]] for by in it["sides"]] for row, it in conflicts.conflicts(sam).items()}
+        sides = {
+            row: [[by["author"], by["text"]] for by in it["sides"]] for row, it in conflicts.conflicts(sam).items()
+        }
         return {"history": history, "conflicts": sides, "texts": [text_of(sam, it) for it in [*DOCS, conflicts.DOC]]}
 
     mirror = start_mirror()

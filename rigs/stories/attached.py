@@ -60,6 +60,8 @@ class Uploads:
             raw(peer, f"{file_path(file['path'])}?hash={file['hash']}", method="DELETE")
         elif kind < 0.48 and (trash := listed(peer, "/v1/file-trash")):
             raw(peer, f"/v1/file-trash/{rng.choice(trash)['id']}/restore", {"to": f"ice/{new_id(peer)}.bin"})
+        elif 0.48 <= kind < 0.5:
+            raw(peer, "/v1/folders/manuals/rename", {"id": new_id(peer), "to": f"parts/{new_id(peer)}"})
         else:
             self.read(peer, file)
 

@@ -1213,3 +1213,26 @@ No other story was run on this build.
 |---|---|---|
 | T3 | `comings_and_a_lost_disk` | Two edits changed sides on a bystander, and were reported `exact`. Not traced. |
 | T4 | `camps_and_a_write_off`, `no_council`, `old_disk` | As above. [Some of it is a clash of promises.](promises-that-clash.md) |
+
+## At 5d386a62, with the new features
+
+By a reader who wrote none of the product. Release builds, with the folders in memory, under a load of 115 to 270 on 32 cores. No saved edit or file was doubled, or lost while a disk had it.
+
+| What | From seed | Runs | Broken |
+|---|---|--:|---|
+| The 54 earlier stories, with 73,490 saved edits | 362841669 | 54 | T4, in `camps_and_a_write_off` and `no_council`, as above |
+| `upgrade` from 1018d544, with 46,852 | 549354500 | 12 | None |
+| The same at `--scale 100`, to starve it | 549354500 | 2 | T4 in 549354501, by 26 edits. The one that was read was typed ashore while the ship was coming home. |
+| `upgrade_at_work` from 1018d544 | 668481707, 324689283 | 10 | None |
+| `files_in_a_storm` | | 8 | None. Only the last run renamed folders. |
+| `files_replaced_apart`, `files_on_request` | | 3, 2 | None |
+| `by_parcel` | | 2 | B5 in 710277458: [a shipmate's request is left out](bugs/a-pack-leaves-out-a-shipmates-fetch.md) |
+| `removed_by_parcel` | | 7 | B4 in all: [more than three exchanges](bugs/a-camp-that-types-needs-more-exchanges.md). T4 in four, on the laptop that brings the edits home. |
+| `parcels_and_lost_disks`, `protected_manual` | | 5 each | None |
+| `people_aboard` | | 5 | R3 in the first, by the story's own fault: it did not write down the ids of people's edits. |
+
+The list gains 17 promises, J1 to J7, B1 to B5 and U1 to U5, and these eight stories. To see that they can fail, one copy of them deleted every copy of a file, expected other bytes, let the cadet write, kept the cook, and took the protection away. Each was caught.
+
+In the four runs with files that were read for it, no peer's resident peak passed 41 MiB, with some 220 files or one of 24 MiB. A file of 6 MiB took 1.07 and 1.09 times its size on a metered ship's link, for two laptops and through a kill.
+
+**Not tried:** a power cut or a full disk with attachments or parcels, previews, emptying the trash of files, people's sockets, and the port that `lan on` opens.

@@ -45,4 +45,4 @@ By reading, they can still differ in one way: `collisions::list` takes a documen
 
 The storm in which no member had a saved edit was seed 1737277099. [It lost nothing](bugs/seals-outrun-a-thin-link.md): the verdict came while the edit's author was still handing it in.
 
-The story `upgrade` against 1018d544, seed 549354500, shortly before 11063c55: one edit of a returning ship had not reached four peers when its probe ended (S2 and S6), and one waited beside a dead edit (T4). The build was unoptimised and the machine had six times more work than cores, so contact kept breaking. That is the likely cause, and is not shown.
+The story `upgrade` against 1018d544, seed 549354500, shortly before 11063c55: one edit of a returning ship had not reached four peers when its probe ended (S2 and S6), and one waited beside a dead edit (T4). The build was unoptimised and the machine had six times more work than cores, so contact kept breaking. That is the likely cause. [With release builds](runs-of-the-stories.md#at-5d386a62-with-the-new-features) that seed and eleven more held. With faster clocks T4 broke again, as it does in any slow return, but S2 and S6 did not.

@@ -52,4 +52,4 @@ To demand a conflict for every deleted line of a colleague's would be simpler. B
 Reads prove nothing, since `cat` reads too. So the rules for lines that were typed here were guesses, until [loads were counted](counting-loads.md) after all.
 
 **Polling.** It looks four times a second, and takes a file for whole once it has stood still for one look. That needs no watches, and works on any file system. With 2,000 files of 22 kB,
-one run on a busy machine took 0.5 s to bring a save in and 0.1 s to bring a change out. At rest it took 7% of a core, and its peer 2%. Notifications would save that, and were not tried.
+one run on a busy machine took 0.5 s to bring a save in and 0.1 s to bring a change out. At rest it took 7% of a core, and its peer 2%. It now [waits for news](mirror-at-rest.md).

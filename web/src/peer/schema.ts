@@ -329,6 +329,18 @@ export interface Dismissal {
   through: number;
 }
 
+export interface DocVersion {
+  identity: string;
+  name: string;
+  version: Version;
+}
+
+export interface DocVersions {
+  all: boolean;
+  cursor: string;
+  documents: DocVersion[];
+}
+
 export interface Document {
   confirmed: boolean;
   fresh: boolean;

@@ -7,9 +7,9 @@ use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::{
     Attached, Destination, Exporter, FILES_AT_ONCE, Importer, Kind, Manner, Options, Outcome, Purpose, Report, Save,
-    Sorter, Source, Watch, tell, warn,
+    Sorter, Source, Watch, all_documents, tell, warn,
 };
-use crate::http::documents::Listed;
+use crate::http::doc_versions::DocVersion;
 use crate::http::files::FileState;
 use crate::http::status::Status;
 use crate::platform::stop_signal;
@@ -34,7 +34,7 @@ impl Import {
         let destination = Destination::take_turn(folder, peer).await?;
         let mut source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         source.walk.notes().for_each(|note| tell(&note));
-        let documents = peer.get::<Vec<Listed>>("/v1/docs").await?.into_iter().map(|it| it.name).collect();
+        let documents = all_documents(peer).await?.into_iter().map(|it| it.name).collect();
         let attachments = crate::attachments::list(peer, None).await?.files.into_iter().map(|it| it.path).collect();
         let sorter = Sorter { documents, attachments, decoding: self.options.decoding };
         let name_of = |file| anyhow::Ok(self.options.name_for(source.document_of(file)?));
@@ -87,7 +87,7 @@ pub struct Export {
 
 impl Export {
     pub async fn run(&self, peer: &Client) -> Result<()> {
-        let all: Vec<Listed> = while_busy("Listing", peer.get("/v1/docs")).await?;
+        let all = while_busy("Listing", all_documents(peer)).await?;
         note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
         let purpose = if self.replace { Purpose::Replace } else { Purpose::Update };
         let exporter = Exporter { purpose, ..Exporter::open(peer, &self.path).await? };
@@ -95,7 +95,7 @@ impl Export {
             exporter.lay_out(&all).await.with_context(|| format!("cannot read {}", self.path.display()))?;
         layout.troubles.iter().for_each(|trouble| warn(trouble));
         let files = Vec::from_iter(all.iter().map(|document| (document, layout.file_of(&document.identity))));
-        let exports = files.into_iter().map(async |(Listed { name, identity, .. }, file)| {
+        let exports = files.into_iter().map(async |(DocVersion { name, identity, .. }, file)| {
             let export = async { exporter.export(name, identity, &file?).await };
             export.await.with_context(|| format!("cannot export {name}"))
         });
@@ -171,7 +171,7 @@ impl Mirror {
             return say(harmless(&format!("Put {lines} back into {}.", report.file.display())));
         }
         let (mut watch, stop) = (Watch::open(folder, &self.path, self.decoding)?, stop_signal()?);
-        let documents = count(peer.get::<Vec<Listed>>("/v1/docs").await?.len(), "document");
+        let documents = count(all_documents(&peer).await?.len(), "document");
         say(format!("Keeping {} in step with {documents}, until stopped.", self.path.display()))?;
         watch.run(peer, stop).await;
         Ok(())

@@ -10,7 +10,7 @@ use super::import::Walk;
 use super::names::{Paths, composed, document_of};
 use super::writes::peek;
 use super::{compare, note};
-use crate::http::documents::Listed;
+use crate::http::doc_versions::DocVersion;
 use crate::platform::permission_bits;
 use anyhow::{Context, Result};
 use driftline_node::hex;
@@ -52,7 +52,7 @@ impl Layout {
 }
 
 impl Exporter<'_> {
-    pub async fn lay_out(&self, documents: &[Listed]) -> Result<Layout> {
+    pub async fn lay_out(&self, documents: &[DocVersion]) -> Result<Layout> {
         let walk = self.walk()?;
         let names = HashMap::<_, _>::from_iter(documents.iter().map(|it| (&it.identity, composed(&it.name))));
         let name_of = |file: &Path| document_of(&self.bases.spelling(file));
@@ -123,7 +123,7 @@ impl Exporter<'_> {
 
     /// Gives a path to each document that has none yet. Every file that is `moving` first steps aside, since two documents
     /// may have swapped names. If this is stopped there, the file's base still says where it belongs.
-    async fn move_all(&self, documents: &[Listed], moving: &[&Known], layout: &mut Layout) {
+    async fn move_all(&self, documents: &[DocVersion], moving: &[&Known], layout: &mut Layout) {
         let mut aside = HashMap::new();
         for Known { file, identity, .. } in moving {
             let mut places = (1..).map(|n| file.with_file_name(format!("{}{n}", name_aside(identity))));
@@ -136,7 +136,7 @@ impl Exporter<'_> {
         }
         let mut paths = Paths::new(&self.root);
         let given = HashSet::<_>::from_iter(layout.files.values().flatten().cloned());
-        for Listed { name, identity, .. } in documents {
+        for DocVersion { name, identity, .. } in documents {
             let mut place = paths.of(name).and_then(|file| match given.contains(&file) {
                 true => Err(io::Error::other(format!("{} is still the file of another document", file.display()))),
                 false => Ok(file),

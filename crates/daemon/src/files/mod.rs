@@ -38,6 +38,7 @@ pub use saved::Save;
 
 use crate::cli::words::harmless;
 use crate::client::{Client, document_path};
+use crate::http::doc_versions::{DocVersion, DocVersions};
 use crate::http::documents::{Compare, Compared};
 use anyhow::Result;
 use base::Base;
@@ -53,6 +54,11 @@ pub enum Outcome {
     Changed,
     /// Changed, and its user should look at the result.
     Warning(String),
+}
+
+/// By name.
+pub async fn all_documents(peer: &Client) -> Result<Vec<DocVersion>> {
+    peer.get("/v1/doc-versions").await.map(|it: DocVersions| it.documents)
 }
 
 /// The document's text, and what it misses of the one that `base` came from.

@@ -33,6 +33,10 @@ pub(super) fn attached() -> Option<Rc<dyn Probe>> {
     ATTACHED.with_borrow(Clone::clone)
 }
 
+pub(super) fn before_watch() -> io::Result<()> {
+    attached().map_or(Ok(()), |probe| probe.before_watch())
+}
+
 /// Every call that creates, writes, renames or removes a file goes through this.
 pub(super) fn change<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     attached().map_or(Ok(()), |probe| probe.before_change())?;

@@ -55,10 +55,10 @@ impl Writes {
         Writes { notices: None, files: HashMap::new(), has_missed_some: true, unwatched: HashSet::new() }
     }
 
-    /// For each look, with the `folders` and the sorted `files` that it has found.
-    pub fn follow(&mut self, root: &Dir, folders: &[PathBuf], files: &[PathBuf]) {
+    /// For each look, with all the `folders` and the sorted `files`. Those are the last look's, unless it `has_walked`.
+    pub fn follow(&mut self, root: &Dir, folders: &[PathBuf], files: &[PathBuf], has_walked: bool) {
         let (were_unwatched, mut new) = (std::mem::take(&mut self.unwatched), HashSet::new());
-        for folder in folders {
+        for folder in folders.iter().filter(|_| has_walked || !were_unwatched.is_empty()) {
             match self.watch(root, folder) {
                 Ok(is_new) => new.extend(is_new.then(|| folder.clone())),
                 Err(error) => {
@@ -73,7 +73,9 @@ impl Writes {
                 }
             }
         }
-        let inside = |folders: &HashSet<PathBuf>, file: &Path| file.parent().is_some_and(|it| folders.contains(it));
+        let inside = |folders: &HashSet<PathBuf>, file: &Path| {
+            !folders.is_empty() && file.parent().is_some_and(|it| folders.contains(it))
+        };
         files.iter().filter(|file| inside(&new, file)).for_each(|file| self.of(file.clone()).miss(Stage::Found));
         for notice in self.notices.as_mut().map(Notices::take).unwrap_or_default() {
             self.hear(notice);
@@ -85,11 +87,22 @@ impl Writes {
             }
         }
         self.files.values_mut().for_each(Activity::count_a_glance);
-        self.files.retain(|file, _| files.binary_search(file).is_ok() || root.exists(file));
+        if has_walked {
+            let files = HashSet::<_>::from_iter(files);
+            self.files.retain(|file, _| files.contains(file) || root.exists(file));
+        }
+    }
+
+    /// Until there is a read or a write to follow, so that the system's queue does not overflow.
+    pub async fn wait(&self) {
+        match &self.notices {
+            Some(notices) => notices.wait().await,
+            None => std::future::pending().await,
+        }
     }
 
     fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
-        probe::attached().map_or(Ok(()), |probe| probe.before_watch()).inspect_err(|_| self.notices = None)?;
+        probe::before_watch().inspect_err(|_| self.notices = None)?;
         match &mut self.notices {
             Some(notices) => notices,
             none => none.insert(Notices::open()?),

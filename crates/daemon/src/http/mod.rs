@@ -4,6 +4,7 @@ pub mod attempts;
 mod cleanup;
 pub mod conflict_preview;
 pub mod conflicts;
+pub mod doc_versions;
 pub mod documents;
 pub mod files;
 pub mod fleet;
@@ -66,6 +67,8 @@ use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::routes;
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// For news. Proxies cut a request that is silent for longer.
+const LONGEST_WAIT: std::time::Duration = std::time::Duration::from_secs(25);
 
 #[derive(Clone)]
 struct App {
@@ -145,6 +148,7 @@ fn api() -> Routes {
     Routes::new(Description::openapi())
         .read(routes!(openapi))
         .read(routes!(documents::list))
+        .read(routes!(doc_versions::doc_versions))
         .read(routes!(documents::read))
         .write(routes!(documents::create))
         .write(routes!(names::discard))

@@ -1,6 +1,8 @@
 //! What the commands need that differs between Unix and Windows. The node has [its own](driftline_node::platform).
 
 #[cfg(target_os = "linux")]
+mod changes;
+#[cfg(target_os = "linux")]
 mod notices;
 #[cfg(unix)]
 mod unix;
@@ -10,16 +12,28 @@ mod windows;
 mod writers;
 
 #[cfg(target_os = "linux")]
+pub use changes::Changes;
+#[cfg(target_os = "linux")]
 pub use notices::{Notices, make_room_for_notices, unnoticed};
 #[cfg(unix)]
 pub use unix::*;
 #[cfg(windows)]
 pub use windows::*;
 #[cfg(not(target_os = "linux"))]
-pub use writers::{Notices, make_room_for_notices, unnoticed};
+pub use writers::{Changes, Notices, make_room_for_notices, unnoticed};
 pub use writers::{Tripwire, has_writer};
 
+use std::collections::HashSet;
 use std::path::PathBuf;
+
+/// What [`Changes`] has heard.
+#[derive(Default)]
+pub struct Changed {
+    /// Each may have been written to, or have come or gone.
+    pub files: HashSet<PathBuf>,
+    /// A folder has changed, or too much has happened at once.
+    pub is_anything: bool,
+}
 
 /// What has happened to a file that is [watched](Notices::watch).
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux announces writes"))]

@@ -13,6 +13,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
+use tokio::net::unix::pipe;
 
 pub struct Notices(Rc<RefCell<Queue>>);
 
@@ -42,7 +43,7 @@ impl Notices {
 
     /// The files right inside `folder`. Returns whether that is new. Fails if the system has no watch to spare.
     pub fn watch(&mut self, root: &Dir, folder: &Path) -> io::Result<bool> {
-        let path = Path::new("/proc/self/fd").join(root.as_raw_fd().to_string()).join(folder);
+        let path = path_for_a_watch(root, folder);
         let kinds = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::MODIFY | WatchFlags::CLOSE | WatchFlags::MOVE;
         let mut queue = self.0.borrow_mut();
         let watch = inotify::add_watch(&queue.inotify, &path, kinds | WatchFlags::DONT_FOLLOW)?;
@@ -61,6 +62,25 @@ impl Notices {
         let mut queue = self.0.borrow_mut();
         queue.fetch();
         std::mem::take(&mut queue.backlog)
+    }
+
+    /// Until there is something to take.
+    pub async fn wait(&self) {
+        while self.0.borrow_mut().fetch() == 0 {
+            let inotify = self.0.borrow().inotify.try_clone();
+            until_readable(inotify).await;
+        }
+    }
+}
+
+pub(super) fn path_for_a_watch(root: &Dir, path: &Path) -> PathBuf {
+    Path::new("/proc/self/fd").join(root.as_raw_fd().to_string()).join(path)
+}
+
+/// Or for a moment, if the system has no means left to wait for that.
+pub(super) async fn until_readable(queue: io::Result<OwnedFd>) {
+    if async { pipe::Receiver::from_owned_fd_unchecked(queue?)?.readable().await }.await.is_err() {
+        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
     }
 }
 

@@ -49,6 +49,42 @@ impl Notices {
     pub fn take(&mut self) -> Vec<super::Notice> {
         match *self {}
     }
+
+    pub async fn wait(&self) {
+        match *self {}
+    }
+}
+
+pub enum Changes {}
+
+impl Changes {
+    pub fn open() -> std::io::Result<Changes> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn watch_folder(&mut self, _: &Dir, _: &Path) -> std::io::Result<bool> {
+        match *self {}
+    }
+
+    pub fn watch_file(&mut self, _: &Dir, _: &Path) {
+        match *self {}
+    }
+
+    pub fn is_watched(&self, _: &Path) -> bool {
+        match *self {}
+    }
+
+    pub fn retain(&mut self, _: impl Fn(&Path) -> bool) {
+        match *self {}
+    }
+
+    pub fn take(&mut self) -> super::Changed {
+        match *self {}
+    }
+
+    pub async fn wait(&mut self) {
+        match *self {}
+    }
 }
 
 pub fn make_room_for_notices() {}

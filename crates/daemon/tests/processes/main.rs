@@ -27,6 +27,8 @@ mod history;
 mod hostile;
 mod import_conflicts;
 mod losses;
+#[cfg(target_os = "linux")]
+mod mirror_at_rest;
 mod mirror_days;
 mod mirror_loads;
 mod mirror_logs;

@@ -1,10 +1,10 @@
-//! What the engine gives the features above the core: word of changed tables, and the background channel.
+//! What the engine gives the features above the core: word of changed tables and documents, and the background channel.
 //!
 //! Neither costs a wake or a byte while no table has been written and no neighbour has used the channel.
 
 use super::supervisor::Supervisor;
 use driftline_protocol::network::background::{Happening, Neighbour, Pipe};
-use driftline_protocol::{Background, Inspector, Tables};
+use driftline_protocol::{Background, Inspector, ListCursor, Tables};
 use tokio::sync::{mpsc, watch};
 
 /// What the one listener on the background channel is told, in order.
@@ -28,6 +28,7 @@ pub struct Spending {
 #[derive(Default)]
 pub struct Features {
     pub edition: watch::Sender<u64>,
+    pub list: watch::Sender<ListCursor>,
     pub listener: Option<mpsc::UnboundedSender<BackgroundNews>>,
     /// What the listener was last told. None until there is a table, or the channel has been used.
     told: Option<(Vec<Neighbour>, Spending)>,
@@ -63,7 +64,11 @@ impl Features {
         happenings.into_iter().for_each(|it| _ = listener.send(BackgroundNews::Happening(it)));
     }
 
-    pub fn review_tables(&self, peer: &mut Inspector) {
+    pub fn review(&self, peer: &mut Inspector) {
+        let cursor = ListCursor::of(peer);
+        if *self.list.borrow() != cursor {
+            self.list.send_replace(cursor);
+        }
         let edition = Tables(peer).edition();
         if *self.edition.borrow() != edition {
             self.edition.send_replace(edition);

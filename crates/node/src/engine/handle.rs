@@ -6,6 +6,7 @@ use crate::bill::Order;
 use crate::ids::{Ids, RevisionTag};
 use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
+use driftline_protocol::ListCursor;
 use driftline_protocol::api::{Reply, Request};
 use driftline_protocol::ledger::Motion;
 use driftline_protocol::network::background::Pipe;
@@ -36,6 +37,7 @@ pub enum Command {
     Refuse(SubscriberId, FromPeer),
     RuleTheLink(Order, Answer<()>),
     FollowTables(Answer<watch::Receiver<u64>>),
+    FollowTheList(Answer<watch::Receiver<ListCursor>>),
     SendInBackground(Vec<(Pipe, Vec<u8>)>),
     SetWallOffset(i64, Answer<()>),
 }
@@ -124,6 +126,12 @@ impl Handle {
     /// [inspect](Handle::inspect) the peer with [`Tables`](driftline_protocol::Tables).
     pub async fn follow_tables(&self) -> Result<watch::Receiver<u64>, Problem> {
         self.ask(Command::FollowTables).await
+    }
+
+    /// Changes whenever a document does, or comes, goes or is renamed. To learn which, [inspect](Handle::inspect) the peer
+    /// with [`Listed`](driftline_protocol::Listed).
+    pub async fn follow_the_list(&self) -> Result<watch::Receiver<ListCursor>, Problem> {
+        self.ask(Command::FollowTheList).await
     }
 
     /// For the [listener](super::Engine::listen_in_background), which hears when each has left.

@@ -518,6 +518,7 @@ impl Engine {
                 let _ = answer.send(Ok(()));
             }
             Command::FollowTables(answer) => drop(answer.send(Ok(self.features.edition.subscribe()))),
+            Command::FollowTheList(answer) => drop(answer.send(Ok(self.features.list.subscribe()))),
             Command::SendInBackground(messages) => self.features.send(supervisor, messages),
             Command::SetWallOffset(seconds, answer) => {
                 self.clock.wall_offset_seconds = seconds;
@@ -627,7 +628,7 @@ impl Engine {
             return Ok(());
         };
         self.clients.subscribers.review(now, &peer, stirred);
-        self.features.review_tables(&mut peer);
+        self.features.review(&mut peer);
         if period_ended || *peer.network().contact() != self.history.contact {
             let arrivals = peer.network().contact().iter().filter(|&member| !self.history.contact.contains(member));
             for member in arrivals.filter_map(|member| peer.ledger()?.roster().get(member)) {

@@ -106,6 +106,8 @@ pub struct Metadata {
     pub(super) late_anchors: Version,
     /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
     pub revision: Revision,
+    /// [`Catalog::revisions`] when it got that one.
+    revised_at: u64,
     /// When it was last edited, by this peer's wall clock.
     pub edited: Wall,
     /// What the disk is sure to say of that.
@@ -191,6 +193,9 @@ pub struct Catalog {
     once_damaged: BTreeSet<DocId>,
     /// Those that have come to exist or ceased to, since the names last asked.
     come_or_gone: Vec<DocId>,
+    /// How many the names have taken from those.
+    taken: usize,
+    revisions: u64,
 }
 
 impl Catalog {
@@ -256,6 +261,7 @@ impl Catalog {
             journal: Journal::default(),
             late_anchors: Version::default(),
             revision: Revision(env.rng.random::<u64>() >> 1),
+            revised_at: 0,
             edited: Wall::default(),
             edited_on_disk: Wall::default(),
             measured: None,
@@ -275,7 +281,31 @@ impl Catalog {
 
     /// The documents that have come to exist, or ceased to, since the last call.
     pub(super) fn take_come_or_gone(&mut self) -> Vec<DocId> {
+        self.taken += self.come_or_gone.len();
         std::mem::take(&mut self.come_or_gone)
+    }
+
+    /// How often a document has come to exist, or ceased to, since the start.
+    pub fn turnover(&self) -> usize {
+        self.taken + self.come_or_gone.len()
+    }
+
+    /// Moves a document on to its next revision.
+    pub(super) fn revise(&mut self, doc: DocId) -> &Metadata {
+        self.revisions += 1;
+        let meta = &mut self.all[doc.0 as usize];
+        (meta.revision.0, meta.revised_at) = (meta.revision.0 + 1, self.revisions);
+        meta
+    }
+
+    /// How many all documents have had since the start.
+    pub fn revisions(&self) -> u64 {
+        self.revisions
+    }
+
+    /// The documents that have had a new revision since there were so many.
+    pub fn revised_since(&self, revisions: u64) -> impl Iterator<Item = DocId> {
+        self.docs_where(move |meta| meta.revised_at > revisions)
     }
 
     /// Takes any number, such as one read from a damaged disk.

@@ -269,9 +269,8 @@ impl Documents {
         ids: Option<Span>,
         edit_id: Option<&str>,
     ) {
-        let meta = &mut self.parts.catalog[doc];
-        let from = meta.revision;
-        meta.revision.0 += 1;
+        let from = self.parts.catalog[doc].revision;
+        let meta = self.parts.catalog.revise(doc);
         let Some(view) = self.parts.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
         (view.changed, view.shed.is_weighed) = (env.now, false);

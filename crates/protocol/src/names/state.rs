@@ -227,8 +227,12 @@ impl Names {
 
     /// The documents that lists show, in order of their numbers.
     pub fn listed<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = DocId> + 'a {
-        let is_chosen = |doc: DocId| self.chosen.is_all() || self.chosen.has_name(self.name_of(&catalog[doc].identity));
-        self.live(catalog).filter(move |&doc| is_chosen(doc))
+        catalog.docs().filter(|&doc| self.is_listed(&catalog[doc].identity))
+    }
+
+    /// Whether lists show this document, if it exists.
+    pub fn is_listed(&self, identity: &str) -> bool {
+        self.is_live(identity) && (self.chosen.is_all() || self.chosen.has_name(self.name_of(identity)))
     }
 
     /// The same in every folder that is on this disk, chosen or not.

@@ -37,11 +37,13 @@ impl Lookup {
     }
 
     pub(super) fn listed(self, peer: &Peer) -> Vec<DocId> {
-        let catalog = &peer.replica.documents.catalog;
-        let has_come = |doc: &DocId| peer.replica.documents.presence(*doc) != Presence::Arriving;
-        match self {
-            Lookup::ByName => peer.replica.names.listed(catalog).filter(has_come).collect(),
-            Lookup::ByIdentity => catalog.docs().filter(has_come).collect(),
-        }
+        peer.replica.documents.catalog.docs().filter(|&doc| self.is_listed(peer, doc)).collect()
+    }
+
+    pub(super) fn is_listed(self, peer: &Peer, doc: DocId) -> bool {
+        let documents = &peer.replica.documents;
+        documents.catalog[doc].exists()
+            && (self == Lookup::ByIdentity || peer.replica.names.is_listed(documents.identity(doc)))
+            && documents.presence(doc) != Presence::Arriving
     }
 }

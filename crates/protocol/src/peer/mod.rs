@@ -62,7 +62,7 @@ pub use healing::{known_as, take_capture};
 pub use history::{Recent, keep_history};
 pub use holders::SoleCopy;
 pub use inspector::Inspector;
-pub use listed::Listed;
+pub use listed::{ListCursor, Listed};
 pub use overload::{FleetLoad, review_load};
 pub use parcels::{are_seals_due, awaited_by, correspondence};
 pub use protection::protections;

@@ -7,8 +7,7 @@ use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::names::{composed, document_of};
 use crate::files::stamp::{PAUSE, Stamp};
-use crate::files::{Bases, Outcome, warn};
-use crate::http::documents::Listed;
+use crate::files::{Bases, Outcome, all_documents, warn};
 use crate::http::files::FileState;
 use anyhow::{Context, Result};
 use cap_std::fs::Dir;
@@ -17,6 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 const TIME_TO_RETRY: Duration = Duration::from_secs(5);
 
@@ -25,7 +25,8 @@ const TIME_TO_RETRY: Duration = Duration::from_secs(5);
 pub struct Mirror {
     sorter: RefCell<Sorter>,
     files: RefCell<BTreeSet<PathBuf>>,
-    has_looked: Cell<bool>,
+    /// A look has found that some of those may have changed.
+    stirred: Notify,
     /// A file may then have stepped aside for a moment.
     pub is_in_a_pass: Cell<bool>,
 }
@@ -50,7 +51,7 @@ impl Mirror {
     }
 
     pub async fn learn_names(&self, peer: &Client) -> Result<()> {
-        let documents = peer.get::<Vec<Listed>>("/v1/docs").await?.into_iter().map(|it| it.name).collect();
+        let documents = all_documents(peer).await?.into_iter().map(|it| it.name).collect();
         let attachments = list(peer, None).await?.files.into_iter().map(|it| it.path).collect();
         let mut sorter = self.sorter.borrow_mut();
         (sorter.documents, sorter.attachments) = (documents, attachments);
@@ -59,24 +60,31 @@ impl Mirror {
 
     /// Takes the attachments out of the `files` that a look has found. It has no need to ask about one that `is_text`.
     pub fn take_from(&self, files: &mut Vec<PathBuf>, bases: &Bases, is_text: impl Fn(&Path) -> bool) {
-        self.has_looked.set(true);
-        let (sorter, mut taken) = (self.sorter.borrow(), self.files.borrow_mut());
-        let kind = |file: &Path| sorter.kind_of(&bases.root, Some(bases), file, &name_of(file).unwrap_or_default());
-        *taken =
-            files.extract_if(.., |it| !is_text(it) && (taken.contains(it) || kind(it) == Kind::Attachment)).collect();
+        let taken = files.extract_if(.., |it| !is_text(it) && self.claims(it, bases)).collect();
+        self.files.replace(taken);
+        self.stirred.notify_one();
+    }
+
+    pub fn claims(&self, file: &Path, bases: &Bases) -> bool {
+        let name = || name_of(file).unwrap_or_default();
+        self.files.borrow().contains(file)
+            || self.sorter.borrow().kind_of(&bases.root, Some(bases), file, &name()) == Kind::Attachment
+    }
+
+    /// Of those that the last walk has found.
+    pub fn for_each_file(&self, call: impl FnMut(&PathBuf)) {
+        self.files.borrow().iter().for_each(call);
     }
 
     /// Never returns.
     pub async fn run(&self, folder: &Folder, path: &Path, mut peer: Client) {
         let (mut memory, mut last_failure) = (Memory::default(), None);
-        while !self.has_looked.get() {
-            tokio::time::sleep(PAUSE).await;
-        }
+        self.stirred.notified().await;
         loop {
             let Err(error) = self.follow(&peer, path, &mut memory).await;
             // The documents' mirror tells of a peer that has stopped.
             let failure = Some(format!("cannot keep the attachments in step: {error:#}; it is tried again"));
-            if peer.get::<serde::de::IgnoredAny>("/v1/docs").await.is_ok() && failure != last_failure {
+            if peer.get::<serde::de::IgnoredAny>("/v1/doc-versions").await.is_ok() && failure != last_failure {
                 last_failure = failure.inspect(|failure| warn(failure));
             }
             tokio::time::sleep(4 * PAUSE).await;
@@ -105,6 +113,9 @@ impl Mirror {
             let began = Instant::now();
             let saves = async {
                 loop {
+                    if is_at_rest && memory.failures.is_empty() {
+                        self.stirred.notified().await;
+                    }
                     tokio::time::sleep(2 * PAUSE).await;
                     let is_to_retry = !memory.failures.is_empty() && began.elapsed() > TIME_TO_RETRY;
                     if !is_at_rest || is_to_retry || self.stamps(&open()?, memory) != last {

@@ -38,6 +38,12 @@ impl Walk {
         left_out.chain(self.unreadable.iter().map(|(path, error)| format!("cannot read the folder {path:?}: {error}")))
     }
 
+    /// Whether a walk finds `file` only if that has a base.
+    pub fn may_leave_out(root: &Dir, file: &Path) -> bool {
+        let mut parts = file.iter().rev().enumerate();
+        parts.any(|(depth, name)| is_litter(&name.to_string_lossy(), depth > 0)) || is_a_packed_log(root, file)
+    }
+
     fn enter(&mut self, root: &Dir, folder: &Path, bases: Option<&Bases>) -> io::Result<()> {
         // A document may be called anything, so a file that has a base is no litter.
         let has_base = |file: &Path| bases.is_some_and(|bases| bases.knows(file));

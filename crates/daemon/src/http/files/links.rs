@@ -108,7 +108,7 @@ async fn check(app: &App, checked: &mut Checked) -> Result<Vec<BrokenLink>, Prob
         let near = all.into_iter().filter(|it| folders.contains(&*folder_of(&it.name)));
         Ok(Vec::from_iter(near.map(|it| (node.peer.revision(&it.name), it))))
     });
-    for (revision, Listed { name, identity }) in docs.await? {
+    for (revision, Listed { name, identity, .. }) in docs.await? {
         let paths = match before.remove(&name) {
             Some((then, paths)) if then == revision => paths,
             _ => {

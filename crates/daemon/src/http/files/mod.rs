@@ -10,7 +10,7 @@ pub use described::{File, FileReach, FileState, FileSummary, Files, Part};
 pub use links::BrokenLink;
 pub use trash::{FileTrash, RestoreFile, TrashedFile};
 
-use super::{Answer, App, Body};
+use super::{Answer, App, Body, LONGEST_WAIT};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_attachments::catalog::{self, Catalog, Entry, Refusal};
@@ -23,8 +23,6 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-/// Proxies cut a request that is silent for longer.
-const LONGEST_WAIT: Duration = Duration::from_secs(25);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(400);
 /// The status must not wait for a slow disk.
 const PATIENCE_OF_STATUS: Duration = Duration::from_millis(500);

@@ -113,7 +113,7 @@ fn read_some(node: &mut NodeView, unread: &mut Vec<Listed>) -> Result<Batch, Pro
     let (started, mut batch, mut bytes) = (Instant::now(), Batch::default(), 0);
     while started.elapsed() < SLICE
         && bytes < BATCH_BYTES
-        && let Some(Listed { name, identity }) = unread.pop()
+        && let Some(Listed { name, identity, .. }) = unread.pop()
     {
         match node.peer.transcript(&identity) {
             Ok(transcript) => {

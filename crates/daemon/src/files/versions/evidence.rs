@@ -88,12 +88,20 @@ impl Versions {
             let (gone, left) = (&old.all[hunk.old.clone()], &new.all[hunk.new.clone()]);
             let near = &new.all[hunk.new.start.saturating_sub(1)..new.count().min(hunk.new.end + 1)];
             let has_a_rival = |line: &Line| near.iter().any(|it| it.says_something() && is_correction(it, line));
-            left.iter().all(|it| gone.iter().any(|line| line.words.contains(it.words)))
-                && gone.iter().all(|line| is_contested(line) && has_a_rival(line))
+            let is_a_part = |it: &Line| {
+                // If the file has had that part as a line, this may be an older text, which only lacks the rest.
+                gone.contains(it) || gone.iter().any(|line| line.words.contains(it.words)) && !self.has_lost(it)
+            };
+            left.iter().all(is_a_part) && gone.iter().all(|line| is_contested(line) && has_a_rival(line))
         };
         !contested.is_empty()
             && self.loads.last_read() == Some(self.last)
             && hunks(&old.all, &new.all).iter().all(drops_a_wording)
+    }
+
+    fn has_lost(&self, line: &Line) -> bool {
+        let hash = hash(line);
+        line.says_something() && self.entries.iter().any(|it| it.hash == hash && it.died.is_some())
     }
 
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.

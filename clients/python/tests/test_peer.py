@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import shutil
 import signal
 import socket
@@ -17,6 +18,7 @@ from unittest import mock
 import driftline
 from blake3 import blake3
 from driftline.connection import Connection
+from driftline.peer import _patched
 
 PROGRAM = os.environ["DRIFTLINE"]
 
@@ -133,6 +135,17 @@ class Client(unittest.TestCase):
         ada.peer.append("diary", "three\n")
         self.assertIn("🐧\ntwo\nthree\n", texts)
         self.assertEqual(ada.peer.names(), ["diary"])
+
+    def test_patches_in_any_order_give_what_one_by_one_would(self):
+        rng = random.Random(1)
+        for _ in range(2000):
+            first = text = "0123456789"[: rng.randrange(11)]
+            patches = []
+            for _ in range(rng.randrange(8)):
+                at = rng.randint(0, len(text))
+                patches.append((at, rng.randint(0, min(4, len(text) - at)), "🐧ab"[: rng.randrange(4)]))
+                text = text[:at] + patches[-1][2] + text[at + patches[-1][1] :]
+            self.assertEqual(_patched(first, patches), text, patches)
 
     def test_refusals_are_told_at_once(self):
         ada = Station(self, "ada")

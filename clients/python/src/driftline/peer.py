@@ -212,15 +212,33 @@ def _pause_or_give_up(error: Error, deadline: float, doubtful_text: str | None =
         raise InDoubt(doubtful_text, error) from error
 
 
+def _patched(text: str, patches: list[tuple[int, int, str]]) -> str:
+    """Copies the text once. Until then it is pieces of strings, in two stacks that meet where the last patch ended."""
+    left: list[tuple[str, range]] = []
+    right, cursor = [(text, range(len(text)))], 0
+    for position, deleted, inserted in patches:
+        while cursor > position:
+            right.append(left.pop())
+            cursor -= len(right[-1][1])
+        while cursor < position + deleted:
+            source, piece = right.pop()
+            passed = min(len(piece), position + deleted - cursor)
+            if cursor < position:
+                left.append((source, piece[: position - cursor]))
+            if passed < len(piece):
+                right.append((source, piece[passed:]))
+            cursor += passed
+        left.append((inserted, range(len(inserted))))
+        cursor = position + len(inserted)
+    return "".join(source[piece.start : piece.stop] for source, piece in [*left, *reversed(right)])
+
+
 def _after(document: Document, message: dict[str, Any]) -> Document:
     match message["type"]:
         case "text":
             return replace(document, text=message["text"], identity=message["identity"])
         case "change":
-            text = document.text
-            for position, deleted, inserted in message["patches"]:
-                text = text[:position] + inserted + text[position + deleted :]
-            return replace(document, text=text)
+            return replace(document, text=_patched(document.text, message["patches"]))
         case "state":
             return replace(document, fresh=message["fresh"] and message["confirmed"])
         case "error":

@@ -92,8 +92,7 @@ async fn the_versions_after_a_cursor_are_those_that_have_changed() {
     assert_eq!((listed, ask(&ada, &first).await.1), ((true, "log plan".into()), (false, "".into())));
 
     let waiting = format!("{first}&wait=true");
-    let ((_, listed), ()) =
-        tokio::join!(ask(&ada, &waiting), async { _ = ada.append("2", "Day 2\n").await.unwrap() });
+    let ((_, listed), ()) = tokio::join!(ask(&ada, &waiting), async { _ = ada.append("2", "Day 2\n").await.unwrap() });
     assert_eq!(listed, (false, "log".into()));
 
     let (mut cursor, _) = ask(&ada, &first).await;

@@ -1216,7 +1216,7 @@ No other story was run on this build.
 
 ## At 5d386a62, with the new features
 
-By a reader who wrote none of the product. Release builds, with the folders in memory, under a load of 115 to 270 on 32 cores. No saved edit or file was doubled, or lost while a disk had it.
+By a reader who wrote none of the product. Release builds, with the folders in memory, under a load of 115 to 270 on 32 cores. No saved edit or file was doubled. One fault kept edits from a laptop for good: see the last row.
 
 | What | From seed | Runs | Broken |
 |---|---|--:|---|
@@ -1230,8 +1230,9 @@ By a reader who wrote none of the product. Release builds, with the folders in m
 | `removed_by_parcel` | | 7 | B4 in all: [more than three exchanges](bugs/a-camp-that-types-needs-more-exchanges.md). T4 in four, on the laptop that brings the edits home. |
 | `parcels_and_lost_disks`, `protected_manual` | | 5 each | None |
 | `people_aboard` | | 5 | R3 in the first, by the story's own fault: it did not write down the ids of people's edits. |
+| `parcel_beside_a_sleeper` | 983537501, 41819068 | 8 | S2 and T1 in seven, and S4 in 41819069: a laptop that sleeps while its shipmate unpacks never gets those edits. The fuzzer found that first, and the other stories of parcels had missed it. |
 
-The list gains 17 promises, J1 to J7, B1 to B5 and U1 to U5, and these eight stories. To see that they can fail, one copy of them deleted every copy of a file, expected other bytes, let the cadet write, kept the cook, and took the protection away. Each was caught.
+The list gains 17 promises, J1 to J7, B1 to B5 and U1 to U5, and these nine stories. To see that they can fail, one copy of them deleted every copy of a file, expected other bytes, let the cadet write, kept the cook, and took the protection away. Each was caught.
 
 In the four runs with files that were read for it, no peer's resident peak passed 41 MiB, with some 220 files or one of 24 MiB. A file of 6 MiB took 1.07 and 1.09 times its size on a metered ship's link, for two laptops and through a kill.
 

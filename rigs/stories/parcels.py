@@ -5,7 +5,7 @@ import base64
 from asides import answered, must, raw
 from attached import Uploads, file_path, listed
 from fleet import DOCS
-from stories import claim, mishaps, state, story, text_of
+from stories import claim, mishaps, prose, state, story, text_of, write
 
 UNPACK = "/v1/parcels/unpack"
 
@@ -146,3 +146,29 @@ def parcels_and_lost_disks(fleet):
         courier.exchange(is_careless=True)
     courier.carry([victim], courier.base if victim.site == "V" else courier.camp)
     courier.brings_in_step(peers)
+
+
+@story
+def parcel_beside_a_sleeper(fleet):
+    """One laptop unpacks while its shipmate sleeps, with a paste on its way there. No further parcel comes."""
+    peers, courier = camp_leaves(fleet)
+    ada, _, _, _, sam, tim = peers
+    for turn in range(6):
+        sleeper, taker = fleet.rng.sample([sam, tim], 2)
+        marks = [fleet.fresh(1, keep=True) for _ in DOCS]
+        for doc, mark in zip(DOCS, marks, strict=True):
+            ada.edit(doc, lambda text, mark=mark: [[0, 0, mark]])
+        files = courier.pack(ada, "V")
+        sleeper.pause()
+        fleet.sleep(fleet.rng.choice([0, 0.1, 0.3]))
+        if turn % 2:
+            write(taker, f"paste-{turn}.txt", prose(fleet.rng, 1 << 20))
+        for file in files:
+            courier.unpack(taker, file)
+        fleet.sleep(fleet.rng.choice([0.1, 0.3]))
+        sleeper.resume()
+
+        def has_come(sleeper=sleeper, marks=marks):
+            return all(map(sleeper.shows, DOCS, marks))
+
+        claim(fleet, "B1", "passed-on", fleet.soon(has_come, 5))

@@ -671,3 +671,19 @@ By a reader who wrote none of the product. A release build, with four jobs and t
 
 The final build, in the same way, under a load of 40 to 125. Eight seeds from 419581729, and the next eight with `--folders`.
 15 of the 16 passed. None of 147,806 saved edits was found lost. In 419581733, [an early joiner was admitted late](bugs/early-joiner-waits-and-answers-searches.md), which broke F1 and F3.
+
+## At 5d386a62
+
+By a reader who wrote none of the product. A release build, with up to five jobs and the folders in memory, under a load of 80 to 270 on 32 cores. 16 seeds from 618203941, and nine from 618204101 with `--folders`.
+22 of the 25 passed. None of 174,250 saved edits was found lost.
+
+| Seed | Broken | How |
+|---|---|---|
+| 618203943 | `C2/cleans-up` | The council made no checkpoint for the first 55 or so of the 90 real seconds, while its voters were catching up and said that their processors could not keep up. It then carried out an old removal, the ship returned, and cleanup was going on at the end. It is like [a slow return](bugs/mass-return-does-not-come-to-rest.md). That starvation is the whole cause is not shown. |
+| 618203951 | `F1/comes-back` | [An early joiner was late again](bugs/early-joiner-waits-and-answers-searches.md). |
+| 618204101 | `F3/catches-up-first` | [A guest answered searches before its documents had come](bugs/a-guest-cut-off-midway-finds-nothing.md). |
+
+A damaged ship, from seed 5512: 200 trials of each harm, and none failed. A further 800 of each were stopped early, to spare the machine, with no result.
+
+All 25 cases of `make test-networks` held. `cargo install --git` of a local URL, outside the checkout, gave a program on which the README's two laptops work and serve the page.
+The Debian package and the Windows build were not tried. The machine had no toolchain for Windows.

@@ -20,17 +20,30 @@ We read each peer's anonymous and mapped pages from `/proc` every two seconds, a
 | The catalog, and the store's lists of blobs | 1 | 6 | 1.5 |
 | Views, while every document is being read | 8 | 8 | Their budget |
 
-Anonymous memory was within 2 MiB of the live heap, with stacks and redb's cache of half a megabyte. So another allocator had nothing to gain.
+Anonymous memory was within 2 MiB of the live heap, with stacks and redb's cache of half a megabyte. So another allocator had no memory to gain.
+We preloaded two all the same, on eight laptops each in one fleet, since allocating is 13% of a busy laptop's processor time:
+
+| | Anonymous, MiB | Processor, s |
+|---|--:|--:|
+| **glibc, with one arena** | 30 | 6.6 |
+| mimalloc 2.0 | 42 | 6.5 |
+| jemalloc 5.3, with one arena | 34 | 6.0 |
+
+jemalloc may be worth its 4 MiB where processors are short. It would be a library in C for each of five targets, and we did not take it.
 
 ## The program
 
 `cargo install` leaves no debug information in. It leaves the symbols, which are never mapped. But `release` had 34 MB of code, where the downloads have 22.
 
-| Profile | Code, MB | Resident, MiB | |
-|---|--:|--:|---|
-| `release` as it was | 33.8 | 33 to 37 | |
-| `dist`, as the downloads are built | 21.7 | 24 to 25 | The protocol alone takes five minutes of one core. |
-| **Our own crates in fewer units, and those around the protocol optimised for size** | 23.4 | 25 to 28 | Chosen. Libraries are built as before. |
+| Profile | Code, MB | Resident, MiB | Processor, s | |
+|---|--:|--:|--:|---|
+| `release` as it was | 33.8 | 33 to 37 | 7.1 | |
+| `dist`, as the downloads are built | 21.7 | 24 to 25 | not timed | The protocol alone takes five minutes of one core to build. |
+| Our own crates in fewer units. The daemon, attachments and node optimised for size. | 23.4 | 25 to 28 | 8.4 | |
+| **The same, with the node optimised for speed** | 24.4 | about the same | 7.2 | Chosen. Libraries are built as before. |
+
+The times are means of ten laptops for each build, side by side in one fleet at 4,000 edits a second. One laptop differs from the next by 7%.
+**Wrong guess:** that the node does too little to matter. Optimised for size it cost 4% in one such run and 17% in this one. The downloads still build it so, to stay under 10 MB.
 
 Unmapping the pages after a start was [rejected before](the-peak-and-the-disk.md#not-taken): it changes only the figure.
 
@@ -48,6 +61,9 @@ A group's digest, length and ends stay in memory, so comparing, hashing and cutt
 
 A version's methods cannot fail. A read that fails, or fails its checksum, gives made-up streams and marks the pager. The store then refuses every commit, as after any failed read,
 so nothing that rests on them is stored or sent. The peer opens again without a swap file. An assertion might trip on the made-up streams first, which is a crash, and loses nothing either.
+
+In a fleet of 28 under load we cut short or overwrote every peer's swap file, one every four seconds. Each noticed, refused edits as for any failed disk, and was restarted by the lab.
+None panicked, no saved edit was lost, all texts agreed, and cleanup ended.
 
 **It costs** 15 MB of disk while the peer runs, written at each start. The file has no name, so neither `status` nor the lab's `peak_disk` counts it.
 Only a start pages out: a newcomer keeps its fleet's past in memory until its next.

@@ -11,6 +11,7 @@ use super::echo_debt::{FAST_DISCOUNT, discount};
 use super::link::Link;
 use super::offer::{can_keep_step, keep_step, offer_all};
 use super::outgoing::Outgoing;
+use super::passed::{Passed, may_follow};
 use crate::codec::ChangeEncoder;
 use crate::env::DocEvent;
 use crate::time::Time;
@@ -22,9 +23,10 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// Links stay in step until that saves this many times less than it took to restart them.
 const HYSTERESIS: usize = 4;
 
-/// How many changes pass through this peer.
+/// Which changes pass through this peer, and how many.
 #[derive(Default)]
 pub struct Fanout {
+    pub passed: Passed,
     reviewed: Time,
     changes: usize,
     /// It falls by half at most in a review, since a turn that was held up looks like a lull.
@@ -38,6 +40,9 @@ impl Fanout {
         for event in events {
             let DocEvent::Change(doc, change) = event else {
                 self.pass_run(links, &mut run, cx);
+                if let DocEvent::Retracted = event {
+                    self.passed.retract(cx.docs.have(), links.iter_mut().flat_map(|link| &mut link.feed));
+                }
                 links.iter_mut().for_each(|link| link.pass_on(event, cx));
                 continue;
             };
@@ -46,7 +51,13 @@ impl Fanout {
             if is_large || run.len() == RUN_CHANGES {
                 self.pass_run(links, &mut run, cx);
             }
-            if is_large { links.iter_mut().for_each(|link| link.pass_on(event, cx)) } else { run.push(change) }
+            if is_large {
+                let alone = [change];
+                links.iter_mut().for_each(|link| offer_all(link, &alone, &self.passed, cx));
+                self.note_passed(links, &alone);
+            } else {
+                run.push(change);
+            }
         }
         self.pass_run(links, &mut run, cx);
     }
@@ -61,16 +72,16 @@ impl Fanout {
             self.review(links, cx);
         }
         let (bytes, mut sharing) = (run.iter().map(Outgoing::coded_bytes).sum(), Vec::new());
-        for link in links {
+        for link in &mut *links {
             if link.batcher.encoder().is_shared() && can_keep_step(link, bytes, cx) {
                 sharing.push(link);
             } else {
-                offer_all(link, run, cx);
+                offer_all(link, run, &self.passed, cx);
             }
         }
         for mut group in by_coder(sharing) {
             if HYSTERESIS * self.codings_saved(&group) < cx.docs.thresholds().shared_codings {
-                group.into_iter().for_each(|link| offer_all(link, run, cx));
+                group.into_iter().for_each(|link| offer_all(link, run, &self.passed, cx));
                 continue;
             }
             let changes = run.iter().map(|it| (it.doc, &**cx.docs.identity(it.doc), it.change));
@@ -78,7 +89,14 @@ impl Fanout {
             cx.docs.counts().add("coding shared", (run.len() * (group.len() - 1)) as u64);
             group.into_iter().for_each(|link| keep_step(link, run, &predictions, cx));
         }
+        self.note_passed(links, run);
         run.clear();
+    }
+
+    fn note_passed(&mut self, links: &[Link], changes: &[Outgoing]) {
+        if links.iter().flat_map(|link| &link.feed).any(may_follow) {
+            self.passed.add(changes);
+        }
     }
 
     /// Restarts the links that could be in step and are not, if that pays. A group that has most of them is left alone.

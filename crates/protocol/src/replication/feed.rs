@@ -104,6 +104,8 @@ pub struct Feed {
     pub read: Index,
     pub announced: bool,
     pub(super) theirs: Holdings,
+    /// The neighbour also has what has [passed](super::passed), which is not noted in `theirs`.
+    pub(super) follows: bool,
     pub(super) overlap: Overlap,
     /// Each owed document, with the checkpoint that the neighbour's copy is sure to show.
     pub(super) owed: FxHashMap<DocId, Checkpoint>,
@@ -190,10 +192,11 @@ impl Feed {
     /// Whether the neighbour is yet to get this change, of a document that is live.
     pub fn lacks(&self, doc: DocId, span: Span) -> bool {
         let ahead = || self.theirs.ahead.get(&doc).is_some_and(|at| at.cut.covers(span));
-        !self.has(span) && !ahead()
+        !self.theirs.have.covers(span) && !ahead()
     }
 
     pub fn has(&self, ids: Span) -> bool {
+        debug_assert!(!self.follows, "a feed that pays debts keeps its own account");
         self.theirs.have.covers(ids)
     }
 
@@ -318,6 +321,11 @@ impl Feed {
     pub fn has_backlog(&self) -> bool {
         let queued = self.wanted_queue.len() + self.queue.len() + self.long_queue.len() + self.marker_queue.len();
         queued > 0 || self.transfers.iter().any(Option::is_some)
+    }
+
+    /// Whether the neighbour has been sent all that this peer has of its documents, markers included.
+    pub fn owes_nothing(&self) -> bool {
+        self.owed.is_empty() && self.theirs.previews.is_empty() && self.theirs.lost.is_empty() && !self.has_backlog()
     }
 
     pub fn check_invariants(&self) {

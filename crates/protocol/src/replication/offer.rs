@@ -5,6 +5,7 @@ use super::context::LinkContext;
 use super::feed::Feed;
 use super::link::Link;
 use super::outgoing::Outgoing;
+use super::passed::Passed;
 use super::patience::{Price, Reader};
 use crate::codec::Predictions;
 use crate::network::{Channel, Network, is_metered_link};
@@ -15,9 +16,10 @@ use driftline_text::Span;
 const TYPED_BYTES: u64 = 1024;
 
 /// The link codes these by itself.
-pub fn offer_all(link: &mut Link, changes: &[Outgoing], cx: &mut LinkContext) {
+pub fn offer_all(link: &mut Link, changes: &[Outgoing], passed: &Passed, cx: &mut LinkContext) {
     let mut terms = None;
-    for change in changes {
+    link.feed.iter_mut().for_each(|feed| passed.review(feed));
+    for (at, change) in changes.iter().enumerate() {
         let Some(feed) = &mut link.feed else { return };
         if !feed.overlap.serves(change.doc, &cx.docs) || feed.owed.contains_key(&change.doc) {
             continue;
@@ -28,6 +30,9 @@ pub fn offer_all(link: &mut Link, changes: &[Outgoing], cx: &mut LinkContext) {
             let terms =
                 *terms.get_or_insert_with(|| (is_announced && link.may_feed(cx), link.batcher.price(cx.network)));
             offer(link, change, terms, cx);
+            if let Some(feed) = link.feed.as_mut().filter(|feed| feed.follows && !feed.owed.is_empty()) {
+                passed.leave(feed, &changes[..at]);
+            }
         }
     }
 }
@@ -52,7 +57,9 @@ fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), c
     if !has_room || !may_feed {
         return feed.owe(doc, cx.docs.shown(doc), &link.wanted);
     }
-    feed.note_change(change.span);
+    if !feed.follows {
+        feed.note_change(change.span);
+    }
     if defers {
         cx.docs.counts().bump("change deferred");
         return link.batcher.low_priority.push(doc, change.change);

@@ -95,6 +95,10 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
+    /// In one turn, all links together code so many pieces of what nobody is waiting for. Live changes pass between turns.
+    pub turn_pieces: usize,
+    /// Each bulk channel takes a copy of its link's coder. While so many are open, a backlog of under a second opens no other.
+    pub bulk_channels: usize,
     /// Links restart their coders, so as to share one, if that saves coding a change so many times a second.
     pub shared_codings: usize,
     /// Unless it is new, a link carries so many changes between two such restarts, each of which costs it some 30 kB.
@@ -165,6 +169,8 @@ impl Thresholds {
         resumable_after: Duration::from_secs(2),
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
+        turn_pieces: 16,
+        bulk_channels: 8,
         shared_codings: 40_000,
         restart_changes: 100_000,
         subscription_holes: 500,
@@ -190,6 +196,8 @@ impl Thresholds {
         resumable_after: Duration::ZERO,
         batch_bytes: 60,
         low_priority_bytes: 1,
+        turn_pieces: 3,
+        bulk_channels: 1,
         shared_codings: 40_000,
         restart_changes: 30,
         subscription_holes: 1,

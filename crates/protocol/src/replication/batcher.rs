@@ -91,6 +91,8 @@ pub struct Batcher {
     pub low_priority: LowPriorityQueue,
     /// A queue that has been long goes as bulk to its end. So under a light load a pause follows, in which that arrives.
     bulk_through: Place,
+    /// A queue is long if it would take more than this on the link.
+    long_queue_bytes: usize,
     /// The last to be taken from that queue, until all of it has been handed to the link.
     large: Option<LargeChange>,
     pub their_parts: TheirParts,
@@ -121,6 +123,7 @@ impl Batcher {
             bulk: None,
             low_priority: LowPriorityQueue::default(),
             bulk_through: Place::default(),
+            long_queue_bytes: thresholds.batch_bytes,
             large: None,
             their_parts: TheirParts::default(),
             long_bytes: usize::MAX,
@@ -455,7 +458,17 @@ impl Batcher {
 
     /// Whether the queue is too long to go live.
     fn is_long(&self) -> bool {
-        self.deferred_bytes() > self.thresholds.batch_bytes
+        self.deferred_bytes() > self.long_queue_bytes
+    }
+
+    pub fn has_bulk_channel(&self) -> bool {
+        self.bulk.is_some()
+    }
+
+    /// Says whether a queue of up to a second should go live, as the link has room, and not open the bulk channel.
+    pub fn spare_bulk(&mut self, should: bool, network: &Network) {
+        let spares = should && self.bulk.is_none() && self.low_priority.bytes() > 0;
+        self.long_queue_bytes = if spares { self.capacity(network) } else { self.thresholds.batch_bytes };
     }
 
     /// Whether some of the queue is to go as bulk now.
@@ -469,7 +482,8 @@ impl Batcher {
         if self.is_long() {
             self.bulk_through = self.low_priority.end();
         }
-        while self.has_bulk() && self.has_room(Channel::Bulk, cx.network) {
+        while self.has_bulk() && !cx.quota.is_spent() && self.has_room(Channel::Bulk, cx.network) {
+            cx.quota.spend_on_a_piece();
             self.send_bulk_batch(cx);
         }
     }
@@ -550,7 +564,8 @@ impl Batcher {
         if self.bulk.take().is_some() {
             self.send(cx.now, cx.network, &Message::EndBulk);
         }
-        while self.low_priority.bytes() > 0 && self.has_room(Channel::Live, cx.network) {
+        while self.low_priority.bytes() > 0 && !cx.quota.is_spent() && self.has_room(Channel::Live, cx.network) {
+            cx.quota.spend_on_a_piece();
             while self.batch_bytes() < self.thresholds.piece_bytes
                 && let Some((doc, change)) = self.low_priority.take()
             {

@@ -5,11 +5,13 @@
 
 use super::bytes::{take_byte, take_number, take_slice, text_of};
 use super::coded::{CodingContext, Next, Reader, Sequence, Writer};
+use super::gathered::{Gathered, Uncoded};
 use super::predictor::{Numbering, Prediction, Predictions, Predictor};
 use super::record::read_change_within;
 use super::{Allowance, Malformed, require, write_change};
 use crate::change::{Change, DocId};
 use driftline_text::coding::put_varint;
+use std::sync::Arc;
 
 const PLAIN: u8 = 0;
 const CODED: u8 = 1;
@@ -48,6 +50,8 @@ enum BatchWriter {
 struct CodedWriter {
     writer: Writer,
     predictor: Predictor,
+    /// They follow all that has been written. There are none while the `predictor` is shared.
+    gathered: Gathered,
     sequence: Sequence,
     /// How much of its reader's allowance this batch takes.
     allowance: u64,
@@ -68,7 +72,24 @@ impl CodedWriter {
         self.changes += 1;
     }
 
+    #[inline]
+    fn push(&mut self, doc: DocId, name: &str, change: &Change) {
+        self.begin(Next::Change);
+        self.allowance += self.predictor.code(&mut self.writer, doc, name, change);
+    }
+
+    #[inline]
+    fn write_gathered(&mut self) {
+        if !self.gathered.changes.is_empty() {
+            let mut changes = std::mem::take(&mut self.gathered).changes;
+            self.predictor.prefetch(&changes);
+            changes.drain(..).for_each(|it| self.push(it.doc, &it.name, &it.change));
+            self.gathered.changes = changes;
+        }
+    }
+
     fn finish(&mut self) -> Vec<u8> {
+        self.write_gathered();
         self.sequence.code(&mut self.writer, Next::End);
         let mut bytes = std::mem::take(&mut self.writer).finish();
         let shortest = std::mem::take(&mut self.allowance).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
@@ -101,12 +122,30 @@ impl ChangeEncoder {
                 write_change(out, change);
             }
             BatchWriter::Coded(coded) => {
-                coded.begin(Next::Change);
-                coded.allowance += coded.predictor.code(&mut coded.writer, doc, name, change);
+                coded.write_gathered();
+                coded.push(doc, name, change);
             }
         }
         self.is_empty = false;
         self.unpacked_bytes += change.unpacked_bytes();
+    }
+
+    /// Gives the same bytes as [`ChangeEncoder::push`], but may put the coding off. Until then the change counts as so many
+    /// `bytes`, and those of all such changes stay under `most_bytes`.
+    #[inline]
+    pub fn gather(&mut self, change: &Arc<Uncoded>, bytes: usize, most_bytes: usize) {
+        match &mut self.form {
+            BatchWriter::Coded(coded) if !coded.gathered.changes.is_empty() || !coded.predictor.is_shared() => {
+                coded.gathered.changes.push(change.clone());
+                coded.gathered.bytes += bytes;
+                if coded.gathered.bytes >= most_bytes {
+                    coded.write_gathered();
+                }
+                self.is_empty = false;
+                self.unpacked_bytes += change.change.unpacked_bytes();
+            }
+            _ => self.push(change.doc, &change.name, &change.change),
+        }
     }
 
     /// The caller must end the batch before this passes its reader's limit.
@@ -119,8 +158,13 @@ impl ChangeEncoder {
         match &self.form {
             _ if self.is_empty => 0,
             BatchWriter::Plain(out, _) => out.len(),
-            BatchWriter::Coded(coded) => coded.writer.size_bytes(),
+            BatchWriter::Coded(coded) => coded.writer.size_bytes() + coded.gathered.bytes,
         }
+    }
+
+    /// Whether it has [`Coding::Entropy`].
+    pub fn is_coded(&self) -> bool {
+        self.coded().is_some()
     }
 
     /// Whether this batch has no change yet.
@@ -166,6 +210,7 @@ impl ChangeEncoder {
     pub fn restart_together(encoders: Vec<&mut ChangeEncoder>) {
         let predictor = Predictor::for_sharing();
         for coded in encoders.into_iter().map(ChangeEncoder::coded_mut) {
+            coded.write_gathered();
             (coded.predictor, coded.restarted_at, coded.owes_restart) = (predictor.clone(), coded.changes, true);
         }
     }
@@ -188,6 +233,7 @@ impl ChangeEncoder {
     #[inline]
     pub fn push_predicted(&mut self, prediction: Prediction, is_echo: bool) {
         let coded = self.coded_mut();
+        debug_assert!(coded.gathered.changes.is_empty(), "an encoder that is in step gathers nothing");
         coded.begin(if is_echo { Next::Echo } else { Next::Change });
         coded.allowance += prediction.write(&mut coded.writer);
         self.is_empty = false;

@@ -7,6 +7,7 @@ mod batch;
 mod bits;
 mod bytes;
 mod coded;
+mod gathered;
 mod journal;
 mod packing;
 mod predictor;
@@ -18,6 +19,7 @@ mod version;
 mod tests;
 
 pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
+pub use gathered::Uncoded;
 pub use journal::{JournalReader, JournalWriter};
 pub use packing::{pack, unpack};
 pub use predictor::{Prediction, Predictions};

@@ -5,11 +5,15 @@
 
 use super::Allowance;
 use super::coded::{Coder, CodingContext, Known, Tape, Writer};
+use super::gathered::Uncoded;
 use crate::change::{Change, DocId};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
+
+/// For fewer changes, most of the odds would be read in vain.
+const FEWEST_PREFETCHED: usize = 4;
 
 /// Each document's number on a link, from 1 in the order of first mention.
 #[derive(Clone, Default)]
@@ -55,6 +59,15 @@ impl Predictor {
         context.allowance = Allowance::UNLIMITED;
         context.code(coder, Some(Known { doc: numbering.mention(doc), name, change })).expect("our changes are sound");
         Allowance::UNLIMITED.0 - context.allowance.0
+    }
+
+    /// Reads the memory that coding these will need, and changes nothing.
+    pub fn prefetch(&self, changes: &[Arc<Uncoded>]) {
+        let Some((numbering, context)) = self.0.as_deref().filter(|_| changes.len() >= FEWEST_PREFETCHED) else {
+            return;
+        };
+        let known = |it: &'_ Uncoded| numbering.0.get(&it.doc).copied();
+        context.prefetch(&Vec::from_iter(changes.iter().filter_map(|it| Some((known(it)?, &it.change)))));
     }
 
     pub fn predict<'a>(&mut self, changes: impl Iterator<Item = (DocId, &'a str, &'a Change)>) -> Predictions {

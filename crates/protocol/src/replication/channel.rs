@@ -19,6 +19,9 @@ use driftline_text::Version;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// Changes that are not coded yet make up so small a part of a piece at most, since their size is only a guess.
+const UNCODED_SHARE: usize = 8;
+
 /// Gathers changes into a batch. Any other message goes after that, so the neighbour hears all in the order given.
 #[derive(Clone)]
 pub struct ChannelWriter {
@@ -79,9 +82,14 @@ impl ChannelWriter {
     pub fn push(&mut self, change: &Outgoing, prediction: Option<Prediction>, cx: &mut LinkContext) {
         self.make_room(change.unpacked_bytes, cx);
         self.stubs.push(change.stub(&mut cx.docs));
-        match prediction {
-            Some(prediction) => self.changes.push_predicted(prediction, false),
-            None => self.changes.push(change.doc, cx.docs.identity(change.doc), change.change),
+        if let Some(prediction) = prediction {
+            self.changes.push_predicted(prediction, false);
+        } else if self.changes.is_coded()
+            && let Some(uncoded) = change.uncoded(&cx.docs)
+        {
+            self.changes.gather(uncoded, change.coded_bytes(), cx.docs.thresholds().piece_bytes / UNCODED_SHARE);
+        } else {
+            self.changes.push(change.doc, cx.docs.identity(change.doc), change.change);
         }
     }
 

@@ -46,7 +46,7 @@ impl Fanout {
                 links.iter_mut().for_each(|link| link.pass_on(event, cx));
                 continue;
             };
-            let change = Outgoing::new(*doc, change);
+            let change = Outgoing::for_links(*doc, change, links.len());
             let is_large = change.unpacked_bytes > cx.docs.thresholds().limits.small_change_bytes;
             if is_large || run.len() == RUN_CHANGES {
                 self.pass_run(links, &mut run, cx);

@@ -2,10 +2,15 @@
 
 use super::access::DocAccess;
 use crate::change::{Change, DocId, EDIT_BYTES, MAX_NAME_BYTES};
+use crate::codec::Uncoded;
 use crate::naming::sealed_by;
 use crate::stub::RequestHash;
 use driftline_text::Span;
 use std::cell::OnceCell;
+use std::sync::Arc;
+
+/// The coders of fewer links stay in the processor's caches.
+const MANY_LINKS: usize = 3;
 
 pub struct Outgoing<'a> {
     pub doc: DocId,
@@ -14,12 +19,25 @@ pub struct Outgoing<'a> {
     pub unpacked_bytes: u64,
     stub: OnceCell<Option<RequestHash>>,
     wanted_as: OnceCell<DocId>,
+    /// None unless it is for many links.
+    uncoded: Option<OnceCell<Arc<Uncoded>>>,
 }
 
 impl<'a> Outgoing<'a> {
     pub fn new(doc: DocId, change: &'a Change) -> Outgoing<'a> {
         let (span, unpacked_bytes) = (change.span(), change.unpacked_bytes());
-        Outgoing { doc, change, span, unpacked_bytes, stub: OnceCell::new(), wanted_as: OnceCell::new() }
+        Outgoing { doc, change, span, unpacked_bytes, stub: OnceCell::new(), wanted_as: OnceCell::new(), uncoded: None }
+    }
+
+    /// One that so many links are offered.
+    pub fn for_links(doc: DocId, change: &'a Change, links: usize) -> Outgoing<'a> {
+        Outgoing { uncoded: (links >= MANY_LINKS).then(OnceCell::new), ..Outgoing::new(doc, change) }
+    }
+
+    /// A copy that links can keep until their batches leave, if that is worth making.
+    pub fn uncoded(&self, docs: &DocAccess) -> Option<&Arc<Uncoded>> {
+        let copy = || Uncoded { doc: self.doc, name: docs.identity(self.doc).text(), change: self.change.clone() };
+        Some(self.uncoded.as_ref()?.get_or_init(|| Arc::new(copy())))
     }
 
     /// The hash for its stub, if it has one.

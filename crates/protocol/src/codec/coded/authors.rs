@@ -120,6 +120,17 @@ impl Authors {
         self.put_on_top(self.order.len() - 1, author);
     }
 
+    /// By its stream and document, for the writer.
+    #[inline]
+    pub fn find(&self, key: (StreamId, u32)) -> Option<&Author> {
+        self.number_of.get(&key).map(|&number| &self.authors[usize::from(number)].0)
+    }
+
+    /// Reads what [`Authors::next`] needs for any author.
+    pub fn prefetch(&self) {
+        std::hint::black_box((self.how, self.elsewhere.clone(), self.order.last().copied()));
+    }
+
     #[inline]
     fn at(&self, depth: usize) -> Option<&Author> {
         self.order.iter().nth_back(depth).map(|&number| &self.authors[usize::from(number)].0)

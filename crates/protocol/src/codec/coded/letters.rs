@@ -8,6 +8,7 @@ use super::sparse::Sparse;
 use super::streams::push_sparingly;
 use crate::codec::{Malformed, require};
 use driftline_text::coding::Coder;
+use std::hint::black_box;
 
 /// Beyond this, zstd is ten times as quick and has enough to learn from.
 pub const LONG_TEXT_BYTES: usize = 32 << 10;
@@ -22,6 +23,11 @@ const SURE: u16 = 3;
 pub struct Typed(u64);
 
 impl Typed {
+    #[inline(always)]
+    fn push(&mut self, byte: u8) {
+        self.0 = self.0 << 8 | u64::from(byte);
+    }
+
     pub fn backspace(&mut self) {
         while self.0 & 0xc0 == 0x80 {
             self.0 >>= 8;
@@ -83,9 +89,24 @@ impl Letters {
         }
     }
 
+    /// Reads the odds that most bytes need.
+    pub fn prefetch_odds(&self) {
+        black_box((self.long_is_right, self.short_is_right, self.spelling.high, self.spelling.places));
+    }
+
+    /// Reads the entries that these bytes need, if they follow those `typed`.
+    #[inline]
+    pub fn prefetch(&self, mut typed: Typed, bytes: &[u8]) {
+        for &byte in bytes {
+            black_box(contexts(typed).map(|context| self.guesses.get(slot_of(context).0)));
+            typed.push(byte);
+        }
+    }
+
     #[inline]
     fn byte(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: u8) -> u8 {
-        let (long, short) = (self.guess(typed.0 & 0xff_ffff_ffff), self.guess(typed.0 & 0xff_ffff | 1 << 60));
+        let [long, short] = contexts(*typed);
+        let (long, short) = (self.guess(long), self.guess(short));
         let (agree, in_word) = (long.trust > 0 && long.byte == short.byte, word_depth(typed.0));
         let long_odds = &mut self.long_is_right[long.trust][short.trust][usize::from(agree)][in_word];
         let short_odds = &mut self.short_is_right[short.trust][usize::from(long.trust > 0)][in_word];
@@ -98,14 +119,13 @@ impl Letters {
         };
         self.learn(long, byte);
         self.learn(short, byte);
-        typed.0 = typed.0 << 8 | u64::from(byte);
+        typed.push(byte);
         byte
     }
 
     #[inline(always)]
     fn guess(&self, context: u64) -> Guess {
-        let hash = (context + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let (at, check) = ((hash >> (64 - GUESS_BITS)) as usize, (hash >> 40) as u16 & 63);
+        let (at, check) = slot_of(context);
         let entry = self.guesses.get(at);
         let trust = if entry >> 10 == check { 1 + usize::from(entry >> 8 & SURE) } else { 0 };
         Guess { at, check, byte: entry as u8, trust }
@@ -124,6 +144,19 @@ impl Letters {
             guess.check << 10 | u16::from(byte)
         };
     }
+}
+
+/// The last five bytes, and the last three.
+#[inline(always)]
+fn contexts(typed: Typed) -> [u64; 2] {
+    [typed.0 & 0xff_ffff_ffff, typed.0 & 0xff_ffff | 1 << 60]
+}
+
+/// A context's place in the table, and more of its hash.
+#[inline(always)]
+fn slot_of(context: u64) -> (usize, u16) {
+    let hash = (context + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((hash >> (64 - GUESS_BITS)) as usize, (hash >> 40) as u16 & 63)
 }
 
 /// How many of the last bytes look like Latin letters.

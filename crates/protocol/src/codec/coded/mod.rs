@@ -11,6 +11,7 @@ mod edits;
 mod letters;
 mod odds;
 mod places;
+mod prefetch;
 mod seal_lines;
 mod seals;
 mod sequence;

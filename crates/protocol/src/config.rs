@@ -95,7 +95,7 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
-    /// In one turn, all links together code so many pieces of what nobody is waiting for. Live changes pass between turns.
+    /// In one turn, the thin links to children together code so many pieces of what nobody is waiting for. Live changes pass between turns.
     pub turn_pieces: usize,
     /// Each bulk channel takes a copy of its link's coder. While so many are open, a backlog of under a second opens no other.
     pub bulk_channels: usize,

@@ -161,6 +161,28 @@ fn links_that_share_predictions_each_carry_just_their_own_changes() {
 }
 
 #[test]
+fn changes_that_are_gathered_take_the_same_bytes_as_those_coded_at_once() {
+    for seed in 0..20 {
+        let (mut authors, mut encoders) = (Authors::new(seed, 5), [Entropy; 2].map(ChangeEncoder::new));
+        for _ in 0..500 {
+            let ((doc, change), [prompt, late]) = (authors.change(), &mut encoders);
+            let uncoded = Arc::new(Uncoded { doc, name: format!("é{}", doc.0).into(), change });
+            prompt.push(doc, &uncoded.name, &uncoded.change);
+            match authors.rng.random_range(0..10) {
+                0 => late.push(doc, &uncoded.name, &uncoded.change),
+                _ => late.gather(&uncoded, 3, 40),
+            }
+            assert_eq!(late.unpacked_bytes(), prompt.unpacked_bytes());
+            match authors.rng.random_range(0..60) {
+                0 => ChangeEncoder::restart_together(vec![prompt, late]),
+                1..4 => assert_eq!(late.finish(), prompt.finish()),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
 fn records_are_read_and_skimmed_in_sequence() {
     let mut authors = Authors::new(1, 5);
     let changes: Vec<Change> = (0..20_000).map(|_| authors.change().1).collect();

@@ -17,11 +17,17 @@ const TYPED_BYTES: u64 = 1024;
 
 /// The link codes these by itself.
 pub fn offer_all(link: &mut Link, changes: &[Outgoing], passed: &Passed, cx: &mut LinkContext) {
-    let mut terms = None;
-    link.feed.iter_mut().for_each(|feed| passed.review(feed));
+    let (mut terms, mut is_reviewed) = (None, false);
     for (at, change) in changes.iter().enumerate() {
         let Some(feed) = &mut link.feed else { return };
-        if !feed.overlap.serves(change.doc, &cx.docs) || feed.owed.contains_key(&change.doc) {
+        if !feed.overlap.serves(change.doc, &cx.docs) {
+            continue;
+        }
+        if !std::mem::replace(&mut is_reviewed, true) {
+            passed.review(feed);
+        }
+        if feed.owed.contains_key(&change.doc) {
+            debug_assert!(!feed.follows, "it would count this change as sent");
             continue;
         }
         let (is_due, is_announced) = (feed.lacks(change.doc, change.span), feed.announced);

@@ -25,7 +25,8 @@ impl Passed {
         self.ids.extend(changes.iter().map(|change| change.span));
     }
 
-    /// Has the feed follow if it can, and keep its own account if not. Call it before the feed is offered changes, or pays debts.
+    /// Has the feed follow if it can, and keep its own account if not. Call it before the feed is offered a change that it
+    /// serves, or pays debts.
     pub fn review(&self, feed: &mut Feed) {
         let can_follow = may_follow(feed) && feed.owes_nothing();
         if std::mem::replace(&mut feed.follows, can_follow) != can_follow {
@@ -62,4 +63,69 @@ impl Passed {
 /// Whether the neighbour holds only a part of this peer's folders.
 pub fn may_follow(feed: &Feed) -> bool {
     feed.overlap.they_lack_ours && !feed.overlap.lacks_theirs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::overlap::Overlap;
+    use super::*;
+    use crate::change::{Change, DocId};
+    use crate::selection::Selection;
+    use driftline_text::{Edit, Id, Span, StreamId};
+
+    fn ids(counters: std::ops::Range<u64>) -> Version {
+        Version::from_iter([Span::new(StreamId(7), counters)])
+    }
+
+    fn keystrokes(count: u64) -> Vec<Change> {
+        let edit = |counter| Edit::Delete { id: Id { stream: StreamId(7), counter }, targets: Default::default() };
+        (0..count).map(|counter| Change { basis: Index(1), edits: [edit(counter)].into() }).collect()
+    }
+
+    fn run(changes: &[Change]) -> Vec<Outgoing<'_>> {
+        changes.iter().map(|change| Outgoing::new(DocId(0), change)).collect()
+    }
+
+    /// The first ten changes have passed.
+    fn follower() -> (Passed, Feed) {
+        let overlap = Overlap::new(&Selection::ALL, Selection::of_folders(["ice"]));
+        let (mut passed, mut feed) = (Passed::default(), Feed { overlap, ..Feed::default() });
+        passed.review(&mut feed);
+        passed.add(&run(&keystrokes(10)));
+        assert!(feed.follows && feed.theirs.have.is_empty());
+        (passed, feed)
+    }
+
+    fn owe(feed: &mut Feed) {
+        feed.owe(DocId(0), &Checkpoint::default(), &Default::default());
+    }
+
+    #[test]
+    fn a_feed_that_falls_into_debt_counts_what_passed_before_that_and_nothing_after() {
+        let ((mut passed, mut feed), changes) = (follower(), keystrokes(20));
+        owe(&mut feed);
+        passed.leave(&mut feed, &run(&changes[10..13]));
+        passed.add(&run(&changes[10..]));
+        passed.review(&mut feed);
+        passed.trim(&Checkpoint { index: Index(2), cut: ids(0..15).into() }, [&mut feed].into_iter());
+        assert_eq!(feed.theirs.have, ids(0..13));
+    }
+
+    #[test]
+    fn a_feed_that_was_not_told_of_a_checkpoint_loses_nothing_when_that_is_left_out() {
+        let (mut passed, mut feed) = follower();
+        passed.trim(&Checkpoint { index: Index(2), cut: ids(0..6).into() }, [&mut feed].into_iter());
+        assert_eq!((&passed.ids, &feed.theirs.have), (&ids(6..10), &ids(0..10)));
+    }
+
+    #[test]
+    fn ids_that_were_withdrawn_are_sent_when_they_come_again() {
+        let ((mut passed, mut feed), (_, mut debtor)) = (follower(), follower());
+        owe(&mut debtor);
+        passed.review(&mut debtor);
+        passed.retract(&ids(0..4), [&mut feed, &mut debtor].into_iter());
+        owe(&mut feed);
+        passed.review(&mut feed);
+        assert_eq!([feed.theirs.have, debtor.theirs.have], [ids(0..4), ids(0..4)]);
+    }
 }

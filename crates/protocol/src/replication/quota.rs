@@ -1,4 +1,4 @@
-//! How much a turn may do for backlogs that nobody is waiting for.
+//! How much a turn may do for backlogs that nobody is waiting for, on the thin links to its children.
 //!
 //! When ships return, a hub has a backlog for every child at once. To fill all their links takes most of a second, and changes
 //! to open documents would wait for that at each hub. So a turn does only a little, and the next goes on with the next link.
@@ -6,6 +6,7 @@
 /// To read a document's journal takes about this many times less than to code a piece.
 const DOCS_PER_PIECE: usize = 8;
 
+#[derive(Clone, Copy)]
 pub struct Quota {
     docs: usize,
 }

@@ -65,6 +65,28 @@ fn a_relay_codes_most_changes_once_and_a_child_that_drops_out_catches_up() {
 }
 
 #[test]
+fn a_hub_passes_on_what_ships_bring_back_in_short_turns_and_with_few_bulk_channels() {
+    let scenario = r#"
+        duration = "50s"
+        events = [
+            { at = "2s", do = "outage", who = ["ship.0-2"], for = "40s" },
+            { at = "3s", do = "burst", who = ["ship.0-2"], edits = 6000, docs = [41, 42, 43, 44, 45, 46, 47, 48], for = "35s" },
+        ]
+        sites = [
+            { name = "hub", peers = 1, up_kbit = 30000, down_kbit = 30000, rtt = "80ms" },
+            { name = "ship", count = 30, peers = 1, holds = 5 },
+        ]
+        documents = { count = 400, median = 300, folders = 8 }
+        load = { rate = 30, skew = 0 }
+    "#;
+    let report = run(scenario, 1);
+    assert!(report.passed, "{report}");
+    let counts = &report.notes["counts"];
+    assert!(counts["turn's quota spent"].as_u64() > Some(0), "{counts}");
+    assert!(counts["bulk begun"].as_u64() < Some(20), "{counts}");
+}
+
+#[test]
 fn a_busy_vessel_returns_with_few_claims() {
     let report = run(include_str!("../../../../scenarios/vessel-returns.toml"), 1);
     assert!(report.passed, "{report}");

@@ -7,6 +7,7 @@ use crate::change::{Change, DocId};
 use std::sync::Arc;
 
 /// A change that waits to be coded. One copy serves all the links.
+#[derive(Clone)]
 pub struct Uncoded {
     /// Its document.
     pub doc: DocId,

@@ -5,15 +5,19 @@
 //! transit** while something of it is here or on its way as bulk. Nothing of it may go live meanwhile.
 
 use crate::change::{Change, DocId};
-use crate::codec::{EncodedChange, JournalReader, JournalWriter};
+use crate::codec::{EncodedChange, JournalReader, JournalWriter, Uncoded};
+use driftline_text::Edit;
 use driftline_text::coding::{put_varint, take_varint};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// A hub has a queue for each child. One buffer would take up to four times what waits in it.
 const BLOCK_BYTES: usize = 8 << 10;
 /// An entry takes no more than this beside its edits.
 const MOST_HEADER_BYTES: usize = 40;
+/// A change that inserts so much is kept once for all the queues. A keystroke takes hardly more than a pointer to it would.
+const SHARED_TEXT_BYTES: usize = 32;
 
 /// A place in the queue: how many entries there have been up to it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,8 +25,9 @@ pub struct Place(u64);
 
 #[derive(Default)]
 pub struct LowPriorityQueue {
-    /// Each change after its document's number, and all within one block.
+    /// Each change after its document's number plus one, and all within one block. A zero stands for the next of the `shared`.
     blocks: VecDeque<Vec<u8>>,
+    shared: VecDeque<Arc<Uncoded>>,
     /// Of the first block.
     taken_bytes: usize,
     waiting_bytes: usize,
@@ -42,20 +47,24 @@ pub struct LowPriorityQueue {
 impl LowPriorityQueue {
     pub fn push(&mut self, doc: DocId, change: &Change) {
         let record = EncodedChange::of(change, &mut self.edits);
-        let most_bytes = record.weight() as usize + MOST_HEADER_BYTES;
-        match self.blocks.back() {
-            None => self.blocks.push_back(Vec::new()),
-            Some(last) if last.len() + most_bytes > BLOCK_BYTES => {
-                self.blocks.push_back(Vec::with_capacity(most_bytes.max(BLOCK_BYTES)))
-            }
-            Some(_) => {}
-        }
-        let block = self.blocks.back_mut().expect("there is one by now");
+        let block = block_for(&mut self.blocks, record.weight() as usize + MOST_HEADER_BYTES);
         let before = block.len();
-        put_varint(block, doc.0.into());
+        put_varint(block, u64::from(doc.0) + 1);
         self.writer.write(block, &record);
         self.waiting_bytes += block.len() - before;
         self.enter(doc);
+    }
+
+    /// Whether a change that many links defer should go by [`LowPriorityQueue::push_shared`].
+    pub fn is_worth_sharing(change: &Change) -> bool {
+        text_bytes(change) >= SHARED_TEXT_BYTES
+    }
+
+    pub fn push_shared(&mut self, uncoded: &Arc<Uncoded>) {
+        block_for(&mut self.blocks, 1).push(0);
+        self.shared.push_back(uncoded.clone());
+        self.waiting_bytes += 1 + text_bytes(&uncoded.change);
+        self.enter(uncoded.doc);
     }
 
     /// Counts a base as an entry. It goes straight on as bulk, so the queue must be empty.
@@ -74,12 +83,22 @@ impl LowPriorityQueue {
     pub fn take(&mut self) -> Option<(DocId, Change)> {
         let block = &self.blocks.front()?[self.taken_bytes..];
         let mut rest = block;
-        let doc = DocId(take_varint(&mut rest)? as u32);
-        let record = self.reader.take(&mut rest).ok().flatten();
-        let (change, len) = (record.and_then(|record| record.read().ok()), block.len() - rest.len());
-        self.waiting_bytes = if record.is_some() { self.waiting_bytes - len } else { 0 };
+        let (doc, change) = match take_varint(&mut rest)?.checked_sub(1) {
+            Some(doc) => {
+                let record = self.reader.take(&mut rest).ok().flatten();
+                self.waiting_bytes = if record.is_some() { self.waiting_bytes - (block.len() - rest.len()) } else { 0 };
+                (DocId(doc as u32), record.and_then(|record| record.read().ok()))
+            }
+            None => {
+                let Uncoded { doc, change, .. } =
+                    Arc::unwrap_or_clone(self.shared.pop_front().expect("each zero has one"));
+                self.waiting_bytes -= 1 + text_bytes(&change);
+                (doc, Some(change))
+            }
+        };
+        let len = block.len() - rest.len();
         if self.waiting_bytes == 0 {
-            (self.blocks, self.taken_bytes, self.edits) = Default::default();
+            (self.blocks, self.shared, self.taken_bytes, self.edits) = Default::default();
         } else if rest.is_empty() {
             self.blocks.pop_front();
             (self.taken_bytes, self.edits) = Default::default();
@@ -140,11 +159,27 @@ impl LowPriorityQueue {
     }
 }
 
+/// The last block, or a new one if that has no room for so many bytes.
+fn block_for(blocks: &mut VecDeque<Vec<u8>>, most_bytes: usize) -> &mut Vec<u8> {
+    match blocks.back() {
+        None => blocks.push_back(Vec::new()),
+        Some(last) if last.len() + most_bytes > BLOCK_BYTES => {
+            blocks.push_back(Vec::with_capacity(most_bytes.max(BLOCK_BYTES)))
+        }
+        Some(_) => {}
+    }
+    blocks.back_mut().expect("there is one by now")
+}
+
+fn text_bytes(change: &Change) -> usize {
+    change.edits.iter().map(|edit| if let Edit::Insert { text, .. } = edit { text.len() } else { 0 }).sum()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::change::Index;
-    use driftline_text::{Edit, Id, StreamId};
+    use driftline_text::{Id, StreamId};
 
     #[test]
     fn a_long_queue_takes_little_more_than_waits_in_it_and_keeps_its_order() {
@@ -165,5 +200,30 @@ mod tests {
         }
         assert!(next > 0 && std::iter::from_fn(|| queue.take()).eq((next..30_000).map(entry)));
         assert!(queue.blocks.is_empty() && queue.bytes() == 0 && queue.taken() == queue.end());
+    }
+
+    #[test]
+    fn queues_keep_one_copy_of_a_passage_and_count_it_each() {
+        let entry = |number: u64| {
+            let (id, text) =
+                (Id { stream: StreamId(7), counter: 500 * number }, "x".repeat(1 + number as usize % 3 * 200));
+            let edits = [Edit::Insert { id, anchor: None, clock: number, text: text.into() }].into();
+            (DocId(number as u32 % 5), Change { basis: Index(1), edits })
+        };
+        let mut queues = [(); 2].map(|()| LowPriorityQueue::default());
+        for (doc, change) in (0..3_000).map(entry) {
+            let uncoded = Arc::new(Uncoded { doc, name: "log".into(), change });
+            for queue in &mut queues {
+                match LowPriorityQueue::is_worth_sharing(&uncoded.change) {
+                    true => queue.push_shared(&uncoded),
+                    false => queue.push(doc, &uncoded.change),
+                }
+            }
+        }
+        for queue in &mut queues {
+            assert!(queue.bytes() > 600_000 && queue.blocks.iter().map(Vec::len).sum::<usize>() < 30_000);
+            assert!(std::iter::from_fn(|| queue.take()).eq((0..3_000).map(entry)));
+            assert!(queue.bytes() == 0 && queue.taken() == queue.end());
+        }
     }
 }

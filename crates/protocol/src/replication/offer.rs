@@ -4,6 +4,7 @@
 use super::context::LinkContext;
 use super::feed::Feed;
 use super::link::Link;
+use super::low_priority::LowPriorityQueue;
 use super::outgoing::Outgoing;
 use super::passed::Passed;
 use super::patience::{Price, Reader};
@@ -68,7 +69,11 @@ fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), c
     }
     if defers {
         cx.docs.counts().bump("change deferred");
-        return link.batcher.low_priority.push(doc, change.change);
+        let shared = LowPriorityQueue::is_worth_sharing(change.change).then(|| change.uncoded(&cx.docs)).flatten();
+        return match shared {
+            Some(shared) => link.batcher.low_priority.push_shared(shared),
+            None => link.batcher.low_priority.push(doc, change.change),
+        };
     }
     link.batcher.push_news(change, None, (reader(link.upward, is_wanted), price), cx);
     link.batcher.send_if_full(cx.now, cx.network);

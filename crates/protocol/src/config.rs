@@ -97,7 +97,7 @@ pub struct Thresholds {
     pub low_priority_bytes: usize,
     /// In one turn, the thin links to children together code so many pieces of what nobody is waiting for. Live changes pass between turns.
     pub turn_pieces: usize,
-    /// Each bulk channel takes a copy of its link's coder. While so many are open, a backlog of under a second opens no other.
+    /// Each bulk channel takes a copy of its link's coder. While so many are open, deferred keystrokes open no other.
     pub bulk_channels: usize,
     /// Links restart their coders, so as to share one, if that saves coding a change so many times a second.
     pub shared_codings: usize,

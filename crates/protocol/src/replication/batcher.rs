@@ -4,6 +4,7 @@
 //! **deferred** to the low-priority queue. A short queue fills up live batches. A long one goes as bulk, which live messages
 //! overtake even after it has set out.
 
+use super::access::DocAccess;
 use super::backlog::{Backlog, BacklogWarning};
 use super::channel::ChannelWriter;
 use super::context::LinkContext;
@@ -91,8 +92,9 @@ pub struct Batcher {
     pub low_priority: LowPriorityQueue,
     /// A queue that has been long goes as bulk to its end. So under a light load a pause follows, in which that arrives.
     bulk_through: Place,
-    /// A queue is long if it would take more than this on the link.
-    long_queue_bytes: usize,
+    /// Even a long queue goes live, as the link has room, once it has been taken as far as its last large change.
+    spares_bulk: bool,
+    large_through: Place,
     /// The last to be taken from that queue, until all of it has been handed to the link.
     large: Option<LargeChange>,
     pub their_parts: TheirParts,
@@ -123,7 +125,8 @@ impl Batcher {
             bulk: None,
             low_priority: LowPriorityQueue::default(),
             bulk_through: Place::default(),
-            long_queue_bytes: thresholds.batch_bytes,
+            spares_bulk: false,
+            large_through: Place::default(),
             large: None,
             their_parts: TheirParts::default(),
             long_bytes: usize::MAX,
@@ -352,8 +355,7 @@ impl Batcher {
 
     /// Warns of what has been in transit for long, and says whether any of the `wanted` documents is.
     pub fn warn_if_late(&mut self, now: Time, wanted: &BTreeSet<DocId>, network: &mut Network) {
-        self.warning.has_wanted =
-            self.batch_bytes() > self.full_batch() || self.low_priority.in_transit().any(|doc| wanted.contains(&doc));
+        self.warning.has_wanted = self.batch_bytes() > self.full_batch() || self.low_priority.has_any_of(wanted);
         if self.warning.is_late(now, &self.low_priority) {
             self.begin_warning(network);
         }
@@ -458,17 +460,28 @@ impl Batcher {
 
     /// Whether the queue is too long to go live.
     fn is_long(&self) -> bool {
-        self.deferred_bytes() > self.long_queue_bytes
+        let may_go_live = self.spares_bulk && self.low_priority.taken() >= self.large_through;
+        self.deferred_bytes() > self.thresholds.batch_bytes && !may_go_live
     }
 
     pub fn has_bulk_channel(&self) -> bool {
         self.bulk.is_some()
     }
 
-    /// Says whether a queue of up to a second should go live, as the link has room, and not open the bulk channel.
-    pub fn spare_bulk(&mut self, should: bool, network: &Network) {
-        let spares = should && self.bulk.is_none() && self.low_priority.bytes() > 0;
-        self.long_queue_bytes = if spares { self.capacity(network) } else { self.thresholds.batch_bytes };
+    /// Says whether a queue of small changes should do without the bulk channel, if that is not open yet.
+    pub fn spare_bulk(&mut self, should: bool) {
+        self.spares_bulk = should && self.bulk.is_none();
+    }
+
+    /// Adds it to the low-priority queue.
+    pub fn defer(&mut self, change: &Outgoing, docs: &DocAccess) {
+        match LowPriorityQueue::is_worth_sharing(change.change).then(|| change.uncoded(docs)).flatten() {
+            Some(shared) => self.low_priority.push_shared(shared),
+            None => self.low_priority.push(change.doc, change.change),
+        }
+        if self.is_large(change) {
+            self.large_through = self.low_priority.end();
+        }
     }
 
     /// Whether some of the queue is to go as bulk now.
@@ -483,7 +496,7 @@ impl Batcher {
             self.bulk_through = self.low_priority.end();
         }
         while self.has_bulk() && !cx.quota.is_spent() && self.has_room(Channel::Bulk, cx.network) {
-            cx.quota.spend_on_a_piece();
+            cx.quota.spend(self.thresholds.piece_bytes);
             self.send_bulk_batch(cx);
         }
     }
@@ -565,12 +578,12 @@ impl Batcher {
             self.send(cx.now, cx.network, &Message::EndBulk);
         }
         while self.low_priority.bytes() > 0 && !cx.quota.is_spent() && self.has_room(Channel::Live, cx.network) {
-            cx.quota.spend_on_a_piece();
             while self.batch_bytes() < self.thresholds.piece_bytes
                 && let Some((doc, change)) = self.low_priority.take()
             {
                 self.push(&Outgoing::new(doc, &change), None, cx);
             }
+            cx.quota.spend(self.batch_bytes().max(1));
             self.low_priority.note_live();
             self.send_batch(cx.now, cx.network);
         }
@@ -599,7 +612,7 @@ impl Batcher {
 
     /// The neighbour has subscribed afresh, and ignores what was in transit.
     pub fn forget_feed(&mut self, their_parts: TheirParts) {
-        (self.large, self.their_parts) = (None, their_parts);
+        (self.large, self.large_through, self.their_parts) = (None, Place::default(), their_parts);
         (self.low_priority, self.holds, self.bulk_through, self.batch_began, self.warning.until) = Default::default();
     }
 

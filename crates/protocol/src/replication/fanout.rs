@@ -12,6 +12,7 @@ use super::link::Link;
 use super::offer::{can_keep_step, keep_step, offer_all};
 use super::outgoing::Outgoing;
 use super::passed::{Passed, may_follow};
+use super::quota::Quota;
 use crate::codec::ChangeEncoder;
 use crate::env::DocEvent;
 use crate::time::Time;
@@ -27,6 +28,8 @@ const HYSTERESIS: usize = 4;
 #[derive(Default)]
 pub struct Fanout {
     pub passed: Passed,
+    /// Of this turn's [`Quota`] for news.
+    spent_bytes: usize,
     reviewed: Time,
     changes: usize,
     /// It falls by half at most in a review, since a turn that was held up looks like a lull.
@@ -36,6 +39,8 @@ pub struct Fanout {
 impl Fanout {
     /// Tells each neighbour what has happened to the documents, or notes that it is owed.
     pub fn pass_on(&mut self, links: &mut [Link], events: &[DocEvent], cx: &mut LinkContext) {
+        cx.quota = Quota::for_news(cx.docs.thresholds(), self.spent_bytes);
+        let quota = cx.quota;
         let mut run = Vec::with_capacity(events.len().min(RUN_CHANGES));
         for event in events {
             let DocEvent::Change(doc, change) = event else {
@@ -60,6 +65,11 @@ impl Fanout {
             }
         }
         self.pass_run(links, &mut run, cx);
+        self.spent_bytes += quota.left() - cx.quota.left();
+    }
+
+    pub fn end_turn(&mut self) {
+        self.spent_bytes = 0;
     }
 
     /// Empties `run`.

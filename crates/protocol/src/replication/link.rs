@@ -180,6 +180,12 @@ impl Link {
         self.trust.passes_documents() && !self.awaits_admission() && network.is_alive(self.id())
     }
 
+    /// Whether it is under a turn's [`Quota`](super::quota::Quota). Many peers may be waiting for what goes towards the root, or
+    /// to another hub.
+    pub(super) fn is_rationed(&self) -> bool {
+        self.batcher.is_thin() && !self.upward
+    }
+
     /// Whether both feeds run, and neither has anything to send that it can.
     pub fn is_idle(&self) -> bool {
         self.intake.is_idle()

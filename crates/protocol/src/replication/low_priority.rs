@@ -9,7 +9,7 @@ use crate::codec::{EncodedChange, JournalReader, JournalWriter, Uncoded};
 use driftline_text::Edit;
 use driftline_text::coding::{put_varint, take_varint};
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// A hub has a queue for each child. One buffer would take up to four times what waits in it.
@@ -152,6 +152,15 @@ impl LowPriorityQueue {
 
     pub fn is_in_transit(&self, doc: DocId) -> bool {
         self.in_transit.contains_key(&doc)
+    }
+
+    /// Whether any of these is in transit.
+    pub fn has_any_of(&self, docs: &BTreeSet<DocId>) -> bool {
+        if docs.len() < self.in_transit.len() {
+            docs.iter().any(|&doc| self.is_in_transit(doc))
+        } else {
+            self.in_transit().any(|doc| docs.contains(&doc))
+        }
     }
 
     pub fn in_transit(&self) -> impl ExactSizeIterator<Item = DocId> {

@@ -4,7 +4,6 @@
 use super::context::LinkContext;
 use super::feed::Feed;
 use super::link::Link;
-use super::low_priority::LowPriorityQueue;
 use super::outgoing::Outgoing;
 use super::passed::Passed;
 use super::patience::{Price, Reader};
@@ -47,7 +46,10 @@ pub fn offer_all(link: &mut Link, changes: &[Outgoing], passed: &Passed, cx: &mu
 fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), cx: &mut LinkContext) {
     let (doc, is_wanted) = (change.doc, link.wanted.contains(&change.wanted_as(&cx.docs)));
     let is_in_transit = link.batcher.low_priority.is_in_transit(doc);
+    // A link that carries every folder has a better remedy, which is to share its coder.
+    let is_rationed = !is_wanted && link.is_rationed() && link.overlap().is_some_and(|it| it.they_lack_ours);
     let defers = link.batcher.is_huge(change, cx.network)
+        || (is_rationed && cx.quota.is_spent())
         || (!is_wanted && (is_in_transit || may_defer(link, change, cx.network)));
     let has_room = if defers {
         link.batcher.has_room_in_low_priority(cx.network)
@@ -69,11 +71,10 @@ fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), c
     }
     if defers {
         cx.docs.counts().bump("change deferred");
-        let shared = LowPriorityQueue::is_worth_sharing(change.change).then(|| change.uncoded(&cx.docs)).flatten();
-        return match shared {
-            Some(shared) => link.batcher.low_priority.push_shared(shared),
-            None => link.batcher.low_priority.push(doc, change.change),
-        };
+        return link.batcher.defer(change, &cx.docs);
+    }
+    if is_rationed {
+        cx.quota.spend(change.coded_bytes());
     }
     link.batcher.push_news(change, None, (reader(link.upward, is_wanted), price), cx);
     link.batcher.send_if_full(cx.now, cx.network);

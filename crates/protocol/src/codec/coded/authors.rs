@@ -128,7 +128,7 @@ impl Authors {
 
     /// Reads what [`Authors::next`] needs for any author.
     pub fn prefetch(&self) {
-        std::hint::black_box((self.how, self.elsewhere.clone(), self.order.last().copied()));
+        std::hint::black_box((self.how, self.order.last().copied()));
     }
 
     #[inline]

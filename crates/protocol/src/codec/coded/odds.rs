@@ -70,7 +70,8 @@ impl<const N: usize> Table<N> {
 pub struct Magnitudes {
     short: Table<16>,
     leading: [Table<4>; 16],
-    long: Table<64>,
+    /// Most kinds of number are never so long, and a coder has over a hundred kinds.
+    long: Option<Box<Table<64>>>,
 }
 
 impl NumberModel for Magnitudes {
@@ -78,7 +79,11 @@ impl NumberModel for Magnitudes {
     fn code(&mut self, coder: &mut impl Coder, number: u64) -> u64 {
         let wanted = (u64::BITS - number.leading_zeros()) as usize;
         let short = self.short.symbol(coder, wanted.min(15));
-        let length = if short < 15 { short } else { 15 + self.long.symbol(coder, wanted.saturating_sub(15)) };
+        let length = if short < 15 {
+            short
+        } else {
+            15 + self.long.get_or_insert_default().symbol(coder, wanted.saturating_sub(15))
+        };
         let leading = &mut self.leading[short];
         match length.min(64) as u32 {
             length @ (0 | 1) => length.into(),

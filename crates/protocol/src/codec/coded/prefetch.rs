@@ -14,7 +14,7 @@ impl CodingContext {
         let author_of = |&(doc, change): &(u32, &Change)| self.authors.find((change.edits[0].id().stream, doc));
         let authors = Vec::from_iter(changes.iter().map(author_of));
         // A copy is the quickest way to read them all.
-        black_box((self.odds.clone(), self.edit_odds.clone()));
+        black_box((self.odds.skips, self.odds.first_skip, self.edit_odds.moves, self.edit_odds.clock));
         self.authors.prefetch();
         self.letters.prefetch_odds();
         for (&(doc, _), author) in changes.iter().zip(&authors) {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 /// The buffer gives back what it grew by for a large message.
-const RESTING_CAPACITY_BYTES: usize = 16 << 10;
+const RESTING_CAPACITY_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Outgoing {

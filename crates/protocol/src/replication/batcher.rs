@@ -4,7 +4,6 @@
 //! **deferred** to the low-priority queue. A short queue fills up live batches. A long one goes as bulk, which live messages
 //! overtake even after it has set out.
 
-use super::access::DocAccess;
 use super::backlog::{Backlog, BacklogWarning};
 use super::channel::ChannelWriter;
 use super::context::LinkContext;
@@ -92,9 +91,8 @@ pub struct Batcher {
     pub low_priority: LowPriorityQueue,
     /// A queue that has been long goes as bulk to its end. So under a light load a pause follows, in which that arrives.
     bulk_through: Place,
-    /// Even a long queue goes live, as the link has room, once it has been taken as far as its last large change.
-    spares_bulk: bool,
-    large_through: Place,
+    /// Even a long queue goes live, as the link has room, unless it has a large change or the bulk channel is open already.
+    pub spares_bulk: bool,
     /// The last to be taken from that queue, until all of it has been handed to the link.
     large: Option<LargeChange>,
     pub their_parts: TheirParts,
@@ -126,7 +124,6 @@ impl Batcher {
             low_priority: LowPriorityQueue::default(),
             bulk_through: Place::default(),
             spares_bulk: false,
-            large_through: Place::default(),
             large: None,
             their_parts: TheirParts::default(),
             long_bytes: usize::MAX,
@@ -249,15 +246,6 @@ impl Batcher {
     fn capacity_at(&self, rate_kbit: u32) -> usize {
         let batches = (rate_kbit / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
         if self.is_thin() { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
-    }
-
-    /// What this link's bytes cost.
-    pub fn price(&self, network: &Network) -> Price {
-        match self.medium {
-            _ if network.is_metered_leaf(self.link) => Price::Money,
-            Medium::Thin => Price::Room,
-            Medium::Local | Medium::Fast => Price::Nothing,
-        }
     }
 
     /// Adds a change that has just been made, or has just arrived, to the live batch.
@@ -460,28 +448,12 @@ impl Batcher {
 
     /// Whether the queue is too long to go live.
     fn is_long(&self) -> bool {
-        let may_go_live = self.spares_bulk && self.low_priority.taken() >= self.large_through;
+        let may_go_live = self.spares_bulk && self.bulk.is_none() && !self.low_priority.has_large();
         self.deferred_bytes() > self.thresholds.batch_bytes && !may_go_live
     }
 
     pub fn has_bulk_channel(&self) -> bool {
         self.bulk.is_some()
-    }
-
-    /// Says whether a queue of small changes should do without the bulk channel, if that is not open yet.
-    pub fn spare_bulk(&mut self, should: bool) {
-        self.spares_bulk = should && self.bulk.is_none();
-    }
-
-    /// Adds it to the low-priority queue.
-    pub fn defer(&mut self, change: &Outgoing, docs: &DocAccess) {
-        match LowPriorityQueue::is_worth_sharing(change.change).then(|| change.uncoded(docs)).flatten() {
-            Some(shared) => self.low_priority.push_shared(shared),
-            None => self.low_priority.push(change.doc, change.change),
-        }
-        if self.is_large(change) {
-            self.large_through = self.low_priority.end();
-        }
     }
 
     /// Whether some of the queue is to go as bulk now.
@@ -612,7 +584,7 @@ impl Batcher {
 
     /// The neighbour has subscribed afresh, and ignores what was in transit.
     pub fn forget_feed(&mut self, their_parts: TheirParts) {
-        (self.large, self.large_through, self.their_parts) = (None, Place::default(), their_parts);
+        (self.large, self.their_parts) = (None, their_parts);
         (self.low_priority, self.holds, self.bulk_through, self.batch_began, self.warning.until) = Default::default();
     }
 

@@ -4,6 +4,8 @@
 //! that the neighbour has open. The rest wait here, uncoded, and go in order as the link has room. A document is **in
 //! transit** while something of it is here or on its way as bulk. Nothing of it may go live meanwhile.
 
+use super::access::DocAccess;
+use super::outgoing::Outgoing;
 use crate::change::{Change, DocId};
 use crate::codec::{EncodedChange, JournalReader, JournalWriter, Uncoded};
 use driftline_text::Edit;
@@ -36,6 +38,8 @@ pub struct LowPriorityQueue {
     edits: Vec<u8>,
     end: Place,
     taken: Place,
+    /// That of the last change that goes by itself, in pieces.
+    last_large: Place,
     /// Whatever is sent from now on will be heard after the entries up to here.
     arrived: Place,
     /// Offsets in the bulk stream, each with the entries that have arrived once it has.
@@ -45,7 +49,22 @@ pub struct LowPriorityQueue {
 }
 
 impl LowPriorityQueue {
-    pub fn push(&mut self, doc: DocId, change: &Change) {
+    pub fn defer(&mut self, change: &Outgoing, docs: &DocAccess) {
+        match Self::is_worth_sharing(change.change).then(|| change.uncoded(docs)).flatten() {
+            Some(shared) => self.push_shared(shared),
+            None => self.push(change.doc, change.change),
+        }
+        if change.unpacked_bytes > docs.thresholds().limits.small_change_bytes {
+            self.last_large = self.end;
+        }
+    }
+
+    /// Whether a large change has yet to be taken.
+    pub fn has_large(&self) -> bool {
+        self.taken < self.last_large
+    }
+
+    fn push(&mut self, doc: DocId, change: &Change) {
         let record = EncodedChange::of(change, &mut self.edits);
         let block = block_for(&mut self.blocks, record.weight() as usize + MOST_HEADER_BYTES);
         let before = block.len();
@@ -55,12 +74,11 @@ impl LowPriorityQueue {
         self.enter(doc);
     }
 
-    /// Whether a change that many links defer should go by [`LowPriorityQueue::push_shared`].
-    pub fn is_worth_sharing(change: &Change) -> bool {
+    fn is_worth_sharing(change: &Change) -> bool {
         text_bytes(change) >= SHARED_TEXT_BYTES
     }
 
-    pub fn push_shared(&mut self, uncoded: &Arc<Uncoded>) {
+    fn push_shared(&mut self, uncoded: &Arc<Uncoded>) {
         block_for(&mut self.blocks, 1).push(0);
         self.shared.push_back(uncoded.clone());
         self.waiting_bytes += 1 + text_bytes(&uncoded.change);

@@ -1,6 +1,7 @@
 //! What a link does with a new change: it goes live, or is deferred. One that the link has no room for is not queued. Its
 //! document becomes owed instead.
 
+use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
 use super::feed::Feed;
 use super::link::Link;
@@ -34,7 +35,7 @@ pub fn offer_all(link: &mut Link, changes: &[Outgoing], passed: &Passed, cx: &mu
         link.echo_debt.note(change, !is_due, &link.batcher);
         if is_due {
             let terms =
-                *terms.get_or_insert_with(|| (is_announced && link.may_feed(cx), link.batcher.price(cx.network)));
+                *terms.get_or_insert_with(|| (is_announced && link.may_feed(cx), price(&link.batcher, cx.network)));
             offer(link, change, terms, cx);
             if let Some(feed) = link.feed.as_mut().filter(|feed| feed.follows && !feed.owed.is_empty()) {
                 passed.leave(feed, &changes[..at]);
@@ -71,7 +72,7 @@ fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), c
     }
     if defers {
         cx.docs.counts().bump("change deferred");
-        return link.batcher.defer(change, &cx.docs);
+        return link.batcher.low_priority.defer(change, &cx.docs);
     }
     if is_rationed {
         cx.quota.spend(change.coded_bytes());
@@ -109,7 +110,7 @@ pub fn can_keep_step(link: &Link, bytes: usize, cx: &LinkContext) -> bool {
 
 /// Sends changes that have been predicted for this link.
 pub fn keep_step(link: &mut Link, changes: &[Outgoing], predictions: &Predictions, cx: &mut LinkContext) {
-    let (feed, price) = (link.feed.as_mut().expect("it can keep step"), link.batcher.price(cx.network));
+    let (feed, price) = (link.feed.as_mut().expect("it can keep step"), price(&link.batcher, cx.network));
     let mut predictions = predictions.iter();
     for stretch in changes.chunk_by(|one, next| one.span.end() == next.span.start) {
         let len = stretch.iter().map(|change| change.span.len).sum();
@@ -129,6 +130,15 @@ pub fn keep_step(link: &mut Link, changes: &[Outgoing], predictions: &Prediction
         }
     }
     link.batcher.send_if_full(cx.now, cx.network);
+}
+
+/// What this link's bytes cost.
+fn price(batcher: &Batcher, network: &Network) -> Price {
+    match batcher.medium {
+        _ if network.is_metered_leaf(batcher.link) => Price::Money,
+        Medium::Thin => Price::Room,
+        Medium::Local | Medium::Fast => Price::Nothing,
+    }
 }
 
 fn reader(upward: bool, is_wanted: bool) -> Reader {

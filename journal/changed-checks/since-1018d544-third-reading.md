@@ -6,7 +6,7 @@ By a reader who wrote none of the changes. The verdicts are model-labelled. They
 
 | Check | How | Verdict |
 |---|---|---|
-| The checker's last look at reports | It allows `unchecked` for any delete that is written off. It does not ask whether the text was deleted again, as its comment says. The check after each poll allows that in fewer cases, and skips a start. | Too wide. It should demand that no target stands. Scripted tests pin `absent` and `unchecked`. |
+| The checker's last look at reports | It allows `unchecked` for any delete that is written off. It does not ask whether the text was deleted again, as its comment says. The check after each poll allows that in fewer cases, and skips a start. | Too wide. It should demand that no target stands. Scripted tests pin `absent` and `unchecked`. [It now does](written-off-deletes.md). |
 | The page's random colleague | For a paste in one patch, the record believes the peer's change. So a paste that dropped a word would pass, in half of the replacements. | Since mended for a paste that crosses nothing (7f782e9a). One that crosses another change is still believed. |
 | The same, for `base-too-old` | A refusal passes if any covered character goes within the wait, also after the refusal. | Accepted. The API allows the refusal. |
 | `a rival whose wording has yet to come`, and three neighbours | Undo need no longer work until the mark has both wordings. | Accepted. The old demand was a guess, and new cases demand that the text stays. |

@@ -95,6 +95,11 @@ impl Replica {
         self.items.iter().filter(|item| item.life == Life::Marker).count() as u64
     }
 
+    /// Whether any of these characters is in the text.
+    pub fn shows_any(&self, ids: Span) -> bool {
+        (0..ids.len).filter_map(|at| self.find(ids.start.plus(at))).any(|item| self.items[item].life == Life::Live)
+    }
+
     fn find(&self, id: Id) -> Option<usize> {
         let (span, first) = self.inserts[self.inserts.partition_point(|(span, _)| span.start <= id).checked_sub(1)?];
         (id < span.end()).then(|| first + (id.counter - span.start.counter) as usize)

@@ -1,8 +1,9 @@
 //! Promise 4 for one document: each edit that the fleet lacked has one report, and each report is true.
 
 use super::history::{History, Origin, Original};
+use super::replica::Replica;
 use super::survival::Fates;
-use super::write_off::deleted_by;
+use super::write_off::{deleted_by, void_in};
 use super::{Evidence, LastLook, edit_id, show};
 use driftline_protocol::api::{Cause, Lost, MovedBy, Outcome, Report, State};
 use driftline_protocol::change::Index;
@@ -231,6 +232,15 @@ impl Case<'_> {
         members.map(|(peer, _)| peer).filter(move |&peer| evidence.records[peer].withdrawn.covers(ids)).chain(author)
     }
 
+    /// Whether a member's last text has any character that these edits were to delete.
+    fn shows_a_target(&self, doc: &str, edits: &[Edit], peer: usize) -> bool {
+        let look = self.evidence.looks[peer].as_ref().expect("a member has a last look");
+        let (void, nothing) = (void_in(doc, look.read, &self.evidence.fleet_record.agreed()), &Version::default());
+        // If there can be no such text, the check of texts says so.
+        Replica::new(self.history, &look.have.without(&void), look.read, nothing, nothing, &void)
+            .is_ok_and(|replica| targets(edits).any(|target| replica.shows_any(target)))
+    }
+
     fn fault_of(
         &self,
         report: &Report,
@@ -280,8 +290,10 @@ impl Case<'_> {
             Outcome::Unchecked if lacks_its_folder && self.evidence.fleet_record.is_in_a_write_off(original.ids) => {
                 None
             }
-            // What it deleted has come back, and somebody has deleted that again.
-            Outcome::Unchecked if is_written_off && report.text.is_empty() => None,
+            // What it deleted has come back. It is `absent` until somebody has deleted all that again.
+            Outcome::Unchecked if is_member && is_written_off && report.text.is_empty() => {
+                self.shows_a_target(&report.doc, edits, peer).then_some("though what it deleted is back")
+            }
             _ if is_member && is_written_off && !report.text.is_empty() => Some("though it is written off"),
             Outcome::Moved if !has_a_reason => Some("though that has not happened"),
             Outcome::AlreadyGone if !has_rivals => Some("though nobody else deleted all that"),

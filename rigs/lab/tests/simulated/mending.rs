@@ -845,8 +845,8 @@ fn a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_a
     assert_eq!(told, [Outcome::Unchecked]);
 }
 
-#[test]
-fn nor_is_one_that_had_been_exact_before() {
+/// Peer 1's delete of " Fog." was `exact`, and a write-off has brought that text back.
+fn with_a_delete_that_was_written_off() -> (Fleet, [usize; 3]) {
     let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1. Fog.");
     fleet.seat(ada, &[ada]);
     fleet.stop(ship);
@@ -857,14 +857,31 @@ fn nor_is_one_that_had_been_exact_before() {
     fleet.settle();
     fleet.append(ada, &"Day 2.".repeat(100));
     fleet.settle();
-    let told = |fleet: &mut Fleet| fleet.reports(bo)[0].outcome;
-    assert_eq!(told(&mut fleet), Outcome::Exact);
+    assert_eq!(fleet.reports(bo)[0].outcome, Outcome::Exact);
     write_off_without_the_author(&mut fleet, peers);
-    assert_eq!((fleet.text(bo), told(&mut fleet)), ("Day 1. Fog.".into(), Outcome::Absent));
+    assert_eq!((fleet.text(bo), fleet.reports(bo)[0].outcome), ("Day 1. Fog.".into(), Outcome::Absent));
+    (fleet, peers)
+}
+
+#[test]
+fn nor_is_one_that_had_been_exact_before() {
+    let (mut fleet, [ada, bo, _]) = with_a_delete_that_was_written_off();
     fleet.delete(ada, " Fog.");
     fleet.settle();
-    assert_eq!(told(&mut fleet), Outcome::Unchecked);
+    assert_eq!(fleet.reports(bo)[0].outcome, Outcome::Unchecked);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn the_checker_refutes_unchecked_while_any_text_of_a_written_off_delete_stands() {
+    let (mut fleet, [ada, bo, _]) = with_a_delete_that_was_written_off();
+    fleet.delete(ada, " Fog");
+    let report = fleet.judge_after(|_, _, looks| {
+        let mut reports = looks[bo].iter_mut().flat_map(|look| &mut look.reports);
+        let delete = reports.find(|report| report.doc == Fleet::LOG).unwrap();
+        assert_eq!(std::mem::replace(&mut delete.outcome, Outcome::Unchecked), Outcome::Absent);
+    });
+    assert!(report.failures.concat().contains("though what it deleted is back"), "{report}");
 }
 
 #[test]

@@ -31,6 +31,11 @@ impl Kept {
         store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default()
     }
 
+    /// The ids of the write-offs up to `at` that not every document has passed yet.
+    pub(super) fn unpassed(&self, documents: &Documents, at: Index) -> Version {
+        documents.progress.write_offs(self.through, at).iter().flat_map(|it| it.ids.spans()).collect()
+    }
+
     /// Whether every write-off that covers the edit has kept it.
     pub(super) fn has(&self, documents: &Documents, ids: First<Span>) -> bool {
         let later = documents.progress.write_offs(self.through, documents.progress.newest().index);

@@ -109,12 +109,16 @@ impl Reports {
             return;
         }
         for doc in documents.stranded.docs().filter(|&doc| documents.has_stranded_own(doc)) {
-            let back = documents.stranded[doc].ids.intersection(&documents.level(doc).cut);
-            if back.spans().any(|ids| documents.is_ours(ids)) {
-                let mut changes = stranded::changes(store, doc);
-                changes.retain(|change| documents.is_ours(change.span()) && back.covers(change.span()));
-                self.open_stranded(store, documents, doc, changes, documents.stranded[doc].provenance.cause);
-            }
+            self.open_carried_in(store, documents, doc);
+        }
+    }
+
+    pub(super) fn open_carried_in(&mut self, store: &mut Store, documents: &Documents, doc: DocId) {
+        let back = documents.stranded[doc].ids.intersection(&documents.level(doc).cut);
+        if back.spans().any(|ids| documents.is_ours(ids)) {
+            let mut changes = stranded::changes(store, doc);
+            changes.retain(|change| documents.is_ours(change.span()) && back.covers(change.span()));
+            self.open_stranded(store, documents, doc, changes, documents.stranded[doc].provenance.cause);
         }
     }
 

@@ -38,7 +38,8 @@ impl Reports {
         let (changes, copy) = (stranded::changes(&mut env.store, doc), stranded::old_copy(&mut env.store, doc));
         let (mut ours, mut dropped): (Vec<_>, Vec<_>) =
             changes.into_iter().partition(|it| documents.is_ours(it.span()));
-        // A look judges those that came back here in a cut.
+        // A look judges those that came back here in a cut, also if the other documents will never reach that cut.
+        self.open_carried_in(&mut env.store, documents, doc);
         ours.retain(|it| !(documents.level(doc).cut.covers(it.span()) && documents.holds(doc, it.span())));
         let delivered = ours.iter().map(Change::span).filter(|&span| cut.covers(span)).collect();
         let judge = |change: Change| {

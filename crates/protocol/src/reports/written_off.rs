@@ -55,7 +55,9 @@ impl Reports {
         let store = &mut env.store;
         let readable = journal::changes(store, doc).into_iter().chain(stranded::changes(store, doc));
         let mut readable = FxHashMap::from_iter(readable.map(|change| (change.span(), change)));
-        let receipts = self.receipts.of(store, &documents.renumberings.all_first(doubtful.clone()));
+        // Damage makes a document forget its level, and pass old write-offs again. What those moved was reported then.
+        let new = doubtful.intersection(&self.kept.unpassed(documents, at));
+        let receipts = self.receipts.of(store, &documents.renumberings.all_first(new));
         let saved = receipts.iter().filter(|it| it.doc == doc && may_have_moved(it));
         // One that has left no text may as well be lost, and has nothing that could have moved.
         let kept =

@@ -1039,3 +1039,36 @@ fn a_give_up_of_carried_seals_is_no_sign_of_an_old_disk() {
     assert_eq!(fleet.ask(ship, &recall), Some(Err(Rejection::NoSuchEdit)));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_peer_that_is_retired_when_only_one_document_has_caught_up_reports_what_a_shipmate_had_carried() {
+    let mut plan = Plan::new(&[0, 1, 2, 3, 3], "Day 1. Fog.");
+    plan.documents.push(("readings".into(), "None.".into()));
+    let (mut fleet, [base, ship, mate]) = (Fleet::new(plan), [0, 3, 4]);
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..0, "Noon. ");
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    fleet.stop(mate);
+    let before = fleet.read(base, "readings").unwrap();
+    let readings = (0..40_000u32).map(|hour| format!(" {}", hour.wrapping_mul(2_654_435_761)));
+    fleet.append_to(base, &before, &String::from_iter(readings));
+    fleet.settle();
+
+    let bases = |fleet: &mut Fleet| fleet.counts().get("base by net change").copied();
+    let (held, earlier) = (fleet.inspect(ship, |it| it.held()), bases(&mut fleet));
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| bases(fleet) > earlier);
+    fleet.order(base, Order::Retire(vec![ship]));
+    fleet.settle();
+    assert_eq!(fleet.inspect(ship, |it| it.held()), held);
+    let mut told = outcomes(&mut fleet, ship);
+    told.sort_by(|a, b| a.0.cmp(&b.0));
+    assert_eq!(told, [(" Ice.".into(), Exact), ("Noon. ".into(), Outcome::Refused)]);
+    fleet.start(mate);
+    fleet.assert_promises_kept();
+}

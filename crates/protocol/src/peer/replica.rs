@@ -18,7 +18,7 @@ use crate::names::Names;
 use crate::names::rescue::Rescuer;
 use crate::names::trash::Sweeper;
 use crate::naming::{FORKS, Identity, seals_of};
-use crate::recovery::{ParentLocation, Recovery, read_renumberings};
+use crate::recovery::{Recovery, read_renumberings};
 use crate::repair::{self, Homecoming, Revoked, write_off};
 use crate::replication::DocAccess;
 use crate::reports::{DroppedList, Reports};
@@ -159,7 +159,7 @@ impl Replica {
         env: &mut Env,
         ledger: &Ledger,
         is_fresh: impl Fn(DocId) -> bool,
-        parent: ParentLocation,
+        local_parent: Option<PeerId>,
     ) -> Option<Claim> {
         // Recovery must follow, to stop showing the old copy of a document that is mended.
         while let Some((doc, remnant)) = self.net_changes.remnants.next_new() {
@@ -178,7 +178,7 @@ impl Replica {
         }
         self.rescuer.put_aside(env, documents, &mut self.names);
         self.homecoming.follow_typing(env, documents);
-        let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
+        let advance = recovery.advance(env, documents, ledger, is_fresh, local_parent);
         // Putting back asks the reports what the changes that were just issued were meant to delete.
         reports.listen(env, documents);
         if std::mem::take(&mut reports.has_dropped) {

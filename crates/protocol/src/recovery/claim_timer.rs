@@ -3,7 +3,8 @@
 //! A claim goes to every peer and is kept for ever, and a vessel's can be a hundred kilobytes on a thin link. So
 //! one holder should make it, and one claim should serve as many documents as can be without keeping a user waiting.
 
-use crate::ledger::Denial;
+use crate::identity::PeerId;
+use crate::ledger::{Denial, EpochKind, Ledger};
 use crate::time::Time;
 use rand::Rng;
 use std::ops::Range;
@@ -20,13 +21,12 @@ const OTHERS_WAIT_MILLIS: Range<u64> = 5_000..40_000;
 /// Long enough for a rival's versions to arrive.
 const RETRY_WAIT_MILLIS: Range<u64> = 5_000..20_000;
 
-/// Where this peer's parent in the tree is.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ParentLocation {
-    /// Then it probably holds the same stranded changes, and is nearer to the council.
-    SameSite,
-    /// Or there is none.
-    Elsewhere,
+/// Whether a shipmate may hold the same stranded changes as `me`. It does not if it has been a member ever since this peer
+/// was removed, because a peer withdraws its dead changes before it sends anything to a member.
+pub(super) fn may_hold_the_same(ledger: &Ledger, me: PeerId, mate: PeerId) -> bool {
+    let removal = ledger.history().iter().rfind(|it| it.event == EpochKind::Removed && it.peers.contains(&me));
+    let admission = ledger.epoch_of(mate).filter(|it| it.event != EpochKind::Removed);
+    removal.zip(admission).is_none_or(|(removal, admission)| admission.number > removal.number)
 }
 
 /// What could be claimed now.
@@ -34,6 +34,8 @@ pub(super) struct Claimable {
     pub(super) spans: usize,
     pub(super) is_author: bool,
     pub(super) is_watched: bool,
+    /// This peer's parent is at its site, and probably holds the same changes. It is nearer to the council, and goes first.
+    pub(super) is_shared_with_parent: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -103,13 +105,7 @@ impl ClaimTimer {
     }
 
     /// Whether to claim now. If not, [`ClaimTimer::deadline`] says when to ask again.
-    pub(super) fn is_due(
-        &mut self,
-        now: Time,
-        claimable: Claimable,
-        parent: ParentLocation,
-        rng: &mut impl Rng,
-    ) -> bool {
+    pub(super) fn is_due(&mut self, now: Time, claimable: Claimable, rng: &mut impl Rng) -> bool {
         self.due_at = None;
         let (since, wait) = match self.stage {
             ClaimStage::Submitted => return false,
@@ -125,8 +121,7 @@ impl ClaimTimer {
         };
         let spaced = self.claims_read.map(|(first, last)| last + ((last - first) / 2).min(LONGEST_GAP));
         let gathered = spaced.filter(|_| !claimable.is_watched).map_or(since, |spaced| spaced.max(since));
-        let deference =
-            DEFERENCE_PER_SPAN * if parent == ParentLocation::SameSite { claimable.spans as u32 } else { 0 };
+        let deference = DEFERENCE_PER_SPAN * if claimable.is_shared_with_parent { claimable.spans as u32 } else { 0 };
         self.due_at = Some(gathered + wait + deference).filter(|&at| at > now);
         self.stage = if self.due_at.is_some() { ClaimStage::Waiting { since, wait } } else { ClaimStage::Idle };
         self.due_at.is_none()
@@ -143,8 +138,8 @@ mod tests {
         let (mut timer, rng) = (ClaimTimer::default(), &mut SmallRng::seed_from_u64(0));
         let back = Time::default() + Duration::from_secs(600);
         [Time::default(), back].into_iter().for_each(|at| timer.note_claim(at));
-        let claimable = Claimable { spans: 1, is_author: true, is_watched: false };
-        assert!(!timer.is_due(back, claimable, ParentLocation::Elsewhere, rng));
+        let claimable = Claimable { spans: 1, is_author: true, is_watched: false, is_shared_with_parent: false };
+        assert!(!timer.is_due(back, claimable, rng));
         assert!(timer.deadline() <= back + Duration::from_millis(AUTHORS_WAIT_MILLIS.end));
     }
 }

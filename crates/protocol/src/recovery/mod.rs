@@ -30,7 +30,6 @@ mod strand;
 mod unfinished;
 mod withdraw;
 
-pub use claim_timer::ParentLocation;
 pub use driver::Recovery;
 pub use order::in_causal_order;
 pub use reconstruct::{put_back, strand_loose};

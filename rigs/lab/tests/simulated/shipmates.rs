@@ -118,3 +118,40 @@ fn one_who_is_back_gets_edits_while_its_claim_waits_for_the_council() {
     assert_eq!(Vec::from_iter(fleet.reports(mate).iter().map(|report| report.outcome)), [Outcome::Moved]);
     fleet.assert_promises_kept();
 }
+
+/// How long a laptop takes, once it is a member again, to bring home 2,000 spans of edits. Its gateway is peer 1.
+fn time_to_come_home(remove: impl FnOnce(&mut Fleet)) -> Duration {
+    let mut plan = Plan { audit_chance: 0.01, ..Plan::new(&[0, 1, 1], "Log. Day 2: fog. End.") };
+    plan.documents.push(("other".into(), "Stores.".into()));
+    let (mut fleet, [shore, laptop]) = (Fleet::new(plan), [0, 2]);
+    fleet.seat(shore, &[shore]);
+    fleet.isolate(&[laptop]);
+    remove(&mut fleet);
+    fleet.delete(shore, "Day 2: fog. ");
+    fleet.settle();
+    for _ in 0..2_000 {
+        // Only the first of each pair is dead.
+        fleet.insert_after(laptop, "fog. ", "x");
+        let other = fleet.read(laptop, "other").unwrap();
+        fleet.append_to(laptop, &other, "y");
+    }
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.inspect(laptop, |it| it.health().stranded) > Some(0));
+    let admitted = fleet.elapsed();
+    fleet.run_to_the_moment(|fleet| fleet.inspect(laptop, |it| it.health().stranded) == Some(0));
+    let taken = fleet.elapsed() - admitted;
+    fleet.assert_promises_kept();
+    taken
+}
+
+#[test]
+fn a_laptop_leaves_the_first_claim_only_to_a_gateway_that_was_away_too() {
+    let alone = time_to_come_home(|fleet| fleet.agree(0, Order::Remove(vec![2])));
+    assert!(alone < Duration::from_secs(10), "{alone:?}");
+    // This gateway is removed later, and is back sooner. The laptop cannot know that it holds nothing.
+    let in_company = time_to_come_home(|fleet| {
+        fleet.agree(0, Order::Remove(vec![2]));
+        fleet.agree(0, Order::Remove(vec![1]));
+    });
+    assert!(in_company > Duration::from_secs(20), "{in_company:?}");
+}

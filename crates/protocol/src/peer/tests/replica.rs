@@ -14,7 +14,6 @@ use crate::ledger::tests::{found, profile};
 use crate::ledger::{Checkpoint, Claim, Ledger, Record};
 use crate::naming::Identity;
 use crate::peer::replica::Replica;
-use crate::recovery::ParentLocation;
 use crate::replication::{Arriving, Intake};
 use crate::store::{Harm, Kind, MemoryDisk, Region, Store};
 use crate::time::{Time, Wall};
@@ -167,7 +166,7 @@ impl Shelf {
     fn claim(&mut self, is_fresh: fn(DocId) -> bool) -> Option<Claim> {
         (0..120).find_map(|_| {
             self.env.now = self.env.now + Duration::from_secs(1);
-            self.replica.advance_recovery(&mut self.env, &self.ledger, is_fresh, ParentLocation::Elsewhere)
+            self.replica.advance_recovery(&mut self.env, &self.ledger, is_fresh, None)
         })
     }
 }
@@ -441,7 +440,7 @@ fn a_large_old_copy_is_refreshed_less_often() {
         for counter in 0..120 {
             shelf.receive(Id { stream: OTHER.stream(0), counter }, Some(2), "!");
             shelf.env.now = shelf.env.now + Duration::from_secs(1);
-            shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, ParentLocation::Elsewhere);
+            shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, None);
         }
         shelf.env.counts.iter().find(|&(name, _)| name == "old copy refreshed").map_or(0, |(_, times)| times)
     };
@@ -462,7 +461,7 @@ impl Shelf {
 
     fn wait_a_second(&mut self) {
         self.env.now = self.env.now + Duration::from_secs(1);
-        self.replica.advance_recovery(&mut self.env, &self.ledger, STALE, ParentLocation::Elsewhere);
+        self.replica.advance_recovery(&mut self.env, &self.ledger, STALE, None);
     }
 }
 
@@ -774,7 +773,7 @@ fn a_large_return_rests_between_looks_and_wakes_by_itself() {
     let ids = Version::from(spans).spans().next().unwrap();
     shelf.kill(ids);
     let advance = |shelf: &mut Shelf| {
-        shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, ParentLocation::Elsewhere);
+        shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, None);
         shelf.replica.documents.stranded.count()
     };
     assert_eq!(advance(&mut shelf), 10_000);

@@ -357,7 +357,7 @@ impl Fleet {
     }
 
     /// The same, and has it sync all that it has written, as a client's question does.
-    fn finish_syncs(&mut self, peer: usize) {
+    pub(crate) fn finish_syncs(&mut self, peer: usize) {
         let is_awake = self.is_awake(peer);
         let host = &mut self.machines[peer].host;
         if is_awake && (host.has_unpolled_input() || host.has_unsynced()) {

@@ -107,6 +107,8 @@ impl Weeks {
             self.look();
         }
         self.fleet.peers().for_each(|peer| self.fleet.give_up_errands(peer));
+        // `look` sees others' edits before they are synced, as no client can, and a backup has only what is synced.
+        (0..self.invited).for_each(|peer| self.fleet.finish_syncs(peer));
         let backups = (0..self.invited).map(|peer| (self.fleet.backup(peer), self.shown[peer].clone())).collect();
         self.backups.push(backups);
     }

@@ -186,6 +186,11 @@ impl Effects {
         !self.events.is_empty()
     }
 
+    /// Whether they have yet to hear of a change that this `cut` has, to a document that `is_meant`.
+    pub fn has_a_change_in(&self, cut: &driftline_text::Version, is_meant: impl Fn(DocId) -> bool) -> bool {
+        self.events.iter().any(|it| matches!(it, DocEvent::Change(doc, it) if is_meant(*doc) && cut.covers(it.span())))
+    }
+
     /// Whether all of that, if anything, are new changes.
     pub fn has_only_changes(&self) -> bool {
         self.events.iter().all(|event| matches!(event, DocEvent::Change(..)))

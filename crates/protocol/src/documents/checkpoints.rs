@@ -13,6 +13,9 @@ use crate::ledger::{Checkpoint, Ledger};
 use crate::store::Store;
 use driftline_text::Renumbering;
 
+/// A link that has no room for a change notes that its neighbour shows the document's level, and later sends only what lies beyond that.
+const OFFERED_FIRST: &str = "the links hear of a change before its document's level covers it";
+
 impl Documents {
     /// Takes the ledger's newest and stable checkpoints. Changes may be dead from here on, and must be withdrawn before
     /// [`Documents::finish_reading`].
@@ -59,6 +62,7 @@ impl Documents {
     pub fn raise_level(&mut self, env: &mut Env, doc: DocId, at: &Checkpoint) {
         let (level, progress) = (self.level(doc).index, &mut self.parts.progress);
         if level < at.index && at.index <= progress.newest().index && progress.write_offs(level, at.index).is_empty() {
+            debug_assert!(!env.effects.has_a_change_in(&at.cut, |it| it == doc), "{OFFERED_FIRST}");
             env.counts.bump("level raised without a base");
             progress.keep_cut(&mut env.store, at);
             self.parts.catalog[doc].told_level = at.index;
@@ -68,6 +72,7 @@ impl Documents {
 
     /// Every document now holds this checkpoint.
     pub fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
+        debug_assert!(!env.effects.has_a_change_in(&checkpoint.cut, |_| true), "{OFFERED_FIRST}");
         self.parts.inventory.add_held(&checkpoint.cut);
         env.effects.observe(|| Observation::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
         let held = checkpoint.index;

@@ -237,6 +237,7 @@ impl Reading<'_> {
                 parcels::take_changes(&mut peer.replica.access(&mut peer.env), doc, section, &letter, claimed);
             peer.spread_events();
             let Replica { documents, recovery, .. } = &mut peer.replica;
+            outcome.level.iter().for_each(|level| documents.raise_level(&mut peer.env, doc, level));
             let stranded = |documents: &crate::documents::Documents| documents.stranded.get(doc).map(|it| it.changes);
             let before = stranded(documents);
             outcome.old_copy.into_iter().for_each(|theirs| recovery.merge(&mut peer.env, documents, theirs));

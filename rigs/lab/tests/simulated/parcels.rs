@@ -345,3 +345,19 @@ fn twenty_log_lines_take_under_three_kilobytes_in_a_fleet_of_600() {
         [2, 15].into_iter().flat_map(|at_each_site| bytes_for_twenty_lines(600, at_each_site)).all(|it| it <= 3000)
     );
 }
+
+#[test]
+fn a_shipmate_that_slept_while_a_parcel_was_unpacked_gets_its_edits() {
+    let (mut fleet, mate) = (with_camps(&[3, 3], "wind 40 kn", Policy::NEVER_REMOVE), CAMP + 1);
+    fleet.settle();
+    fleet.append(BASE, ", fog");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.append(BASE, ", ice");
+    fleet.run_for(2 * MINUTE);
+    fleet.post(BASE, CAMP);
+    fleet.connect(&[CAMP, mate]);
+    fleet.settle();
+    assert_eq!([fleet.text(CAMP), fleet.text(mate)], ["wind 40 kn, fog, ice"; 2]);
+    fleet.assert_promises_kept();
+}

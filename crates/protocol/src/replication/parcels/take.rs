@@ -24,6 +24,8 @@ pub struct Outcome {
     pub waits: bool,
     /// Some of it can never be taken.
     pub is_outdated: bool,
+    /// The document now has all of this checkpoint. The peer raises its level once the links have heard of the changes.
+    pub level: Option<Checkpoint>,
     /// For the peer to merge.
     pub old_copy: Option<ShipmatesCopy>,
 }
@@ -85,9 +87,7 @@ pub fn take_changes(docs: &mut DocAccess, doc: DocId, section: Section, letter: 
     if !dropped.is_empty() {
         return outcome;
     }
-    if let Some(level) = letter.cuts.get(section.level).filter(|_| docs.is_whole(doc)) {
-        docs.raise_level(doc, &level);
-    }
+    outcome.level = letter.cuts.get(section.level).filter(|_| docs.is_whole(doc));
     if let Some((image, changes, seen)) = section.old_copy {
         let changes = Vec::from_iter(changes.iter());
         let is_barred = |it: &Change| claimed.touches(it.span()) || docs.progress.is_by_a_reader(it.span());

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-729 mended, 40 partly mended, 39 open, and 11 that no program can mend.
+732 mended, 40 partly mended, 39 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -103,6 +103,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
+| [A parcel's edits never reached a shipmate that was asleep when it was unpacked](a-parcels-edits-missed-a-shipmate.md) | lost | mended | `a_shipmate_that_slept_while_a_parcel_was_unpacked_gets_its_edits` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
 | [In about one crossing in 1,000, a choice took more than a rival wording](a-rare-choice-takes-more-than-a-rival.md) | lost | mended | `several_changes_by_both_leave_true_sides_and_no_undone_delete` |
@@ -649,6 +650,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A crew wrote apart after one of it was removed again](crew-writes-apart.md) | promise | mended | `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` |
 | [Silent connections held up a new client of a busy peer](crowd-holds-up-a-busy-peer.md) | promise | mended | `the_owner_does_not_wait_a_turn_for_each_stranger_in_the_queue` |
 | [Near its budget, a site ends the day's contact with work left](daily-contact-ends-early.md) | promise | mended | `a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits` |
+| [After damage, edits that an old write-off had kept were reported as if it had just happened](damage-reported-an-old-write-off-again.md) | promise | mended | `every_kept_history_passes` |
 | [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [One damaged document in the trash stopped all emptying](damaged-document-blocked-the-emptying.md) | promise | mended | `a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied` |
 | [A member's deleted edit followed a moved passage, with no report](deleted-follower-is-quiet.md) | promise | mended | `so_is_it_though_it_has_deleted_that_again` |
@@ -777,6 +779,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report that damage had made `unchecked` was hidden from its user](report-for-no-client.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_told_if_damage_leaves_that_unchecked` |
 | [A ship that returns with edits to thousands of documents stands still while it judges them](reports-of-many-documents-stop-the-peer.md) | promise | mended | `text.py return_to_many_documents_stops_the_peer` |
 | [A retired peer said `unchecked` of an edit that it could have judged](retired-author-did-not-judge-a-carried-edit.md) | promise | mended | `a_carried_edit_is_judged_if_its_author_reads_of_its_cut_and_of_its_own_retirement_together` |
+| [A laptop that was retired in mid-return had no reports for the edits that a shipmate had carried](retired-in-mid-return-lacked-reports.md) | promise | mended | `a_peer_that_is_retired_when_only_one_document_has_caught_up_reports_what_a_shipmate_had_carried` |
 | [`remove` of a retired laptop said that it had been removed](retired-laptop-was-said-to-be-removed.md) | promise | mended | `a_retired_laptop_is_not_said_to_be_removed` |
 | [The retry of a delete that a write-off has kept is refused](retry-of-a-kept-delete-is-refused.md) | promise | mended | `the_retry_of_a_delete_that_has_outlasted_a_write_off_is_called_saved` |
 | [A retry of a saved edit got 503 while its damaged peer joined again](retry-put-off-while-joining-again.md) | promise | mended | `the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once` |

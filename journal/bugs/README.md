@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-732 mended, 40 partly mended, 39 open, and 11 that no program can mend.
+733 mended, 40 partly mended, 39 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -329,6 +329,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A guest was told to wait for contact that it had](guest-was-told-to-wait-for-contact.md) | wrong | mended | `a_guest_whose_ticket_is_with_a_stalled_council_is_not_told_to_wait_for_contact` |
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
 | [A logger's half line was imported, and then doubled](half-line-of-a-logger-was-imported.md) | wrong | mended | `a_loggers_half_line_waits_for_its_end_and_holds_up_no_update` |
+| [A link to a tab led to the top, and a figure's picture showed as code](handbooks-tabs-and-figures-were-misread.md) | wrong | mended | `is drawn as its author meant` |
 | [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [The History page showed another document, and offered to erase it](history-page-showed-another-document.md) | wrong | mended | `the page stays with its document through a rename, a reload, an erasure and the trash` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | mended | `a_change_goes_to_its_own_line_among_twins` |

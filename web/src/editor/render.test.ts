@@ -154,12 +154,17 @@ const box = (tone: string, title: string) =>
 test.each([
   ["!!! danger\n\n\n    Do **not**\n\nAfter", box(" grave", "Danger")],
   ['??? warning "Hot"\n\tDo **not**\n\nAfter', box(" waiting", "Warning: Hot")],
-  ['=== "Linux"\n\n    Do **not**\n\nAfter', box("", "Linux")],
+  ['=== "Linux"\n\n    Do **not**\n\nAfter', box("", "Linux").replace('"box-title"', '$& data-anchor="tab-linux"')],
   ["> [!CAUTION]\n> Do **not**\n\nAfter", box(" grave", "Caution")],
   ["> [!tip]- A *hint*\n>\n> Do **not**\n\nAfter", box(" well", "A <em>hint</em>")],
   ["!!! pump failed", "<p>!!! pump failed</p>"],
   ["a<br/>b H<sub>2</sub>O <name> <i>", "<p>a<br>b H<sub>2</sub>O &lt;name&gt; &lt;i&gt;</p>"],
   ['<div class="grid" markdown>\n<kbd onclick="x">F2</kbd>\n</div>', "<p><kbd>F2</kbd></p>"],
+  [
+    "<figure markdown>\n    **Valve**\n    <figcaption>V2</figcaption>\n</figure>\nAfter",
+    '<p><span class="line"><strong>Valve</strong></span><span class="line">V2</span></p><p>After</p>',
+  ],
+  ["<div>\n\n    code\n</div>\n    more", "<pre><code>code\n</code></pre><pre><code>more\n</code></pre>"],
   ["<!-- old\n\nstep -->\nGo %%later%%==now==, 5%% or 9%%", "<p>Go <mark>now</mark>, 5%% or 9%%</p>"],
   [
     '<a name="fig-1">Figure</a><ul><li>a</li></ul>',

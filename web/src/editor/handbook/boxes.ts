@@ -1,6 +1,7 @@
 // Warning boxes: "!!! danger" of MkDocs, with its "???" and "===", and "> [!WARNING]" of GitHub and Obsidian. None is
 // ever folded away, so a reader, a search of the page and paper all get the whole procedure.
 
+import { slug } from "github-slugger";
 import type { MarkdownIt, StateBlock, StateCore, Token } from "markdown-it";
 import { INTERRUPTS, lineText } from "./lines";
 
@@ -48,7 +49,10 @@ function indentedBox(state: StateBlock, first: number, end: number, isAsking: bo
   if (body >= after && quoted === undefined) return false;
   if (isAsking) return true;
   const title = quoted ?? rest.replace(/^inline( end)?$/, "");
-  state.tokens.push(...opening(state.Token, kind, title, [first, after]));
+  const [box, heading, ...words] = opening(state.Token, kind, title, [first, after]);
+  // A link finds a tab by the words of its title. The prefix leaves the exact anchor to a heading that reads the same.
+  if (!kind) heading.attrSet("data-anchor", `tab-${slug(title)}`);
+  state.tokens.push(box, heading, ...words);
   state.level++;
   // Authors indent by two, three or four.
   state.blkIndent = Math.min(state.sCount[first] + INDENT, ...(body < after ? [state.sCount[body]] : []));

@@ -77,8 +77,21 @@ function unseenLines(state: StateBlock, first: number, end: number, isAsking: bo
     while (last < end && state.eMarks[last] < after) last++;
     if (last === end || state.src.slice(after, state.eMarks[last]).trim()) return false;
   }
-  if (!isAsking) state.line = last + 1;
+  if (isAsking) return true;
+  state.line = last + 1;
+  if (/^<[a-z][^<]*$/i.test(lineText(state, first))) indentedContents(state, end);
   return true;
+}
+
+/** Lines that are indented right under an opening tag, as a figure's picture often is, are no code. */
+function indentedContents(state: StateBlock, end: number): void {
+  const { line, blkIndent, lineMax, sCount } = state;
+  let after = line;
+  while (after < end && !state.isEmpty(after) && sCount[after] >= Math.max(sCount[line], blkIndent + 4)) after++;
+  if (after === line) return;
+  Object.assign(state, { blkIndent: sCount[line], lineMax: after, level: state.level + 1 });
+  state.md.block.tokenize(state, line, after);
+  Object.assign(state, { blkIndent, lineMax, level: state.level - 1 });
 }
 
 function comment(state: StateInline): boolean {

@@ -1,6 +1,7 @@
 //! The ids of one group of streams, in ten bytes for each stream that is a single range from zero.
 
-use super::entries::{Entries, Entry, IRREGULAR, Loaded, key_of, search};
+use super::entries::{Entries, Loaded};
+use super::entry::{Entry, IRREGULAR, key_of, search};
 use super::pager::Pager;
 use super::part::{Census, Part, join};
 use super::ranges::{Counters, List, Ranges};

@@ -9,6 +9,7 @@
 //! **shelves** of them. So a copy, a comparison or a difference costs only what is recent. Sharing never changes an answer.
 
 mod entries;
+mod entry;
 mod group;
 mod pager;
 mod part;

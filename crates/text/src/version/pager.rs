@@ -3,7 +3,7 @@
 //! A version's methods cannot fail, but a read can. So a failed read gives made-up streams, and is remembered. Whoever owns the
 //! pager must ask [`Pager::has_failed`] before anything that was worked out from a version is stored or sent.
 
-use super::entries::Entry;
+use super::entry::Entry;
 use std::ops::RangeInclusive;
 use std::panic::RefUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};

@@ -50,6 +50,33 @@ pub struct Writes {
     pub sheets: Vec<(u64, Option<Blob>)>,
 }
 
+/// A layer is cut into sheets as it grows, so that its megabytes are in memory only once.
+#[derive(Default)]
+struct NewLayer {
+    full: Vec<Blob>,
+    rest: Vec<u8>,
+}
+
+impl NewLayer {
+    fn len(&self) -> usize {
+        self.full.len() * SHEET_BYTES + self.rest.len()
+    }
+
+    /// `piece` is shorter than a sheet.
+    fn append(&mut self, piece: &[u8]) {
+        self.rest.extend_from_slice(piece);
+        if let Some(sheet) = self.rest.get(..SHEET_BYTES) {
+            self.full.push(sheet.into());
+            self.rest.drain(..SHEET_BYTES);
+        }
+    }
+
+    fn finish(mut self) -> Vec<Blob> {
+        self.full.extend((!self.rest.is_empty()).then(|| self.rest.into()));
+        self.full
+    }
+}
+
 impl Layers {
     /// With no pieces, and numbered on from a layer that is being given up.
     pub fn after(layer: u32) -> Layers {
@@ -107,7 +134,7 @@ impl Layers {
         for key in self.keys().filter(|&key| is_due(key)) {
             unflushed.entry(key).or_insert(SlotChange::Appended(Vec::new()));
         }
-        let (mut slots, mut layer) = (Vec::new(), Vec::new());
+        let (mut slots, mut layer) = (Vec::new(), NewLayer::default());
         for (key, mut slot) in unflushed {
             if let SlotChange::Appended(more) = &mut slot {
                 // Two copies in one sheet would share their fate.
@@ -124,7 +151,7 @@ impl Layers {
             self.pieces.remove(&key);
             slots.push((key, slot));
         }
-        Ok(Writes { slots, sheets: self.cut(&layer) })
+        Ok(Writes { slots, sheets: self.add(layer.finish()) })
     }
 
     pub fn check_invariants(&self) {
@@ -141,14 +168,13 @@ impl Layers {
     }
 
     /// The sheets of the newest layer, and the deletion of those whose layer is empty.
-    fn cut(&mut self, layer: &[u8]) -> Vec<(u64, Option<Blob>)> {
+    fn add(&mut self, sheets: Vec<Blob>) -> Vec<(u64, Option<Blob>)> {
         let oldest = self.pieces.values().map(|pieces| pieces[0].layer).min().unwrap_or(self.newest);
         let kept = self.sheets.split_off(&oldest);
         let empty = std::mem::replace(&mut self.sheets, kept).into_iter();
         let gone = empty.flat_map(|(layer, sheets)| (0..sheets).map(move |sheet| (sheet_key(layer, sheet), None)));
-        let new =
-            (0..).zip(layer.chunks(SHEET_BYTES)).map(|(at, bytes)| (sheet_key(self.newest, at), Some(bytes.into())));
-        self.sheets.insert(self.newest, layer.len().div_ceil(SHEET_BYTES) as u64);
+        self.sheets.insert(self.newest, sheets.len() as u64);
+        let new = (0..).zip(sheets).map(|(at, sheet)| (sheet_key(self.newest, at), Some(sheet)));
         gone.chain(new).collect()
     }
 }

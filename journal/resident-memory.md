@@ -73,5 +73,18 @@ Only a start pages out: a newcomer keeps its fleet's past in memory until its ne
 | Change | By itself, from the heap's profile |
 |---|---|
 | A clone of the ledger shares its epochs | 2.3 MiB become 0.4, at each checkpoint. |
-| A start reads the ledger once | It was 18% of a start, in an earlier profile. |
+| A flush cuts its layer into sheets as it goes | One copy of up to 3 MiB less, during a flush (reasoned). |
 | History boxes each document's progress, and its lists grow by a quarter | 10 MiB become 6 for 10,000 documents. |
+
+## A start
+
+Processor time until the peer knows its standing, after a clean stop. The builds ran in turns, five times each, and these are the medians and ranges.
+
+| | Ship, ms | Hub's shipmate, ms |
+|---|--:|--:|
+| 5d386a62 | 944 (909 to 951) | 1,201 (1,165 to 1,302) |
+| The ledger is read once, and old streams are paged out | 803 (767 to 811) | 1,068 (1,038 to 1,189) |
+| Bits are read a word at a time, and a stream's one range takes no allocation | 673 (651 to 691) | 903 (884 to 1,115) |
+
+We had wanted half. Before the last row, decoding the archive took 42%, decoding the ledger 25%, comparing both copies of each 13%, and paging out 6%.
+A start that decodes no old stream needs a swap file that lasts, with the groups' digests. That is a new stored format.

@@ -5,6 +5,7 @@
 
 use super::bits::{BitReader, BitWriter};
 use super::{Malformed, require};
+use smallvec::SmallVec;
 use std::ops::Range;
 
 /// The order of the code for the holes and lengths of ranges that are spelt out.
@@ -78,25 +79,26 @@ pub fn read_difference(bits: &mut BitReader, old: Ranges) -> Result<Vec<Range<u6
             old.next().ok_or(Malformed)?;
         }
         for _ in 0..bits.take_number(0)? {
-            read_edge(bits, &mut edges)?;
+            edges.push(read_edge(bits, edges.last().copied())?);
         }
     }
     edges.extend(old);
     pair_up(&edges)
 }
 
-pub fn read_whole(bits: &mut BitReader) -> Result<Vec<Range<u64>>, Malformed> {
-    let mut edges = Vec::new();
-    for _ in 0..bits.take_number(0)?.saturating_mul(2) {
-        read_edge(bits, &mut edges)?;
+/// A start reads a million of these, which nearly all have one range.
+pub fn read_whole(bits: &mut BitReader) -> Result<SmallVec<[Range<u64>; 1]>, Malformed> {
+    let mut ranges = SmallVec::<[Range<u64>; 1]>::new();
+    for _ in 0..bits.take_number(0)? {
+        let start = read_edge(bits, ranges.last().map(|last| last.end))?;
+        ranges.push(start..read_edge(bits, Some(start))?);
     }
-    pair_up(&edges)
+    Ok(ranges)
 }
 
-fn read_edge(bits: &mut BitReader, edges: &mut Vec<u64>) -> Result<(), Malformed> {
-    let least = edges.last().map_or(0, |last| last.saturating_add(1));
-    edges.push(least.checked_add(bits.take_number(RANGE_ORDER)?).ok_or(Malformed)?);
-    Ok(())
+fn read_edge(bits: &mut BitReader, before: Option<u64>) -> Result<u64, Malformed> {
+    let least = before.map_or(Some(0), |before| before.checked_add(1)).ok_or(Malformed)?;
+    least.checked_add(bits.take_number(RANGE_ORDER)?).ok_or(Malformed)
 }
 
 fn pair_up(edges: &[u64]) -> Result<Vec<Range<u64>>, Malformed> {

@@ -297,7 +297,7 @@ fn read_difference(mut bits: BitReader, against: Version) -> Result<Version, Mal
     let mut before = StreamId(0);
     for _ in 0..bits.take_number(0)? {
         before = read_stream(&mut bits, before)?;
-        streams.push((before, ranges::read_whole(&mut bits)?.into_iter().collect()));
+        streams.push((before, ranges::read_whole(&mut bits)?));
     }
     bits.finish()?;
     streams.sort_by_key(|(stream, _)| *stream);

@@ -6,7 +6,7 @@ use crate::change::{DocId, Index};
 use crate::documents::{Documents, Reorderings};
 use crate::first::First;
 use crate::store::Store;
-use driftline_text::{Document, Foothold, Id, Intent, Rivals, Span, Version};
+use driftline_text::{Document, Foothold, Intent, Rivals, Span, Version};
 
 /// An outcome, with its reason if it is `moved`.
 pub(super) type Verdict = (Outcome, Option<MovedBy>);
@@ -73,9 +73,7 @@ impl<'a> Evidence<'a> {
             (Outcome::Moved, Some(MovedBy::NeighbourGone))
         } else if self.has_gone(&footings) {
             (Outcome::Moved, Some(MovedBy::FootingGone))
-        } else if self.swapped.touches(ids)
-            || inserts.iter().any(|insert| self.is_before_its_anchor(ids.0.start, insert))
-        {
+        } else if self.swapped.touches(ids) || self.has_text_before_its_anchor(ids.0, inserts) {
             (Outcome::Moved, Some(MovedBy::ChangedSides))
         } else if self.has_unknown(&anchors) || self.has_unknown(&footings) {
             (Outcome::Unchecked, None)
@@ -94,10 +92,14 @@ impl<'a> Evidence<'a> {
     }
 
     /// No notice tells of that if the anchor was away meanwhile, under a delete that came to nothing.
-    fn is_before_its_anchor(&self, first: Id, insert: &Foothold) -> bool {
-        let place =
-            |id: Id| Some(self.copy.stretches_of(self.documents.renumberings.current(First(id.into()))).first()?.start);
-        place(first.plus(insert.offset)).is_some_and(|own| insert.anchor.and_then(place) > Some(own))
+    fn has_text_before_its_anchor(&self, ids: Span, inserts: &[Foothold]) -> bool {
+        let place = |ids| Some(self.copy.stretches_of(self.documents.renumberings.current(First(ids))).first()?.start);
+        // The ids up to the next insert's are its own, or those of deletes, which have no place.
+        let ends = inserts.iter().skip(1).map(|next| next.offset).chain([ids.len]);
+        inserts.iter().zip(ends).any(|(insert, end)| {
+            let own = place(Span { start: ids.start.plus(insert.offset), len: end - insert.offset });
+            own.is_some() && insert.anchor.and_then(|anchor| place(anchor.into())) > own
+        })
     }
 }
 

@@ -18,7 +18,7 @@ pub(super) struct Made {
 }
 
 pub(super) struct Insert {
-    pub id: Id,
+    pub ids: Span,
     pub anchor: Option<Id>,
     pub footing: Option<Id>,
 }
@@ -51,11 +51,12 @@ impl Fleet {
                 Output::Observation(Observation::Issued { doc, change, footings, .. }) => {
                     let change = renumberings.under_first_ids(change);
                     let anchored = change.edits.iter().filter_map(|edit| match *edit {
-                        Edit::Insert { id, anchor, .. } => Some((id, anchor)),
+                        Edit::Insert { anchor, .. } => Some((edit.span(), anchor)),
                         Edit::Delete { .. } => None,
                     });
                     let footings = footings.iter().map(|footing| footing.map(|id| renumberings.first_id(id)));
-                    let inserts = anchored.zip(footings).map(|((id, anchor), footing)| Insert { id, anchor, footing });
+                    let inserts =
+                        anchored.zip(footings).map(|((ids, anchor), footing)| Insert { ids, anchor, footing });
                     let (ids, targets) = (change.span(), [(Index(0), targets(&change))].into());
                     let made = Made { author: peer, ids, inserts: inserts.collect(), targets };
                     self.edits.0.entry(doc.clone()).or_default().insert(ids.start, made);
@@ -84,7 +85,7 @@ impl Fleet {
             let is_all_that_happened = earlier.ids().intersection(&cut).without(&made.targets[&Index(0)]) == ground
                 && earlier.turned_pairs(&later).is_empty();
             for insert in made.inserts.iter().filter(|_| is_all_that_happened).take(8) {
-                let due = match (insert.anchor, later.position(insert.id)) {
+                let due = match (insert.anchor, later.position(insert.ids.start)) {
                     (anchor, _) if anchor.is_none_or(|anchor| cut.contains(anchor)) => anchor,
                     (_, Some(at)) => later.last_before(at, &ground),
                     _ => continue,
@@ -94,7 +95,7 @@ impl Fleet {
                     machine
                         .host
                         .record
-                        .fail(self.now, format!("gives {:?} the footing {footing:?}, for {due:?}", insert.id));
+                        .fail(self.now, format!("gives {:?} the footing {footing:?}, for {due:?}", insert.ids));
                 }
             }
         }

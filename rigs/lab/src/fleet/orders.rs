@@ -64,8 +64,10 @@ impl Order {
         pairs.filter(|(left, right)| left.1 > right.1).map(|(left, right)| [left.2, right.2]).collect()
     }
 
-    pub(super) fn has_in_order(&self, left: Id, right: Id) -> bool {
-        self.position(left).zip(self.position(right)).is_some_and(|(left, right)| left < right)
+    /// Whether any of the characters `left` stands before `right`.
+    pub(super) fn has_in_order(&self, left: Span, right: Id) -> bool {
+        let mut places = (0..left.len).filter_map(|offset| self.position(left.start.plus(offset)));
+        self.position(right).is_some_and(|right| places.any(|left| left < right))
     }
 }
 
@@ -90,7 +92,7 @@ fn fault(earlier: &Order, notices: &[&[SwappedPassage]], later: &Order) -> Optio
         return Some(format!("has a notice of an order of {pair:?} that it did not show"));
     }
     let is_told = |&[left, right]: &[Id; 2]| {
-        steps.iter().any(|[was, is]| was.has_in_order(left, right) && is.has_in_order(right, left))
+        steps.iter().any(|[was, is]| was.has_in_order(left.into(), right) && is.has_in_order(right.into(), left))
     };
     let untold = earlier.turned_pairs(later).into_iter().find(|pair| !is_told(pair))?;
     Some(format!("has changed the order of {untold:?} without a notice"))

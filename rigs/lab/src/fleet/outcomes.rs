@@ -80,7 +80,7 @@ impl Facts {
         let anchors = Vec::from_iter(made.inserts.iter().filter_map(|it| it.anchor).map(|id| self.has_gone(id)));
         let footings = Vec::from_iter(made.inserts.iter().filter_map(|it| it.footing).map(|id| self.has_gone(id)));
         let precedes_its_anchor =
-            made.inserts.iter().any(|it| it.anchor.is_some_and(|anchor| self.text.has_in_order(it.id, anchor)));
+            made.inserts.iter().any(|it| it.anchor.is_some_and(|anchor| self.text.has_in_order(it.ids, anchor)));
         if anchors.contains(&Some(true)) {
             (Outcome::Moved, Some(MovedBy::NeighbourGone))
         } else if footings.contains(&Some(true)) {

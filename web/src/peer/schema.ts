@@ -716,6 +716,11 @@ export interface ProtectedFolder {
   sites: string[];
 }
 
+export interface RefileMany {
+  docs: string[];
+  restore?: boolean;
+}
+
 export interface Refiled {
   docs: Filed[];
   files?: number;

@@ -4,15 +4,16 @@ use super::words::{count, date, harmless, table};
 use super::{Format, say};
 use crate::attachments::{self, file_path};
 use crate::client::{Client, document_path, segment};
-use crate::http::documents::{Created, Listed};
+use crate::files::all_documents;
+use crate::http::documents::Created;
 use crate::http::files::{File, FileTrash, RenameFile, TrashedFile};
-use crate::http::names::{Collision, Refiled, Rename, TakeBack, Trashed};
+use crate::http::names::{Collision, MOST_AT_ONCE, RefileMany, Refiled, Rename, TakeBack, Trashed};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::naming::{composed, pinned};
 use serde::de::IgnoredAny;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
 /// Only for a list that is printed: the peer takes it for what the operator has seen.
@@ -73,7 +74,7 @@ pub async fn create(peer: &Client, name: &str, was_exported: bool) -> Result<Cre
 
 async fn is_folder(peer: &Client, name: &str) -> Result<bool> {
     let prefix = format!("{}/", name.trim_end_matches('/').nfc());
-    Ok(peer.get::<Vec<Listed>>("/v1/docs").await?.iter().any(|doc| doc.name.nfc().to_string().starts_with(&prefix))
+    Ok(all_documents(peer).await?.iter().any(|doc| doc.name.nfc().to_string().starts_with(&prefix))
         || attachments::list(peer, None).await?.files.iter().any(|file| file.path.starts_with(&prefix)))
 }
 
@@ -152,21 +153,52 @@ async fn for_each(docs: &[String], verb: &str, act: impl AsyncFn(&str) -> Result
     Ok(())
 }
 
+/// Each request makes the peer go through all names. So those of the `docs` that have `identities` go many at once, as far
+/// as the first that has none, or that might clash with an earlier one. Returns those that are left, to go one by one.
+async fn refile_at_once(
+    peer: &Client,
+    docs: &[String],
+    identities: &HashMap<String, String>,
+    restore: bool,
+    in_words: impl Fn(&str) -> String,
+) -> Result<Vec<String>> {
+    let (mut names, mut left) = (HashSet::new(), Vec::new());
+    let plain = Vec::from_iter(docs.iter().map_while(|doc| {
+        let identity = identities.get(doc).or_else(|| identities.get(&*composed(doc)))?;
+        names.insert(composed(doc).to_lowercase()).then_some((doc, identity))
+    }));
+    for batch in plain.chunks(MOST_AT_ONCE) {
+        let request = RefileMany { docs: batch.iter().map(|it| it.1.clone()).collect(), restore };
+        // If it is refused, each says why for itself.
+        let done = peer.post("/v1/trash", &request).await.map_or(Vec::new(), |it: Refiled| it.docs);
+        let done = HashMap::<_, _>::from_iter(done.into_iter().map(|it| (it.identity, it.name)));
+        for &(doc, identity) in batch {
+            match done.get(identity) {
+                Some(name) => say(in_words(&harmless(name)))?,
+                None => left.push(doc.clone()),
+            }
+        }
+    }
+    Ok([&left, &docs[plain.len()..]].concat())
+}
+
 pub async fn remove(peer: &Client, Remove { docs, recursive }: Remove) -> Result<()> {
     // Removing one document can pass its name on to another, so each name means what it did at the start.
-    let listed: Vec<Listed> = if docs.len() > 1 { peer.get("/v1/docs").await? } else { Vec::new() };
+    let listed = if docs.len() > 1 { all_documents(peer).await? } else { Vec::new() };
     let identities = HashMap::<_, _>::from_iter(listed.into_iter().map(|it| (it.name, it.identity)));
+    let moved = |what: &str| format!("Moved {what} to the trash. `driftline trash restore` undoes that.");
+    let docs = refile_at_once(peer, &docs, &identities, false, moved).await?;
     let remove_one = async |doc: &str| {
         let identity = identities.get(doc).or_else(|| identities.get(&doc.nfc().to_string()));
         let mut answer = peer.delete(&document_path(identity.map_or(doc, |it| it))).await;
         if has_met_a_file(peer, doc, &answer).await? {
             peer.delete::<IgnoredAny>(&file_path(doc)).await?;
-            return Ok(format!("Moved {} to the trash. `driftline trash restore` undoes that.", harmless(doc)));
+            return Ok(moved(&harmless(doc)));
         } else if has_met_a_folder(peer, doc, &answer).await? {
             ensure!(recursive, "it is a folder; `--recursive` takes all that is in it");
             answer = peer.delete(&format!("/v1/folders/{}", segment(doc))).await;
         }
-        Ok(format!("Moved {} to the trash. `driftline trash restore` undoes that.", in_words(&answer?)))
+        Ok(moved(&in_words(&answer?)))
     };
     for_each(&docs, "remove", remove_one).await
 }
@@ -174,7 +206,14 @@ pub async fn remove(peer: &Client, Remove { docs, recursive }: Remove) -> Result
 pub async fn trash(peer: &Client, Trash { action, format }: Trash) -> Result<()> {
     match action {
         None => format.print(&whole_trash(peer).await?, |all| list_of(all)),
-        Some(Action::Restore { docs }) => for_each(&docs, "restore", async |doc| restore(peer, doc).await).await,
+        Some(Action::Restore { docs }) => {
+            let trash: Vec<Trashed> =
+                if docs.len() > 1 { peer.get("/v1/trash?viewer=nobody").await? } else { Vec::new() };
+            // Of several that had one name, the last to be trashed.
+            let identities = trash.into_iter().rev().map(|it| (it.name, it.identity)).collect();
+            let docs = refile_at_once(peer, &docs, &identities, true, |name| format!("Restored {name}.")).await?;
+            for_each(&docs, "restore", async |doc| restore(peer, doc).await).await
+        }
         Some(Action::Empty { yes: false, .. }) => {
             bail!("this deletes for good, on every peer; look at `driftline trash`, and then add `--yes`")
         }

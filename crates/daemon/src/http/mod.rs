@@ -177,6 +177,7 @@ fn api() -> Routes {
         .read(routes!(names::trash))
         .operate(routes!(names::empty))
         .operate(routes!(names::empty_one))
+        .write(routes!(names::refile_many))
         .write(routes!(names::take_back))
         .read(routes!(files::list_files))
         .read(routes!(files::bytes::get_file))

@@ -18,6 +18,8 @@ use utoipa::{IntoParams, ToSchema};
 
 /// The trash is listed even if the history is stuck.
 const PATIENCE_WITH_HISTORY: Duration = Duration::from_secs(5);
+/// The peer saves nothing else while it refiles them.
+pub const MOST_AT_ONCE: usize = 2000;
 
 /// A document that a request was about.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -86,6 +88,25 @@ pub(super) async fn rename(
 #[utoipa::path(delete, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Refiled)))]
 pub(super) async fn discard(State(app): State<App>, Path(named): Path<Named>) -> Answer<Refiled> {
     refile(&app, None, Filing::Trash { doc: named.name }).await
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct RefileMany {
+    /// Their identities.
+    pub docs: Vec<String>,
+    /// Takes them out of the trash instead. No two of them may have had one name.
+    #[serde(default)]
+    pub restore: bool,
+}
+
+/// Move many documents to the trash or out of it, as one change
+#[utoipa::path(post, path = "/v1/trash", request_body = RefileMany, responses((status = OK, body = Refiled)))]
+pub(super) async fn refile_many(State(app): State<App>, Body(it): Body<RefileMany>) -> Answer<Refiled> {
+    if it.docs.len() > MOST_AT_ONCE {
+        return Err(Code::TooLarge.because(format!("at most {MOST_AT_ONCE} documents go at once")));
+    }
+    let docs = it.docs.into_iter().map(Into::into).collect();
+    refile(&app, None, if it.restore { Filing::RestoreEach { docs } } else { Filing::TrashEach { docs } }).await
 }
 
 #[derive(Deserialize, IntoParams)]

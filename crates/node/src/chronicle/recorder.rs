@@ -84,7 +84,7 @@ impl Recorder {
     pub fn open(folder: Rc<dyn Folder>, clock: Clock, cap_bytes: u64, started: Reading) -> io::Result<Recorder> {
         let (mut documents, mut undone, mut owes_erasure) =
             (FxHashMap::<_, Box<Progress>>::default(), FxHashSet::default(), false);
-        let shelves = Shelves { folder: folder.clone() };
+        let shelves = Shelves::new(folder.clone());
         let recall = |timeline: &mut _| shelves.recall(timeline);
         let intake = Intake::open(folder, started.wall_ms, recall, |key, record| {
             documents.entry(key).or_default().apply(record);
@@ -493,7 +493,7 @@ impl Recorder {
             (progress.seen.map(VersionId), waiting.iter().any(|it| !progress.erasures.contains(it)));
         let (records, shelf) = match is_being_erased {
             true => (Vec::new(), None),
-            false => (self.intake.records(key), self.shelves.open(key, self.intake.batch).unwrap_or(None)),
+            false => (self.intake.records(key), self.shelves.open_to_read(key, self.intake.batch)),
         };
         let (timeline, withheld) = (self.intake.timeline.clone(), self.progress(key).withheld.clone());
         Past {
@@ -538,6 +538,7 @@ impl Recorder {
         if self.intake.timeline.latest() >= self.next_expiry_ms {
             self.next_expiry_ms = self.intake.timeline.latest() + PAUSE.as_millis() as u64;
             self.expire_withheld();
+            self.shelves.forget_indexes();
         }
         if is_last && self.intake.complete_ms < self.intake.timeline.latest() {
             // The next start must know how far the clock had got.

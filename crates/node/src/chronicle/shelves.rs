@@ -7,9 +7,11 @@ use super::record::{DocKey, Record};
 use super::timeline::Timeline;
 use crate::files::{File, Folder};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 
 const SHELVES: u64 = 64;
 const DRAFT: &str = "shelf.new";
@@ -20,11 +22,26 @@ pub fn name_of(key: DocKey) -> String {
 
 pub struct Shelves {
     pub folder: Rc<dyn Folder>,
+    /// Of those that readers have lately opened, by their numbers and lengths. One scan then serves all their documents.
+    indexes: RefCell<FxHashMap<(u64, u64), Index>>,
 }
 
+/// The sound frames of one shelf, each with its batch: by key, and then oldest first. It is made when it is first needed.
+type Index = Arc<OnceLock<Vec<(DocKey, u64, Place)>>>;
+
 impl Shelves {
+    pub fn new(folder: Rc<dyn Folder>) -> Shelves {
+        Shelves { folder, indexes: RefCell::default() }
+    }
+
+    /// Before any shelf changes, and now and then to free their memory.
+    pub fn forget_indexes(&self) {
+        self.indexes.take();
+    }
+
     /// Moves all the intake's chapters here, and takes out what it has had erased. If that fails, nothing has been added.
     pub fn take(&self, intake: &mut Intake, empty: impl FnOnce(&mut Intake) -> io::Result<()>) -> io::Result<()> {
+        self.forget_indexes();
         let mut written = Vec::new();
         let done = self.add(intake, &mut written).and_then(|()| empty(intake));
         done.inspect_err(|_| written.iter().for_each(|(file, len)| drop(file.truncate(*len))))
@@ -76,6 +93,7 @@ impl Shelves {
         if shelves.iter().map(|(len, ..)| len).sum::<u64>() <= most_bytes {
             return Ok(());
         }
+        self.forget_indexes();
         let (mut sizes, mut damaged) = (BTreeMap::<DocKey, u64>::new(), Vec::new());
         for (len, file, name) in shelves {
             let mut sound = 0;
@@ -122,7 +140,13 @@ impl Shelves {
     /// As it is now, whatever is done to it later. What it has of the `batch` that is still in the intake is left out.
     pub fn open(&self, key: DocKey, batch: u64) -> io::Result<Option<Shelf>> {
         let Some(file) = self.folder.open(&name_of(key))? else { return Ok(None) };
-        Ok(Some(Shelf { len: file.bytes()?, file, key, batch, places: None }))
+        Ok(Some(Shelf { len: file.bytes()?, file, key, batch, index: Index::default() }))
+    }
+
+    /// The same for one who only reads the history, and may go on to every other document.
+    pub fn open_to_read(&self, key: DocKey, batch: u64) -> Option<Shelf> {
+        let shelf = self.open(key, batch).ok()??;
+        Some(Shelf { index: self.indexes.borrow_mut().entry((key % SHELVES, shelf.len)).or_default().clone(), ..shelf })
     }
 }
 
@@ -166,30 +190,38 @@ pub struct Shelf {
     len: u64,
     key: DocKey,
     batch: u64,
-    /// Found when they are first needed.
-    places: Option<Vec<Place>>,
+    index: Index,
 }
 
 impl Shelf {
     /// Those that can be read, newest first. Nothing is read until the first is asked for.
     pub fn records(&mut self) -> impl Iterator<Item = Record> {
-        std::iter::once(self).flat_map(|Shelf { file, len, key, batch, places }| {
-            let places = places.get_or_insert_with(|| {
-                let mut found = Vec::<(u64, Place)>::new();
-                let _the_rest_is_lost = frames::scan(&**file, *len, |of, place, contents| {
-                    if let Some(its) = contents.first_chunk().map(|it| u64::from_le_bytes(*it)).filter(|_| of == *key) {
-                        // A crash can leave a batch twice: when it is shelved, or while frames are moved in place.
-                        if let Some((_, earlier)) = found.iter_mut().rfind(|(earlier, _)| *earlier == its) {
-                            return *earlier = place;
-                        }
-                        found.extend((its != *batch).then_some((its, place)));
-                    }
-                });
-                found.into_iter().map(|(_, place)| place).collect()
-            });
-            let file = &**file;
-            places.iter().rev().filter_map(move |&place| unpack(file, place)).flat_map(|it| it.into_iter().rev())
+        std::iter::once(&*self).flat_map(|shelf| {
+            let unpacked = shelf.places().into_iter().rev().filter_map(|(_, place)| unpack(&*shelf.file, place));
+            unpacked.flat_map(|it| it.into_iter().rev())
         })
+    }
+
+    /// Each with its batch, oldest first.
+    fn places(&self) -> Vec<(u64, Place)> {
+        let index = self.index.get_or_init(|| {
+            let mut all = Vec::new();
+            let _the_rest_is_lost = frames::scan(&*self.file, self.len, |key, place, contents| {
+                all.extend(contents.first_chunk().map(|batch| (key, u64::from_le_bytes(*batch), place)));
+            });
+            all.sort_by_key(|&(key, ..)| key);
+            all
+        });
+        let own = index[index.partition_point(|it| it.0 < self.key)..].iter().take_while(|it| it.0 == self.key);
+        let mut found = Vec::<(u64, Place)>::new();
+        for &(_, batch, place) in own.filter(|it| it.1 != self.batch) {
+            // A crash can leave a batch twice: when it is shelved, or while frames are moved in place.
+            match found.iter_mut().rfind(|(earlier, _)| *earlier == batch) {
+                Some((_, earlier)) => *earlier = place,
+                None => found.push((batch, place)),
+            }
+        }
+        found
     }
 }
 

@@ -116,6 +116,15 @@ impl Watch {
         unpinned(&self.identity).unwrap_or(&self.identity)
     }
 
+    /// Its state, unless that is as it was last told.
+    fn news(&mut self, doc: &Arc<str>, peer: &Inspector) -> Option<News> {
+        let reach = self.last_saved.iter().map(|&ids| peer.reach(ids)).min();
+        let name = peer.known(&self.identity).filter(|it| !it.is_trashed).map(|it| it.name);
+        let (fresh, confirmed) = (peer.is_fresh(&self.identity), peer.is_confirmed_in(&self.identity));
+        let state = FromPeer::State { doc: doc.clone(), name, fresh, confirmed, reach };
+        (self.told.as_ref() != Some(&state)).then(|| News::State(self.told.insert(state).clone()))
+    }
+
     fn unwatch(self) -> Request {
         Request::Unwatch { doc: self.identity, open: self.options.open }
     }
@@ -138,6 +147,8 @@ impl Job {
 pub struct Subscribers {
     all: FxHashMap<SubscriberId, Subscriber>,
     count: u64,
+    /// The watches that have had no state yet. They do not wait for the next look at them all.
+    new_watches: Vec<(SubscriberId, Arc<str>)>,
     states: Job,
     awaits: Job,
     all_awaits: Job,
@@ -183,8 +194,8 @@ impl Subscribers {
         let Some(subscriber) = self.all.get_mut(&id) else { return Some(watch.unwatch()) };
         watch.last_saved.extend(replaced.iter().flat_map(|watch| &watch.last_saved));
         subscriber.by_identity.entry(watch.unpinned().into()).or_default().push((doc.clone(), options.runs));
-        subscriber.watches.insert(doc, watch);
-        self.states.not_before = None;
+        subscriber.watches.insert(doc.clone(), watch);
+        self.new_watches.push((id, doc));
         replaced.map(Watch::unwatch)
     }
 
@@ -292,6 +303,11 @@ impl Subscribers {
         self.states.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.watches.is_empty());
         self.awaits.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.awaits.is_empty());
         self.all_awaits.wanted |= self.awaits.wanted;
+        for (id, doc) in std::mem::take(&mut self.new_watches) {
+            if let Some(Subscriber { found, watches, .. }) = self.all.get_mut(&id) {
+                found.extend(watches.get_mut(&doc).and_then(|watch| watch.news(&doc, peer)));
+            }
+        }
         if self.states.deadline(now).is_some_and(|deadline| deadline <= now) {
             self.find_states(peer);
             self.states = Job { wanted: false, not_before: Some(now + STATE_PERIOD) };
@@ -316,16 +332,7 @@ impl Subscribers {
 
     fn find_states(&mut self, peer: &Inspector) {
         for Subscriber { found, watches, .. } in self.all.values_mut() {
-            for (doc, watch) in watches {
-                let reach = watch.last_saved.iter().map(|&ids| peer.reach(ids)).min();
-                let name = peer.known(&watch.identity).filter(|it| !it.is_trashed).map(|it| it.name);
-                let confirmed = peer.is_confirmed_in(&watch.identity);
-                let state =
-                    FromPeer::State { doc: doc.clone(), name, fresh: peer.is_fresh(&watch.identity), confirmed, reach };
-                if watch.told.as_ref() != Some(&state) {
-                    found.push(News::State(watch.told.insert(state).clone()));
-                }
-            }
+            found.extend(watches.iter_mut().filter_map(|(doc, watch)| watch.news(doc, peer)));
         }
     }
 

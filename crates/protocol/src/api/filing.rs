@@ -50,6 +50,11 @@ pub enum Filing {
         /// Their pinned identities, of which no two may have had one name.
         docs: Vec<Arc<str>>,
     },
+    /// Moves many documents to the trash at once, or none.
+    TrashEach {
+        /// Each name means what it does before any of them has gone.
+        docs: Vec<Arc<str>>,
+    },
 }
 
 /// A document, as a client knows it.

@@ -52,6 +52,12 @@ pub fn plan(
             (State::Live, checked(documents, names, moves)?)
         }
         Filing::Trash { doc } => (State::Trashed, vec![existing(documents, names, doc)?]),
+        Filing::TrashEach { docs } => {
+            let mut moves = docs.iter().map(|doc| existing(documents, names, doc)).collect::<Result<Moves, _>>()?;
+            let mut seen = FxHashSet::default();
+            moves.retain(|&(doc, _)| seen.insert(doc));
+            (State::Trashed, moves)
+        }
         Filing::TrashFolder { folder } => (State::Trashed, in_folder(documents, names, folder)?),
         Filing::Restore { doc } => {
             let moves = restorable(env, documents, names, doc)?;
@@ -125,7 +131,7 @@ fn require_joined(documents: &Documents, names: &Names, filing: &Filing) -> Resu
         // What is moved to the top can make any folder.
         Filing::MoveFolder { to, .. } if prefix_of(to).is_empty() => !held.includes(names.chosen()),
         Filing::MoveFolder { folder, to } => awaits_folder(&prefix_of(folder)) || awaits_folder(&prefix_of(to)),
-        Filing::RestoreEach { docs } => docs.iter().any(|doc| awaits(doc)),
+        Filing::RestoreEach { docs } | Filing::TrashEach { docs } => docs.iter().any(|doc| awaits(doc)),
         Filing::TrashFolder { folder } => awaits_folder(&prefix_of(folder)),
         Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc), .. } => awaits(doc),
         Filing::Empty { doc: None, .. } => !held.includes(names.chosen()),

@@ -12,6 +12,8 @@ pub fn changes(base: (&Lines, &Origins), document: (&Lines, &Origins)) -> Vec<St
     let (old, new) = (&base.0.all, &document.0.all);
     if old == new {
         return Vec::new();
+    } else if has_only_grown(base, document) {
+        return vec![Stretch { old: old.len()..old.len(), new: old.len()..new.len() }];
     }
     let (mut changes, mut from) = (Vec::new(), (0, 0));
     for to in boundaries(base, document).chain([(old.len(), new.len())]) {
@@ -24,6 +26,13 @@ pub fn changes(base: (&Lines, &Origins), document: (&Lines, &Origins)) -> Vec<St
         from = to;
     }
     changes
+}
+
+/// As a log does. Each line of the base then has its boundaries, so they need not be looked up.
+fn has_only_grown(base: (&Lines, &Origins), document: (&Lines, &Origins)) -> bool {
+    let count = 2 * base.0.count();
+    document.0.all.starts_with(&base.0.all)
+        && edges(base).zip(edges(document)).take_while(|(old, new)| old == new).count() == count
 }
 
 /// Places between two lines that both texts have: the same character begins a line in both, or ends one.

@@ -157,9 +157,10 @@ impl Versions {
         self.entries.iter().any(|it| it.died.is_some() && lines.contains(&it.hash))
     }
 
-    /// The file is given the document's `new` text in the place of the `old`. Their ids tell a line from its twin.
+    /// The file is given the document's `new` text in the place of the `old`, which is the last version. Their ids tell a
+    /// line from its twin.
     pub fn after_update(self, old: (&str, &Origins), new: (&str, &Origins)) -> Versions {
-        let (mut versions, [was, is]) = (self.ending_with(old.0), Lines::of([old.0, new.0]));
+        let (mut versions, [was, is]) = (self, Lines::of([old.0, new.0]));
         let hunks = changes_by_others((&was, old.1), (&is, new.1));
         if !hunks.is_empty() {
             let end = Stretch { old: was.count()..was.count(), new: is.count()..is.count() };
@@ -168,7 +169,8 @@ impl Versions {
                 pairs.extend((from.0..hunk.old.start).zip(from.1..));
                 from = (hunk.old.end, hunk.new.end);
             }
-            versions.add(&versions.lines_of(versions.last), &pairs, &hashes(&is), |_| Source::Document);
+            let new = (is.count(), |line: usize| hash(&is.all[line]));
+            versions.add(&versions.lines_of(versions.last), &pairs, new, |_| Source::Document);
         }
         versions
     }
@@ -202,7 +204,7 @@ impl Versions {
         let (lines, [new]) = (self.lines_of(self.last), Lines::of([text]));
         let (old, new) = (self.hashes_of(&lines), hashes(&new));
         if old != new {
-            self.add(&lines, &common(&old, &new), &new, |_| source);
+            self.add(&lines, &common(&old, &new), (new.len(), |line| new[line]), |_| source);
         }
         self
     }
@@ -230,14 +232,22 @@ impl Versions {
         lines.iter().map(|&at| self.entries[at].hash).collect()
     }
 
-    /// Adds a version of the `new` lines. `pairs` say which of them are from the `old`, which are those of any version.
-    fn add(&mut self, old: &[usize], pairs: &[Pair], new: &[u64], source: impl Fn(usize) -> Source) {
+    /// Adds a version of the `new` lines: so many, with these hashes. `pairs` say which of them are from the `old`, which
+    /// are those of any version.
+    fn add(
+        &mut self,
+        old: &[usize],
+        pairs: &[Pair],
+        new: (usize, impl Fn(usize) -> u64),
+        source: impl Fn(usize) -> Source,
+    ) {
         let (version, earlier) = (self.last + 1, std::mem::take(&mut self.entries));
         let (mut from, mut born) = ((0, 0), version);
         self.last = version;
-        for (at, line) in pairs.iter().map(|&(at, line)| (old[at], line)).chain([(earlier.len(), new.len())]) {
+        self.entries.reserve(earlier.len() + new.0 - pairs.len());
+        for (at, line) in pairs.iter().map(|&(at, line)| (old[at], line)).chain([(earlier.len(), new.0)]) {
             self.entries.extend(earlier[from.0..at].iter().map(|&it| Entry { died: it.died.or(Some(version)), ..it }));
-            for (&hash, source) in new[from.1..line].iter().zip((from.1..).map(&source)) {
+            for (hash, source) in (from.1..line).map(|line| (new.1(line), source(line))) {
                 self.entries.push(Entry { hash, born, died: None, source, is_deleted: false });
                 // An editor may have loaded the file between any two lines that were appended.
                 (self.last, born) = (born, born + u32::from(source == Source::Appended));

@@ -266,7 +266,7 @@ impl Versions {
             false if others.contains(&saved[line]) && !file.all[line].is_blank() => Source::Document,
             _ => Source::Typed,
         };
-        self.add(&loaded.lines, &loaded.pairs, &saved, source);
+        self.add(&loaded.lines, &loaded.pairs, (saved.len(), |line| saved[line]), source);
     }
 
     /// The lines that differ, if each only gives a name another value, as in "pump: on", and none is from outside an editor.

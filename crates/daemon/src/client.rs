@@ -57,6 +57,11 @@ impl Client {
         Ok(Client::through(Connector { address, must_know: Some(token.clone()) }, token))
     }
 
+    /// With connections of its own, since each is served by the runtime that has made it.
+    pub(crate) fn for_another_runtime(&self) -> Client {
+        Client::through(self.connector.clone(), self.token.clone())
+    }
+
     fn through(mut connector: Connector, token: String) -> Client {
         if connector.address.ip().is_unspecified() {
             connector.address.set_ip(Ipv4Addr::LOCALHOST.into());

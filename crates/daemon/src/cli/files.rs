@@ -6,20 +6,21 @@ use super::words::{count, harmless, progress, while_busy};
 use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::{
-    Attached, Destination, Exporter, FILES_AT_ONCE, Importer, Kind, Manner, Options, Outcome, Purpose, Report, Save,
-    Sorter, Source, Watch, all_documents, tell, warn,
+    Attached, Destination, Exporter, FILES_AT_ONCE, Idle, Importer, Kind, Manner, Options, Outcome, Purpose, Report,
+    Save, Sorter, Source, Watch, all_documents, crew, tell, warn,
 };
 use crate::http::doc_versions::DocVersion;
 use crate::http::files::FileState;
 use crate::http::status::Status;
 use crate::platform::stop_signal;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use driftline_node::Folder;
 use futures_util::{StreamExt, stream};
 use std::cell::RefCell;
-use std::collections::HashSet;
-use std::path::PathBuf;
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::path::{Path, PathBuf};
 
 #[derive(Args)]
 pub struct Import {
@@ -34,22 +35,34 @@ impl Import {
         let destination = Destination::take_turn(folder, peer).await?;
         let mut source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         source.walk.notes().for_each(|note| tell(&note));
-        let documents = all_documents(peer).await?.into_iter().map(|it| it.name).collect();
+        let all = all_documents(peer).await?;
+        let documents = all.iter().map(|it| it.name.clone()).collect();
         let attachments = crate::attachments::list(peer, None).await?.files.into_iter().map(|it| it.path).collect();
         let sorter = Sorter { documents, attachments, decoding: self.options.decoding };
-        let name_of = |file| anyhow::Ok(self.options.name_for(source.document_of(file)?));
-        let kind = |file| sorter.kind_of(&source.root, source.bases.as_ref(), file, &name_of(file).unwrap_or_default());
-        let (texts, others): (Vec<_>, Vec<_>) = source.walk.files.iter().partition(|it| kind(it) == Kind::Document);
-        let imports = texts.iter().map(async |file| {
+        let name_of = |file: &Path| anyhow::Ok(self.options.name_for(source.document_of(file)?));
+        let (bases, sound) = (source.bases.as_ref(), sound_by_name(&all, &destination.damaged));
+        bases.iter().filter(|_| !self.options.ignores_bases()).for_each(|bases| bases.recall_what_is_in_step());
+        let kinds = crew::map(&source.walk.files, |file| {
+            let name = name_of(file).unwrap_or_default();
+            let is_in_step =
+                bases.zip(sound.get(&*name)).is_some_and(|(bases, it)| bases.is_still_in_step(file, it, Idle::Import));
+            (!is_in_step).then(|| sorter.kind_of(&source.root, bases, file, &name))
+        });
+        let of_kind =
+            |kind| Vec::from_iter(source.walk.files.iter().zip(&kinds).filter(|it| *it.1 == Some(kind)).map(|it| it.0));
+        let (texts, others) = (of_kind(Kind::Document), of_kind(Kind::Attachment));
+        let import = async |peer: &Client, &file: &&PathBuf| {
             let import = async {
-                let (destination, name) = (&destination, &name_of(file)?);
-                let importer =
-                    Importer { options: &self.options, destination, bases: source.bases.as_ref(), file, name };
+                let (destination, name) = (&destination.by_way_of(peer), &name_of(file)?);
+                let importer = Importer { options: &self.options, destination, bases, file, name };
                 destination.through_restarts(async || importer.import(&Save::read(&source.root, file)?).await).await
             };
             import.await.with_context(|| format!("cannot import {}", file.display()))
-        });
-        let mut imported = finish_all("Importing", "Imported", "document", imports).await;
+        };
+        let mut tally = Tally::new("Importing", texts.len(), kinds.len() - texts.len() - others.len());
+        crew::share(peer, &texts, import, |result| tally.add(result))?;
+        bases.inspect(|bases| bases.keep_what_is_in_step());
+        let mut imported = tally.finish("Imported", "document");
         if !others.is_empty() {
             let others = Vec::from_iter(others.into_iter().map(|file| (file.clone(), name_of(file))));
             // Other imports, and a mirror's documents, need not wait for these.
@@ -74,6 +87,13 @@ impl Import {
     }
 }
 
+/// One that is `damaged` is never passed over, so that its user hears of it.
+fn sound_by_name<'a>(all: &'a [DocVersion], damaged: &[String]) -> HashMap<&'a str, &'a DocVersion> {
+    let mut sound = HashMap::from_iter(all.iter().map(|it| (&*it.name, it)));
+    damaged.iter().for_each(|name| _ = sound.remove(&**name));
+    sound
+}
+
 #[derive(Args)]
 pub struct Export {
     path: PathBuf,
@@ -88,18 +108,29 @@ pub struct Export {
 impl Export {
     pub async fn run(&self, peer: &Client) -> Result<()> {
         let all = while_busy("Listing", all_documents(peer)).await?;
-        note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
+        let Status { confirmed, damaged, .. } = peer.get("/v1/status?members=false").await?;
+        note_unless(confirmed);
         let purpose = if self.replace { Purpose::Replace } else { Purpose::Update };
         let exporter = Exporter { purpose, ..Exporter::open(peer, &self.path).await? };
+        let cannot_read = || format!("cannot read {}", self.path.display());
+        let walk = exporter.walk().with_context(cannot_read)?;
+        let in_step = exporter.still_in_step(&walk.files, &sound_by_name(&all, &damaged));
         let mut layout =
-            exporter.lay_out(&all).await.with_context(|| format!("cannot read {}", self.path.display()))?;
+            exporter.lay_out(&all, walk, |file| in_step.get(file).copied()).await.with_context(cannot_read)?;
         layout.troubles.iter().for_each(|trouble| warn(trouble));
-        let files = Vec::from_iter(all.iter().map(|document| (document, layout.file_of(&document.identity))));
-        let exports = files.into_iter().map(async |(DocVersion { name, identity, .. }, file)| {
-            let export = async { exporter.export(name, identity, &file?).await };
-            export.await.with_context(|| format!("cannot export {name}"))
-        });
-        let exported = finish_all("Exporting", "Exported", "document", exports).await;
+        let mut due = Vec::from_iter(all.iter().map(|document| (document, layout.file_of(&document.identity))));
+        due.retain(|(it, file)| !file.as_ref().is_ok_and(|file| in_step.get(file) == Some(&&*it.identity)));
+        let export =
+            async |peer: &Client, (DocVersion { name, identity, .. }, file): &(&DocVersion, io::Result<PathBuf>)| {
+                let exporter = Exporter { peer, ..exporter.clone() };
+                let export =
+                    async { exporter.export(name, identity, file.as_ref().map_err(|it| anyhow!("{it}"))?).await };
+                export.await.with_context(|| format!("cannot export {name}"))
+            };
+        let mut tally = Tally::new("Exporting", due.len(), all.len() - due.len());
+        crew::share(peer, &due, export, |result| tally.add(result))?;
+        exporter.bases.keep_what_is_in_step();
+        let exported = tally.finish("Exported", "document");
         let Exporter { root, bases, .. } = exporter;
         // A mirror's documents need not wait for the attachments.
         drop(bases);
@@ -191,28 +222,50 @@ async fn finish_all(
     noun: &str,
     work: impl ExactSizeIterator<Item = impl Future<Output = Result<Outcome>>>,
 ) -> Result<()> {
-    let (total, mut unchanged, mut failed) = (work.len(), 0, 0);
-    let bar = progress(doing, total);
+    let mut tally = Tally::new(doing, work.len(), 0);
     let mut results = stream::iter(work).buffer_unordered(FILES_AT_ONCE);
     while let Some(result) = results.next().await {
-        bar.inc(1);
+        tally.add(result);
+    }
+    tally.finish(done, noun)
+}
+
+/// Shows progress, and tells what has become of each file.
+struct Tally {
+    bar: indicatif::ProgressBar,
+    total: usize,
+    unchanged: usize,
+    failed: usize,
+}
+
+impl Tally {
+    fn new(doing: &'static str, due: usize, unchanged: usize) -> Tally {
+        Tally { bar: progress(doing, due), total: due + unchanged, unchanged, failed: 0 }
+    }
+
+    fn add(&mut self, result: Result<Outcome>) {
+        self.bar.inc(1);
         match result {
-            Ok(Outcome::Unchanged) => unchanged += 1,
+            Ok(Outcome::Unchanged) => self.unchanged += 1,
             Ok(Outcome::Changed) => {}
-            Ok(Outcome::Warning(warning)) => bar.suspend(|| warn(&warning)),
+            Ok(Outcome::Warning(warning)) => self.bar.suspend(|| warn(&warning)),
             Err(error) => {
-                bar.suspend(|| tell(&format!("{error:#}")));
-                failed += 1;
+                self.bar.suspend(|| tell(&format!("{error:#}")));
+                self.failed += 1;
             }
         }
     }
-    bar.finish_and_clear();
-    let unchanged = if unchanged > 0 {
-        format!(", of which {} had no changes", indicatif::HumanCount(unchanged))
-    } else {
-        String::new()
-    };
-    say(format!("{done} {}{unchanged}.", count(total - failed, noun)))?;
-    ensure!(failed == 0, "{} failed", count(failed, noun));
-    Ok(())
+
+    fn finish(self, done: &str, noun: &str) -> Result<()> {
+        let Tally { bar, total, unchanged, failed } = self;
+        bar.finish_and_clear();
+        let unchanged = if unchanged > 0 {
+            format!(", of which {} had no changes", indicatif::HumanCount(unchanged as u64))
+        } else {
+            String::new()
+        };
+        say(format!("{done} {}{unchanged}.", count(total - failed, noun)))?;
+        ensure!(failed == 0, "{} failed", count(failed, noun));
+        Ok(())
+    }
 }

@@ -19,12 +19,13 @@ use driftline_node::problem::{Code, Problem};
 use serde::de::IgnoredAny;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
+use std::sync::Arc;
 
 struct Session<'a> {
     folder: &'a Folder,
     name: &'a str,
-    root: Dir,
-    bases: Bases,
+    root: Arc<Dir>,
+    bases: Arc<Bases>,
     file: PathBuf,
     has_changed: bool,
     /// They wait until the editor has left the terminal.
@@ -98,7 +99,7 @@ impl Session<'_> {
         // A peer may come back with another port or token.
         let peer = Client::of(self.folder)?;
         let destination = &Destination::take_turn(self.folder, &peer).await?;
-        let (options, bases) = (&Options::of_an_edit(), Some(&self.bases));
+        let (options, bases) = (&Options::of_an_edit(), Some(&*self.bases));
         match (Importer { options, destination, bases, file: &self.file, name: self.name }).import(&save).await? {
             Outcome::Unchanged => return Ok(()),
             Outcome::Changed => {}

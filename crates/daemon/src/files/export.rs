@@ -1,13 +1,15 @@
 //! `export`. A file is replaced whole or not at all, and never over changes that have not been imported,
 //! over saved edits that this peer lacks, or with what is left of a damaged document.
 
-use super::base::Base;
-use super::bases::{Bases, Replaced};
+use super::base::{Base, digest};
+use super::bases::{Bases, Idle, Replaced};
+use super::names::document_of;
 use super::saved::end_of_whole_lines;
 use super::versions::{Reads, Versions};
 use super::writes::peek;
-use super::{Outcome, compare, warn};
+use super::{Outcome, compare, crew, warn};
 use crate::client::Client;
+use crate::http::doc_versions::DocVersion;
 use crate::http::documents::Compared;
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
@@ -16,13 +18,15 @@ use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// Writes documents to the files of one folder, whose bases it has to itself.
+#[derive(Clone)]
 pub struct Exporter<'a> {
     pub peer: &'a Client,
     pub path: &'a Path,
-    pub root: Dir,
-    pub bases: Bases,
+    pub root: Arc<Dir>,
+    pub bases: Arc<Bases>,
     pub fleet: String,
     pub key: String,
     pub purpose: Purpose,
@@ -55,7 +59,7 @@ impl Exporter<'_> {
         let open = || {
             std::fs::create_dir_all(path)?;
             let root = Dir::open_ambient_dir(path, cap_std::ambient_authority())?;
-            Bases::open(&root).map(|bases| (root, bases))
+            Bases::open(&root).map(|bases| (Arc::new(root), Arc::new(bases)))
         };
         let (root, bases) = open().with_context(|| format!("cannot write in {}", path.display()))?;
         Ok(Exporter {
@@ -69,6 +73,24 @@ impl Exporter<'_> {
             with_half_a_line: HashSet::new(),
             reads: HashMap::new(),
         })
+    }
+
+    /// Those of the `files` that an export would leave as they are, each with its document's identity.
+    pub fn still_in_step<'a>(
+        &self,
+        files: &[PathBuf],
+        documents: &HashMap<&str, &'a DocVersion>,
+    ) -> HashMap<PathBuf, &'a str> {
+        self.bases.recall_what_is_in_step();
+        if self.purpose != Purpose::Update || self.bases.may_have_a_mirror() {
+            return HashMap::new();
+        }
+        let found = crew::map(files, |file| {
+            let document = documents.get(&*document_of(file)?)?;
+            let is_in_step = self.bases.is_still_in_step(file, document, Idle::ImportAndExport);
+            (is_in_step && self.bases.is_as_private_as(file)).then(|| (file.clone(), &*document.identity))
+        });
+        found.into_iter().flatten().collect()
     }
 
     pub async fn export(&self, name: &str, identity: &str, file: &Path) -> Result<Outcome> {
@@ -125,6 +147,9 @@ impl Exporter<'_> {
         let is_kept = matches!(outcome, Outcome::Unchanged) && !held.discarded && bases.is_as_private_as(file);
         if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
             bases.accept(file, &new)?;
+        }
+        if !is_damaged && !new.is_mirrored && new.versions.is_none() && new.digest == digest(&new.text) {
+            bases.note_as_in_step(file, new.digest, &held.identity, held.version, Idle::ImportAndExport);
         }
         let warning = || Outcome::Warning(format!("{name} is damaged here, so its file may lack text"));
         Ok(if is_damaged { warning() } else { outcome })

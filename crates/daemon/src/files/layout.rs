@@ -52,14 +52,25 @@ impl Layout {
 }
 
 impl Exporter<'_> {
-    pub async fn lay_out(&self, documents: &[DocVersion]) -> Result<Layout> {
-        let walk = self.walk()?;
+    /// A file that is `known_as` that of the document whose name it has stays where it is, and its base is not read.
+    pub async fn lay_out<'a>(
+        &self,
+        documents: &[DocVersion],
+        walk: Walk,
+        known_as: impl Fn(&Path) -> Option<&'a str>,
+    ) -> Result<Layout> {
         let names = HashMap::<_, _>::from_iter(documents.iter().map(|it| (&it.identity, composed(&it.name))));
         let name_of = |file: &Path| document_of(&self.bases.spelling(file));
         let know = |file: &PathBuf| {
-            let base = self.bases.get(file).ok()?.filter(|base| base.fleet == self.fleet && !is_kept(file, base))?;
-            let name = name_of(file)?;
-            Some(Known { file: file.clone(), identity: base.document(&name), name: composed(&name) })
+            let spelt = name_of(file)?;
+            let name = composed(&spelt);
+            let identity =
+                known_as(file).map(String::from).filter(|it| names.get(it) == Some(&name)).or_else(|| {
+                    let base =
+                        self.bases.get(file).ok()?.filter(|base| base.fleet == self.fleet && !is_kept(file, base))?;
+                    Some(base.document(&spelt))
+                })?;
+            Some(Known { file: file.clone(), identity, name })
         };
         let mut known = Vec::from_iter(walk.files.iter().filter_map(know));
         let is_in_place = |it: &Known| names.get(&it.identity) == Some(&it.name);
@@ -83,7 +94,8 @@ impl Exporter<'_> {
         }
 
         let leaving = HashSet::<_>::from_iter(moving.iter().map(|it| &it.file));
-        let others = walk.files.iter().filter(|file| !leaving.contains(file) && self.root.exists(file));
+        let others =
+            walk.files.iter().filter(|file| !moving.is_empty() && !leaving.contains(file) && self.root.exists(file));
         let mut taken = HashSet::<_>::from_iter(others.filter_map(|file| name_of(file)).map(|name| composed(&name)));
         // A document waits for its place, where an editor may yet save it, and gets no second one.
         let links = walk.left_out.iter().map(|(file, _)| file).filter(|file| {
@@ -116,7 +128,7 @@ impl Exporter<'_> {
         Ok(layout)
     }
 
-    fn walk(&self) -> io::Result<Walk> {
+    pub fn walk(&self) -> io::Result<Walk> {
         self.bases.bring_back_kept_files();
         Walk::of(&self.root, Path::new(""), Some(&self.bases))
     }

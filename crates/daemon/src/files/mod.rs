@@ -7,6 +7,7 @@
 mod attached;
 mod base;
 mod bases;
+pub mod crew;
 pub mod decoding;
 mod diff;
 mod edit;
@@ -27,7 +28,7 @@ mod versions;
 mod writes;
 
 pub use attached::{Attached, Kind, Manner, Sorter};
-pub use bases::Bases;
+pub use bases::{Bases, Idle};
 pub use edit::edit;
 pub use export::{Exporter, Purpose};
 pub use import::{Destination, Importer, Options, Source};

@@ -27,6 +27,7 @@ mod history;
 mod hostile;
 mod import_conflicts;
 mod losses;
+mod many_files;
 #[cfg(target_os = "linux")]
 mod mirror_at_rest;
 mod mirror_days;

@@ -3,11 +3,15 @@
 //! A wrong [base](super::base) would make `import` undo or repeat an edit, while one that is known to be gone only makes
 //! it refuse. So a new base is written down before its file is replaced, and an edit before it is sent.
 
+mod in_step;
 mod replacing;
+mod syncs;
 
+pub use in_step::Idle;
 pub use replacing::{Replaced, draft_of, has_a_kept_name, is_a_draft, is_kept, kept_name};
 
 use super::base::Base;
+use super::crew;
 use super::names::composed;
 use super::replaced::Report;
 use super::stamp::Stamp;
@@ -15,11 +19,11 @@ use super::versions::Versions;
 use crate::files::probe::change;
 use crate::platform::{creating, file_number, permission_bits, rename_to_new, sync_folder};
 use cap_std::fs::{Dir, File, OpenOptions};
-use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::UNIX_EPOCH;
 use unicode_normalization::UnicodeNormalization;
 
@@ -43,9 +47,12 @@ const SALVAGE: &str = "salvage";
 pub struct Bases {
     pub(super) root: Dir,
     /// The files that have bases, once an import has needed to know.
-    pub(super) files_by_identity: OnceCell<HashMap<String, Vec<PathBuf>>>,
+    pub(super) files_by_identity: OnceLock<HashMap<String, Vec<PathBuf>>>,
     dir: Dir,
     lock: Option<std::fs::File>,
+    notes: OnceLock<in_step::Notes>,
+    /// Of `dir`, and of the folders in `root`.
+    syncs: (syncs::Syncs, syncs::FolderSyncs),
 }
 
 pub struct Announcement(std::fs::File);
@@ -67,8 +74,12 @@ impl Bases {
         if bases.dir.metadata(GITIGNORE).map_or(true, |it| it.len() == 0) {
             let _or_the_disk_is_full = bases.dir.write(GITIGNORE, "*\n");
         }
-        for new in bases.entries()?.iter().filter(|name| name.ends_with(".new")) {
-            let _or_that_file_alone_is_refused = bases.settle(new);
+        for name in bases.entries()? {
+            if name.ends_with(".new") {
+                let _or_that_file_alone_is_refused = bases.settle(&name);
+            } else if name.starts_with("draft-") {
+                let _or_it_is_only_litter = bases.dir.remove_file(name);
+            }
         }
         bases.bring_back_kept_files();
         Ok(Bases { lock: Some(lock), ..bases })
@@ -79,7 +90,9 @@ impl Bases {
             root: root.try_clone()?,
             dir: root.open_dir(BASES)?,
             lock: None,
-            files_by_identity: OnceCell::new(),
+            files_by_identity: OnceLock::new(),
+            notes: OnceLock::new(),
+            syncs: Default::default(),
         })
     }
 
@@ -154,9 +167,10 @@ impl Bases {
 
     /// Makes `base` that of `file`, and drops any that was proposed.
     pub fn accept(&self, file: &Path, base: &Base) -> io::Result<()> {
-        self.write(DRAFT, file, base)?.sync_all()?;
+        let draft = own_draft();
+        self.write(&draft, file, base)?.sync_all()?;
         // In two steps, so that a stop leaves no older proposal beside it.
-        change(|| self.dir.rename(DRAFT, &self.dir, self.key(file, "next")))?;
+        change(|| self.dir.rename(draft, &self.dir, self.key(file, "next")))?;
         change(|| self.dir.rename(self.key(file, "next"), &self.dir, self.key(file, "base")))?;
         self.remove(&key(file, VACATED))
     }
@@ -177,8 +191,8 @@ impl Bases {
             proposed.map(|it| Base { identity: base.identity.clone(), versions: base.versions.clone(), ..it });
         let give_bases = || {
             for (kind, base) in proposed.iter().map(|it| ("next", it)).chain([("base", base)]) {
-                self.write(DRAFT, from, base)?.sync_all()?;
-                change(|| self.dir.rename(DRAFT, &self.dir, key(to, kind)))?;
+                self.write(&own_draft(), from, base)?.sync_all()?;
+                change(|| self.dir.rename(own_draft(), &self.dir, key(to, kind)))?;
             }
             self.sync()?;
             if !self.root.exists(&folder) {
@@ -192,7 +206,7 @@ impl Bases {
         give_bases().inspect_err(|_| drop(self.forget(&new)))?;
         let _unless_it_was_only_imported =
             change(|| self.dir.rename(old.clone() + "exported", &self.dir, new + "exported"));
-        sync_folder(&self.root, &folder)?;
+        self.sync_folder(&folder)?;
         self.forget(&old)
     }
 
@@ -265,10 +279,10 @@ impl Bases {
     }
 
     pub fn set_reports(&self, file: &Path, reports: &[Report]) -> io::Result<()> {
-        let (mut draft, bytes) = (self.create(DRAFT, false)?, serde_json::to_vec(reports)?);
+        let (mut draft, bytes) = (self.create(&own_draft(), false)?, serde_json::to_vec(reports)?);
         change(|| draft.write_all(&bytes))?;
         draft.sync_all()?;
-        change(|| self.dir.rename(DRAFT, &self.dir, key(file, REPORTS)))?;
+        change(|| self.dir.rename(own_draft(), &self.dir, key(file, REPORTS)))?;
         self.sync()
     }
 
@@ -365,7 +379,11 @@ impl Bases {
     }
 
     fn sync(&self) -> io::Result<()> {
-        sync_folder(&self.dir, Path::new("."))
+        self.syncs.0.share(|| sync_folder(&self.dir, Path::new(".")))
+    }
+
+    fn sync_folder(&self, folder: &Path) -> io::Result<()> {
+        self.syncs.1.sync(&self.root, folder)
     }
 }
 
@@ -376,6 +394,11 @@ pub fn take_turn(lock: &std::fs::File, other: &str) -> io::Result<()> {
         lock.lock()?;
     }
     Ok(())
+}
+
+/// An entry is written under this name, and then renamed. Each thread has its own.
+fn own_draft() -> String {
+    Some(crew::own_number()).filter(|&it| it > 0).map_or(DRAFT.into(), |number| format!("{DRAFT}-{number}"))
 }
 
 pub fn folder_of(file: &Path) -> PathBuf {

@@ -9,7 +9,7 @@ use crate::files::probe::{change, swap};
 use crate::files::saved::end_of_whole_lines;
 use crate::files::writes::peek;
 use crate::platform::{
-    create_private_folder, creating, exchange, file_number, has_other_names, has_writer, rename_to_new, sync_folder,
+    create_private_folder, creating, exchange, file_number, has_other_names, has_writer, rename_to_new,
 };
 use driftline_node::{hex, random};
 use std::io::{self, ErrorKind, Write};
@@ -148,7 +148,7 @@ impl Bases {
         let mut draft = self.create_like(&draft_of(file), file)?;
         change(|| draft.write_all(base.text.as_bytes()))?;
         draft.sync_all()?;
-        sync_folder(&self.root, &folder_of(file))?;
+        self.sync_folder(&folder_of(file))?;
         let base = Base { place: Some(spelt(file)), ..base.clone() };
         self.write(&self.key(file, "new"), file, &base)?.sync_all()?;
         let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
@@ -184,7 +184,7 @@ impl Bases {
             if let Some(kept) = kept.as_ref().filter(|it| peek(&self.root, it).is_ok_and(|now| Some(&now[..]) != seen))
                 && rename_to_new(&self.root, kept, file).is_ok()
             {
-                sync_folder(&self.root, &folder)?;
+                self.sync_folder(&folder)?;
                 self.forget(&self.key(kept, ""))?;
                 return self.remove(&key(file, VACATED)).map(|()| Replaced::No);
             }
@@ -205,7 +205,7 @@ impl Bases {
                 }
             }
         }
-        sync_folder(&self.root, &folder).map(|()| replaced)
+        self.sync_folder(&folder).map(|()| replaced)
     }
 
     /// An editor that saved at the last moment goes on from that save, so the file must get its base from it, and not
@@ -221,7 +221,7 @@ impl Bases {
         };
         let swap = || exchange(&self.root, &draft, file);
         let is_back = is_untouched(file) && swap().is_ok() && (is_untouched(&draft) || swap().map(|()| false)?);
-        sync_folder(&self.root, &folder_of(file)).map(|()| is_back)
+        self.sync_folder(&folder_of(file)).map(|()| is_back)
     }
 
     /// Ends a replacement, also one that was stopped. The `new` base holds unless its text is still the draft.
@@ -305,7 +305,7 @@ impl Bases {
                 let _since_this_system_counts_no_links = self.dir.remove_file(link_of(&kept));
             }
         }
-        sync_folder(&self.root, &folder_of(place)).map(|()| kept)
+        self.sync_folder(&folder_of(place)).map(|()| kept)
     }
 }
 

@@ -8,22 +8,25 @@ use anyhow::Result;
 use driftline_node::Folder;
 use driftline_node::ids::RunTag;
 use driftline_node::problem::{Code, Problem};
-use std::cell::Cell;
 use std::fs::File;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// How long an import waits for a peer that has stopped under it.
 const TIME_TO_RESTART: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub struct Destination<'a> {
     pub peer: &'a Client,
     pub key: String,
-    pub run: Cell<RunTag>,
+    run: Arc<Mutex<RunTag>>,
     pub is_confirmed: bool,
-    pub fleet: Fleet,
+    pub fleet: Arc<Fleet>,
+    /// The names of the documents that it cannot read.
+    pub damaged: Arc<[String]>,
     /// When it stopped answering, unless a file has been imported since.
-    away_since: Cell<Option<Instant>>,
-    turn: Option<File>,
+    away_since: Arc<Mutex<Option<Instant>>>,
+    turn: Option<Arc<File>>,
 }
 
 impl Destination<'_> {
@@ -31,17 +34,27 @@ impl Destination<'_> {
     pub async fn take_turn<'a>(folder: &Folder, peer: &'a Client) -> Result<Destination<'a>> {
         let turn = crate::platform::open_import_turn(folder)?;
         take_turn(&turn, "another import on this peer")?;
-        let fleet = peer.get("/v1/fleet").await?;
-        let Status { key, run, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
+        let fleet = Arc::new(peer.get("/v1/fleet").await?);
+        let Status { key, run, confirmed: is_confirmed, damaged, .. } = peer.get("/v1/status?members=false").await?;
         Ok(Destination {
             peer,
             key,
-            run: Cell::new(run),
+            run: Arc::new(run.into()),
             is_confirmed,
             fleet,
-            away_since: Cell::new(None),
-            turn: Some(turn),
+            damaged: damaged.into(),
+            away_since: Arc::default(),
+            turn: Some(turn.into()),
         })
+    }
+
+    /// For another thread.
+    pub fn by_way_of<'a>(&'a self, peer: &'a Client) -> Destination<'a> {
+        Destination { peer, ..self.clone() }
+    }
+
+    pub fn run(&self) -> RunTag {
+        *lock(&self.run)
     }
 
     pub fn without_its_turn(mut self) -> Self {
@@ -62,7 +75,7 @@ impl Destination<'_> {
         let Status { key, run, confirmed, .. } = self.peer.get("/v1/status?members=false").await?;
         let is_as_before = key == self.key && confirmed >= self.is_confirmed;
         if is_as_before {
-            self.run.set(run);
+            *lock(&self.run) = run;
         }
         Ok(is_as_before)
     }
@@ -72,10 +85,9 @@ impl Destination<'_> {
         loop {
             let error = match import().await {
                 Err(error) if is_of_a_restart(&error) => error,
-                result => return result.inspect(|_| self.away_since.set(None)),
+                result => return result.inspect(|_| *lock(&self.away_since) = None),
             };
-            let since = self.away_since.get().unwrap_or_else(Instant::now);
-            self.away_since.set(Some(since));
+            let since = *lock(&self.away_since).get_or_insert_with(Instant::now);
             loop {
                 if since.elapsed() > TIME_TO_RESTART {
                     return Err(error);
@@ -100,6 +112,10 @@ impl Destination<'_> {
     pub fn is_whole_fleet(&self) -> bool {
         self.fleet.members.len() == 1 && self.is_confirmed
     }
+}
+
+fn lock<T>(it: &Mutex<T>) -> MutexGuard<'_, T> {
+    it.lock().expect("nothing panics with it")
 }
 
 fn is_of_a_restart(error: &anyhow::Error) -> bool {

@@ -6,7 +6,7 @@ use super::{Destination, Options, warnings};
 use crate::cli::{create, give_up_if_hopeless};
 use crate::client::segment;
 use crate::files::base::{Base, digest};
-use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
+use crate::files::bases::{BASES, Bases, Idle, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
 use crate::files::replaced::Report;
 use crate::files::rotation;
@@ -17,6 +17,7 @@ use crate::files::{Outcome, compare, note, warn};
 use crate::http::conflicts::Conflict;
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftline_node::ids::RevisionTag;
 use driftline_node::problem::{Code, Problem};
 use std::path::Path;
 
@@ -73,6 +74,13 @@ impl Importer<'_> {
         }?;
         kept.map_or(Ok(()), |base| self.with_bases(|bases| bases.remove_if_spent(self.file, &base).map(drop)))?;
         Ok(outcome)
+    }
+
+    /// While the document has this `version`, a file that is as its `base` has it needs no import and no warning.
+    pub(super) fn note_as_imported(&self, base: &Base, held: &Compared, version: RevisionTag) {
+        if let Some(bases) = self.bases.filter(|_| !has_a_kept_name(self.file)) {
+            bases.note_as_in_step(self.file, base.digest, &held.identity, version, Idle::Import);
+        }
     }
 
     fn base_if_kept(&self) -> Option<Base> {
@@ -175,6 +183,10 @@ impl Importer<'_> {
         };
         warnings::left_behind(self.file, &self.destination.fleet, &base, &held).inspect(|warning| warn(warning));
         if base.is_of(bytes) {
+            // Otherwise that warning may come later, without any change to the document.
+            if base.text == held.text || base.peer == self.destination.key && held.lacks.is_empty() && !held.discarded {
+                self.note_as_imported(&base, &held, held.version);
+            }
             return Ok(Outcome::Unchanged);
         }
         let rotation =

@@ -56,6 +56,11 @@ impl Options {
         Options { decoding, is_mirror: true, folder: Some(folder.into()), ..Options::default() }
     }
 
+    /// Whether a file that has not changed can change its document.
+    pub fn ignores_bases(&self) -> bool {
+        self.replace
+    }
+
     pub fn manner(&self) -> Manner {
         if self.replace { Manner::Replace } else { Manner::Careful }
     }

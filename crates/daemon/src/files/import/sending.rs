@@ -83,17 +83,20 @@ impl Importer<'_> {
                 edition,
                 sent: is_change.then(|| Sent {
                     id: unused_id.take().or(own_id).unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
-                    run: Some(self.destination.run.get()),
+                    run: Some(self.destination.run()),
                     inserted: patches.iter().map(|Patch(_, _, inserted)| inserted.chars().count() as u64).sum(),
                     unix_seconds: since_1970().as_secs(),
                     parts,
                 }),
             };
             match self.save(&mut next, held.version, &patches, &passages).await {
-                Ok(()) => {
+                Ok(version) => {
                     (base, tries, has_changed) = (next, 0, has_changed | is_change);
                     findings.extend(found);
                     if is_last {
+                        if let Some(version) = version.filter(|_| missed.is_none()) {
+                            self.note_as_imported(&base, &held, version);
+                        }
                         break;
                     }
                 }
@@ -111,8 +114,16 @@ impl Importer<'_> {
         Ok(warnings::of_merge(self.name, findings).map_or(plain, Outcome::Warning))
     }
 
-    /// Makes the edit of `next`. If that is saved, `next` is the file's base.
-    async fn save(&self, next: &mut Base, version: RevisionTag, patches: &[Patch], passages: &[Passage]) -> Result<()> {
+    /// Makes the edit of `next`. If that is saved, `next` is the file's base. Returns the version that the document then has,
+    /// unless that took several requests.
+    async fn save(
+        &self,
+        next: &mut Base,
+        version: RevisionTag,
+        patches: &[Patch],
+        passages: &[Passage],
+    ) -> Result<Option<RevisionTag>> {
+        let mut new_version = Some(version);
         if let Some(sent) = next.sent.clone() {
             let edit =
                 json!({"id": sent.id, "run": sent.run, "base": version, "patches": patches, "passages": passages});
@@ -122,7 +133,9 @@ impl Importer<'_> {
             if saved.as_ref().is_err_and(|error| !Problem::may_pass(error)) {
                 self.with_bases(|bases| bases.withdraw(self.file))?;
             }
-            note_edit(next, &sent, saved?);
+            let Saved { version, ids, .. } = saved?;
+            new_version = Some(version).filter(|_| sent.parts.is_empty());
+            note_edit(next, &sent, ids);
             let mut run = sent.run;
             for (id, bytes) in sent.parts(next.text.len()) {
                 let saved = self.append_part(next, &id, &next.text[bytes.clone()], &mut run).await;
@@ -130,15 +143,15 @@ impl Importer<'_> {
                 note_part(next, bytes.start, ids);
             }
         }
-        self.with_bases(|bases| bases.accept(self.file, next))
+        self.with_bases(|bases| bases.accept(self.file, next)).map(|()| new_version)
     }
 
     /// A new `run` is written down before a part is sent in it.
     async fn append_part(&self, base: &Base, id: &str, text: &str, run: &mut Option<RunTag>) -> Result<Ids> {
         for _ in 0..MAX_TRIES {
             match self.post(base, "append", &json!({"id": id, "run": run, "text": text})).await {
-                Err(error) if self.destination.has_new_run(&error).await? => *run = Some(self.destination.run.get()),
-                saved => return saved,
+                Err(error) if self.destination.has_new_run(&error).await? => *run = Some(self.destination.run()),
+                saved => return saved.map(|it| it.ids),
             }
             self.with_bases(|bases| {
                 let Some(mut proposed) = bases.proposed(self.file)? else { return Ok(()) };
@@ -149,9 +162,9 @@ impl Importer<'_> {
         bail!("the peer keeps starting again")
     }
 
-    async fn post(&self, base: &Base, request: &str, body: &Value) -> Result<Ids> {
+    async fn post(&self, base: &Base, request: &str, body: &Value) -> Result<Saved> {
         let path = format!("{}/{request}", document_path(&base.document(self.name)));
-        Ok(self.destination.peer.post::<Saved>(&path, body).await?.ids)
+        self.destination.peer.post(&path, body).await
     }
 
     /// Finds out how much of an edit that was never answered is saved, or else fails. If none is, and the file still has
@@ -195,10 +208,10 @@ impl Importer<'_> {
         (id, inserted): (&str, u64),
         is_sent_anew: bool,
     ) -> Result<Fate> {
-        let may_arrive = sent.run == Some(self.destination.run.get());
+        let may_arrive = sent.run == Some(self.destination.run());
         let ids = match self.ask_after(proposed, sent, id).await? {
             Fate::NotSaved if is_sent_anew && may_arrive && inserted > 1 => {
-                self.post(proposed, "edits", &json!({"id": id, "run": sent.run, "patches": []})).await?
+                self.post(proposed, "edits", &json!({"id": id, "run": sent.run, "patches": []})).await?.ids
             }
             Fate::Saved(ids) => ids,
             fate => return Ok(fate),

@@ -449,7 +449,9 @@ impl Watch {
     async fn give_out_files(&mut self, exporter: &Exporter<'_>) -> Result<()> {
         // It may take away the base for which a file was found.
         self.walk = None;
-        let mut layout = exporter.lay_out(&self.listing.all).await?;
+        let known_as =
+            |path: &Path| self.owners.get(path).filter(|_| !self.files.awake.contains_key(path)).map(|it| &**it);
+        let mut layout = exporter.lay_out(&self.listing.all, exporter.walk()?, known_as).await?;
         let earlier = std::mem::take(&mut self.documents);
         for DocVersion { name, identity, .. } in &self.listing.all {
             let path = layout.file_of(identity);

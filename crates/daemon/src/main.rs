@@ -4,6 +4,5 @@
 static HEAP: driftline_node::heap::Counting = driftline_node::heap::Counting;
 
 fn main() -> std::process::ExitCode {
-    driftline_node::heap::keep_compact();
     driftline::cli::main()
 }

@@ -197,6 +197,10 @@ impl Format {
 /// Does what the command line says.
 pub fn main() -> ExitCode {
     let line = Line::from_arg_matches(&help::grouped(Line::command()).get_matches()).unwrap_or_else(|it| it.exit());
+    // These two end soon, and their threads would queue for a shared heap.
+    if !matches!(line.command, Command::Import(_) | Command::Export(_)) {
+        driftline_node::heap::keep_compact();
+    }
     let runtime =
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(search::THREADS).enable_all().build();
     match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(execute(line))) {

@@ -144,11 +144,16 @@ impl Exporter<'_> {
             (new.digest, new.is_utf8, new.is_log) = (old.digest, old.is_utf8, old.is_log);
         }
         let outcome = self.write(file, old.as_ref(), &new, &held)?;
-        let is_kept = matches!(outcome, Outcome::Unchanged) && !held.discarded && bases.is_as_private_as(file);
-        if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
+        let is_plain = !new.is_mirrored && new.versions.is_none();
+        let stored = match outcome {
+            Outcome::Unchanged => old.filter(|_| !held.discarded),
+            // It has come with the file. Only a mirror leaves anything else that `accept` must clear away.
+            _ => is_plain.then(|| bases.get(file).ok()?).flatten(),
+        };
+        if !(stored.is_some_and(|it| it.is_like(&new)) && bases.is_as_private_as(file)) {
             bases.accept(file, &new)?;
         }
-        if !is_damaged && !new.is_mirrored && new.versions.is_none() && new.digest == digest(&new.text) {
+        if !is_damaged && is_plain && new.digest == digest(&new.text) {
             bases.note_as_in_step(file, new.digest, &held.identity, held.version, Idle::ImportAndExport);
         }
         let warning = || Outcome::Warning(format!("{name} is damaged here, so its file may lack text"));

@@ -4,6 +4,7 @@
 //! it refuse. So a new base is written down before its file is replaced, and an edit before it is sent.
 
 mod in_step;
+mod packing;
 mod replacing;
 mod syncs;
 
@@ -336,13 +337,8 @@ impl Bases {
     }
 
     fn write(&self, key: &str, file: &Path, base: &Base) -> io::Result<File> {
-        let mut encoder = zstd::Encoder::new(self.create(key, self.is_public(file))?, 0)?;
-        encoder.include_checksum(true)?;
-        let bytes = base.to_bytes();
-        // Otherwise each small file has tables cleared that would suit a large one.
-        encoder.set_pledged_src_size(Some(bytes.len() as u64))?;
-        change(|| encoder.write_all(&bytes))?;
-        let mut written = encoder.finish()?;
+        let (mut written, packed) = (self.create(key, self.is_public(file))?, packing::pack(&base.to_bytes())?);
+        change(|| written.write_all(&packed))?;
         written.write_all(&self.trailer(key)).map(|()| written)
     }
 
@@ -367,7 +363,7 @@ impl Bases {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             packed => packed?,
         };
-        let base = zstd::decode_all(&packed[..]).ok().and_then(|bytes| Base::from_bytes(&bytes));
+        let base = packing::unpack(&packed).and_then(|bytes| Base::from_bytes(&bytes));
         base.map(Some).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "it is damaged, or from a later version"))
     }
 

@@ -150,7 +150,7 @@ impl Bases {
         draft.sync_all()?;
         self.sync_folder(&folder_of(file))?;
         let base = Base { place: Some(spelt(file)), ..base.clone() };
-        self.write(&self.key(file, "new"), file, &base)?.sync_all()?;
+        self.write(&self.key(file, "new"), &draft_of(file), &base)?.sync_all()?;
         let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
         // A file with half a line more than its base does not count as exported, so it is kept, with that base.
         let seen = seen.unwrap_or_default();

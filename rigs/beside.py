@@ -104,7 +104,7 @@ class Bench:
         try:
             self.peer.write("last", "The mirror is in step.\n")
             until("the mirror is in step", (self.root / folder / "last").exists, 3600)
-            until("it is at rest", lambda: self.cost(lambda: time.sleep(2)).processor < 0.02, 60)
+            until("it is at rest", lambda: self.cost(lambda: time.sleep(2)).processor < 0.02, 300)
         except TimeoutError:
             print("the mirror does not come to rest", file=sys.stderr)
         try:

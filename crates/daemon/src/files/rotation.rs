@@ -23,6 +23,10 @@ pub enum Rotation {
 
 /// None unless `file` has been begun anew with this `text`.
 pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> Option<Rotation> {
+    if base.text.ends_with('\n') && text.starts_with(&base.text) {
+        // It has every old line, and a long log need not have them counted.
+        return None;
+    }
     let old = HashSet::<_>::from_iter(base.text.lines());
     let is_begun_anew = text.is_empty()
         || text.ends_with(['\r', '\n'])

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-734 mended, 40 partly mended, 40 open, and 11 that no program can mend.
+735 mended, 40 partly mended, 40 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -237,6 +237,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
+| [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
 | [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
 | [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | mended | `attachments_keep_step_with_what_is_done_to_documents` |
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |

@@ -129,6 +129,7 @@ struct Merged<'a> {
     is_corrected: bool,
     /// Whether it begins in mid-sentence, and whether it ends so.
     is_open: [bool; 2],
+    begins_a_line: bool,
 }
 
 /// A word of the result.
@@ -189,7 +190,9 @@ impl<'a> Merged<'a> {
             let mut line = before.rsplit('\n').next().unwrap_or_default().split_whitespace();
             line.next_back().is_some_and(|word| !sentences::has_a_stop(word, line.next().is_none()))
         });
-        let is_open = [is_open[0], is_open[1] && !text.is_line_end(extent.end)];
+        // A line that begins with a space may have lost its first word to the passage.
+        let is_headless = text.is_line_start(extent.end) && text.slice(extent.end..extent.end + 1) == " ";
+        let is_open = [is_open[0], (is_open[1] || is_headless) && !text.is_line_end(extent.end)];
         Merged {
             letters,
             is_named,
@@ -203,6 +206,7 @@ impl<'a> Merged<'a> {
             sides,
             is_corrected,
             is_open,
+            begins_a_line: text.is_line_start(extent.start),
         }
     }
 
@@ -223,12 +227,13 @@ impl<'a> Merged<'a> {
         if self.is_corrected && own.iter().any(is_gone) || !self.has_a_rival_deleted_all(side, &own) {
             return None;
         }
-        if self.rivals(side).any(|it| self.quotations[it].wording.is_partial) && self.has_a_stray_line(&all) {
+        let is_a_rival_partial = self.rivals(side).any(|it| self.quotations[it].wording.is_partial);
+        if is_a_rival_partial && self.has_a_stray_line(&all) {
             return None;
         }
         let mut may_go = self.is_disputed.clone();
         let result = self.with_undisputed(side, &own_words, &mut may_go)?;
-        let result = self.with_later(result, &all, &may_go)?;
+        let result = self.with_later(result, &all, &may_go, self.is_corrected || is_a_rival_partial)?;
         let stays = BTreeSet::from_iter(result.iter().flat_map(|it| it.word.places()));
         let later = all.iter().flat_map(Word::places).filter(|&at| since.added.contains(self.ids[at]));
         let undoes_a_delete = |it: &Letter| match it.place {
@@ -360,8 +365,8 @@ impl<'a> Merged<'a> {
                 }
                 // It keeps its order with the sentences that only this side has.
                 let start = sentence.iter().flat_map(Word::places).next();
-                next +=
-                    own[next..].iter().take_while(|it| it.places().next().is_some_and(|at| Some(at) < start)).count();
+                let before = own[next..].iter().take_while(|it| it.places().next().is_some_and(|at| Some(at) < start));
+                next = self.nearest_gap(own, next..next + before.count(), &words, it.words.clone());
                 for &word in sentence.iter().filter(|it| it.places().next().is_some()) {
                     if !word.letters.iter().all(|it| it.at().is_some_and(|at| taken.insert(at))) {
                         return None;
@@ -376,6 +381,22 @@ impl<'a> Merged<'a> {
         let chosen = |(at, &word)| (!yielded.contains(&at)).then_some(Placed { word, source: Source::Chosen });
         let own = own.iter().enumerate().map(chosen).chain([None]);
         Some(added.into_iter().zip(own).flat_map(|(added, own)| added.into_iter().chain(own)).collect())
+    }
+
+    /// Where among a side's `own` words a `sentence` of a `rival` may stand: as late `within` these places as tears no sentence,
+    /// nor any line if it begins one.
+    fn nearest_gap(&self, own: &[Word], within: Range<usize>, rival: &[Word], sentence: Range<usize>) -> usize {
+        let begins_a_line = line_breaks(rival[sentence.start].before) > 0 || sentence.start == 0 && !self.is_open[0];
+        let is_a_gap = |&at: &usize| match own[..at].last() {
+            None => !self.is_open[0] || !begins_a_line || own.first().is_none_or(|it| line_breaks(it.before) > 0),
+            Some(word) => {
+                line_breaks(word.after) > 0
+                    || at == own.len() && !self.is_open[1]
+                    || !begins_a_line && sentences::has_a_stop(&word.text(), line_breaks(word.before) > 0)
+            }
+        };
+        let earlier = (within.start..=within.end).rev().find(is_a_gap);
+        earlier.or_else(|| (within.end..=own.len()).find(is_a_gap)).unwrap_or(within.end)
     }
 
     fn id(&self, letter: &Letter) -> Option<Id> {
@@ -458,7 +479,14 @@ impl<'a> Merged<'a> {
     }
 
     /// Adds to the words that are `kept` those among `all` of the passage that have any other letter which must stay.
-    fn with_later<'w>(&self, kept: Vec<Placed<'w>>, all: &[Word<'w>], may_go: &[bool]) -> Option<Vec<Placed<'w>>> {
+    /// A rival's wording `is_in_doubt` if it has been corrected since, or is known only in part.
+    fn with_later<'w>(
+        &self,
+        kept: Vec<Placed<'w>>,
+        all: &[Word<'w>],
+        may_go: &[bool],
+        is_in_doubt: bool,
+    ) -> Option<Vec<Placed<'w>>> {
         let owners = kept.iter().enumerate().flat_map(|(n, it)| it.word.places().map(move |at| (at, n)));
         let owners = BTreeMap::from_iter(owners);
         let owners_of = |word: &Word| BTreeSet::from_iter(word.places().filter_map(|at| owners.get(&at).copied()));
@@ -479,8 +507,8 @@ impl<'a> Merged<'a> {
             let (first, last) = (all[run.start], all[run.end - 1]);
             let left = all[..run.start].last().filter(|_| line_breaks(first.before) == 0).map(owners_of);
             let right = all.get(run.end).filter(|_| line_breaks(last.after) == 0).map(owners_of);
-            // It may have replaced a word of the wording that would go.
-            if self.is_corrected && [&left, &right].into_iter().flatten().any(BTreeSet::is_empty) {
+            // It may have replaced a word of the wording that would go, or be the rest of that wording's line.
+            if is_in_doubt && [&left, &right].into_iter().flatten().any(BTreeSet::is_empty) {
                 return None;
             }
             let after_its_line = || {
@@ -513,8 +541,9 @@ impl<'a> Merged<'a> {
             (!is_chosen || self.is_named[range].contains(&false)).then_some(space)
         };
         let own_words = letters::words(own);
-        let head = own_words.first().map_or(first.word.before, |it| it.before);
-        let tail = own_words.last().map_or(last.word.after, |it| it.after);
+        let head = own_words.first().map_or(if self.begins_a_line { &[] } else { first.word.before }, |it| it.before);
+        let goes_on = self.is_open[1] && last.source != Source::Chosen && ends(last) == Some(self.letters.len());
+        let tail = if goes_on { &[] } else { own_words.last().map_or(last.word.after, |it| it.after) };
         let mut text = spell(standing(Some(0), starts(first), first.source != Source::Later).unwrap_or(head));
         for (left, right) in words.iter().zip(&words[1..]) {
             let (after, before) = (left.word.after, right.word.before);

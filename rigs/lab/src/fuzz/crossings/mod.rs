@@ -5,7 +5,7 @@
 //! 3. A line that neither author had lies under a conflict, and so does each copy of a word that both have typed anew.
 //! 4. Changes with whole lines between them, and entries that both append, raise none.
 //! 5. A whole side is a text that its author had, and choosing it loses no word of its author's, and no line that anyone added.
-//! 6. Two changes by hand within one line give two whole sides.
+//! 6. Two changes by hand within one line give two whole sides. No choice between two changes leaves a line that nobody had.
 //! 7. Settling gives exactly the wording. Equal choices made apart leave one copy and no conflict, and others a conflict.
 //! 8. No word goes that every choice has.
 //! 9. A paste over a selection brings back no word that the other has deleted, with a conflict or without.
@@ -197,7 +197,8 @@ impl Crossing {
         if ending == Ending::BroughtBack {
             return self.remove_and_bring_back(&text, &conflicts);
         }
-        conflicts.iter().try_for_each(|conflict| self.judge_sides(&text, conflict))?;
+        let is_plain = conflicts.len() == 1 && self.sequels.iter().all(Vec::is_empty);
+        conflicts.iter().try_for_each(|conflict| self.judge_sides(&text, conflict, is_plain))?;
         if let [conflict] = &conflicts[..] { self.settle(&text, conflict) } else { Ok(()) }
     }
 
@@ -291,7 +292,7 @@ impl Crossing {
         deeds.filter(|it| it.old.is_empty() && it.new.ends_with('\n')).flat_map(|it| it.new.split_whitespace())
     }
 
-    fn judge_sides(&mut self, text: &str, conflict: &Conflict) -> Result<(), String> {
+    fn judge_sides(&mut self, text: &str, conflict: &Conflict, is_plain: bool) -> Result<(), String> {
         let had = &self.had;
         let whole = Vec::from_iter(conflict.choices.iter().flatten());
         for (side, choice) in conflict.sides.iter().zip(&conflict.choices) {
@@ -318,6 +319,9 @@ impl Crossing {
             )?;
             let is_known = |word| [text, &had[0], &had[1]].iter().any(|it| it.split_whitespace().any(|it| it == word));
             require(after.split_whitespace().all(is_known), "a choice makes a new word")?;
+            let texts = self.texts(None);
+            let was_written = |line| texts.iter().chain([&self.base]).any(|it| it.lines().any(|it| it == line));
+            require(!is_plain || after.lines().all(was_written), "a choice leaves a line that nobody had")?;
         }
         let is_within_a_line =
             |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');

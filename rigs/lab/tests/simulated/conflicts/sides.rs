@@ -476,3 +476,63 @@ fn no_choice_doubles_words_once_a_settlement_is_undone() {
     let tally = fuzz::run_corrections(772001404, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+#[test]
+fn a_choice_runs_no_line_into_one_that_only_the_rival_added() {
+    for [adder, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        for (old, new, line) in [(4..8, "Sled", "Sled out"), (4..4, "Red ", "Red Boat out")] {
+            let mut fleet = apart("Top\nBoat out\nEnd\n", |fleet| {
+                fleet.splice(adder, 4..4, "Mast up\nHut shut\n");
+                fleet.splice(other, old, new);
+            });
+            let due = |line| format!("Top\nMast up\nHut shut\n{line}\nEnd\n");
+            if fleet.text(READER) != due(line) {
+                let all = choices(&mut fleet);
+                assert!(
+                    all.contains(&due(line)) && all.iter().all(|it| [line, "Boat out"].map(due).contains(it)),
+                    "{all:?}"
+                );
+            }
+        }
+    }
+}
+
+#[track_caller]
+fn assert_choices_have_only(fleet: &mut Fleet, lines: &str) {
+    let text = fleet.text(READER);
+    for it in fleet.conflicts(READER).unwrap() {
+        for choice in it.choices.iter().flatten() {
+            let after = [&text[..it.position], choice, &text[it.position + it.text.len()..]].concat();
+            assert!(after.lines().all(|line| lines.lines().any(|it| it == line)), "{after:?}");
+        }
+    }
+}
+
+#[test]
+fn a_choice_does_not_break_a_rivals_line_that_goes_on_beyond_the_passage() {
+    for [busy, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart("Mast up\nBoat out\n", |fleet| {
+            fleet.splice(busy, 8..8, "Hut shut now\n");
+            fleet.import_lines(other, 8..8, "Sled lost\n");
+            fleet.splice(busy, 0..8, "Flag up\n");
+        });
+        assert_choices_have_only(&mut fleet, "Mast up\nFlag up\nHut shut now\nSled lost\nBoat out\n");
+    }
+}
+
+#[test]
+fn a_choice_does_not_keep_half_a_line_of_a_rival_whose_wording_is_known_in_part() {
+    const TEXT: &str = "Mast is up\nBoat is out\nHut is shut\n";
+    for [busy, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(TEXT, |fleet| {
+            for peer in [busy, other] {
+                fleet.splice(peer, 0..TEXT.len(), "");
+                fleet.restore_text(peer, 0..0, TEXT);
+            }
+            fleet.run_for(HOUR / 10);
+            fleet.splice(busy, 23..23, "Sled lost\n");
+            "Go in\n".char_indices().for_each(|(at, key)| fleet.splice(busy, 33 + at..33 + at, &key.to_string()));
+        });
+        assert_choices_have_only(&mut fleet, &format!("{TEXT}Sled lost\nGo in\n"));
+    }
+}

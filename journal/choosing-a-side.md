@@ -65,6 +65,21 @@ The oracle had let a choice delete a correction of the disputed word. It no long
 
 Four more failures in 6,000 fresh seeds were not of choices at all: [a returning edit had split a word](bugs/a-returning-edit-split-a-word.md).
 
+## A side that knows only its line
+
+One author changes a word, and the other wipes and restores the manual. The word lands at the end, and the first side quotes only its line, so it could not be chosen.
+
+| Option | Result |
+|---|---|
+| Move the word when it arrives | Not built. A peer would delete and type text on a guess, and two could both do so. |
+| Quote more | Not built. A seal would need the whole manual, and every wording is kept for 30 days. |
+| **Find the quoted words in the rival's text** (`seals/completing.rs`) | Chosen. It is only a choice, with its preview. Nothing more is stored or sent. |
+
+The words before and after the change must stand in just one place of the rival's text, with as many line breaks between. The rest of the side is then the rival's own characters, and every other rule of a choice applies.
+At first only the words outside the seal's passage counted. That failed on "Turn valve 9 by hand", where the sealed "9" alone tells the line from its neighbours. Unchanged characters at the passage's ends now count too, if it takes that.
+
+In 1,200 seeds of `--crossings` from 773000000, 802 of 1,583 conflicts had two choices before, and 914 of 1,575 with the first version.
+
 ## Undo
 
 The editor cannot take a settlement back as an edit, since the mark must return with the text. So the peer remembers its last 100 settlements, and `reopen` makes both in one commit.

@@ -14,6 +14,7 @@ mod author;
 mod budget;
 mod changed;
 mod choices;
+mod completing;
 mod conflicts;
 mod copies;
 mod crossing;

@@ -2,7 +2,7 @@
 
 - Class: wrong
 - State: mended
-- Found by: reading the choices of seed 613000443; then `fuzz --crossings`, in 15 of its first 500 seeds, once it demanded that a choice leave only lines that somebody had
+- Found by: reading the choices of seed 613000443; then `fuzz --crossings`, which flagged 18 of its first 500 seeds, two of them needlessly, once it demanded that a choice leave only lines that somebody had
 - Cases: none
 - Test: `a_choice_runs_no_line_into_one_that_only_the_rival_added`, `a_choice_does_not_break_a_rivals_line_that_goes_on_beyond_the_passage`, `a_choice_does_not_keep_half_a_line_of_a_rival_whose_wording_is_known_in_part` and `the_first_seeds_of_crossings_pass`
 

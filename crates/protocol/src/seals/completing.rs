@@ -68,18 +68,19 @@ fn only_place(
     }
     let found = Vec::from_iter(known[change].iter().copied().filter(|it| role(it) == Role::Found));
     let lines = line_breaks(&found);
-    let starts = text.char_indices().map(|(at, _)| at).take(if has_start { 1 } else { usize::MAX });
-    let mut places = starts.filter(|&start| text[start..].starts_with(&head)).flat_map(|start| {
-        let (from, tail) = (start + head.len(), &tail);
-        let mut breaks = text[from..].match_indices('\n').map(|(at, _)| from + at);
-        let line = if lines == 0 { Some(from) } else { breaks.nth(lines - 1).map(|at| at + 1) };
-        let ends = line.into_iter().flat_map({
-            let last = breaks.next().unwrap_or(text.len());
-            move |first| first..=last
-        });
-        let ends = ends.filter(move |&at| text.get(at..).is_some_and(|it| it.starts_with(tail)));
-        ends.map(move |at| start..at + tail.len()).filter(move |it| !has_end || it.end == text.len())
+    let breaks = Vec::from_iter(text.match_indices('\n').map(|(at, _)| at));
+    let line_of = |at: usize| breaks.partition_point(|&it| it < at);
+    let all = |words: &str| {
+        Vec::from_iter((0..=text.len()).filter(|&at| text.get(at..).is_some_and(|it| it.starts_with(words))))
+    };
+    let (mut heads, mut tails) = (all(&head), all(&tail));
+    heads.retain(|&at| !has_start || at == 0);
+    tails.retain(|&at| !has_end || at + tail.len() == text.len());
+    let mut places = heads.into_iter().flat_map(|start| {
+        let (from, line) = (start + head.len(), line_of(start + head.len()) + lines);
+        let first = tails.partition_point(|&at| at < from || line_of(at) < line);
+        tails[first..tails.partition_point(|&at| line_of(at) <= line).max(first)].iter().map(move |&at| (start, at))
     });
-    let place = places.next().filter(|_| places.next().is_none())?;
-    Some(text[..place.start].chars().count()..text[..place.end].chars().count())
+    let (start, at) = places.next().filter(|_| places.next().is_none())?;
+    Some(text[..start].chars().count()..text[..at + tail.len()].chars().count())
 }

@@ -210,6 +210,11 @@ impl Inspector<'_> {
         if is_early { Err(Rejection::Joining) } else { self.0.replica.names.require_readable() }
     }
 
+    /// Fails if the list may lack documents that this peer has not even heard of. That none of it matches then says nothing.
+    pub fn require_whole_list(&self) -> Result<(), Rejection> {
+        if self.0.situation().is_a_guest_with_a_part() { Err(Rejection::Joining) } else { self.may_list() }
+    }
+
     /// The text, without keeping a view.
     pub fn peek(&mut self, doc: &str) -> Result<String, Rejection> {
         let doc = self.1.readable(self.0, doc)?;
@@ -367,7 +372,7 @@ fn is_site_cut_off(it: &Inspector) -> bool {
 fn awaits_first_documents(peer: &Peer) -> bool {
     !peer.replica.documents.progress.has_caught_up()
         && !peer.situation().is_out_for_good()
-        && !peer.situation().is_a_guest_with_a_part()
+        && !peer.readiness.has_all_of_its_host(&peer.situation())
 }
 
 impl SoleCopy {

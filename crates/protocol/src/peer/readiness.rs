@@ -55,6 +55,8 @@ pub(super) struct Readiness {
     awaits_shipmate_until: Time,
     /// A council of copies is still one while a link is formed anew, or one of them restarts.
     among_copies_until: Time,
+    /// The last word of a neighbour was that it has no more to give. Its mere absence says nothing.
+    source_was_spent: bool,
 }
 
 /// The parts of a peer that bear on it.
@@ -102,6 +104,11 @@ impl Readiness {
         }
     }
 
+    /// Whether it is a guest whose host has given all that it can. So it is at a camp, for weeks on end.
+    pub fn has_all_of_its_host(&self, it: &Situation) -> bool {
+        it.is_a_guest_with_a_part() && (self.source_was_spent || it.links.freshness(it.network).is_some())
+    }
+
     /// Then there is nothing to review.
     pub fn is_settled(&self, it: &Situation) -> bool {
         self.vouches && !it.may_be_old()
@@ -117,6 +124,9 @@ impl Readiness {
             && std::mem::replace(&mut self.company, company) < company
         {
             self.company_grew = now;
+        }
+        if it.links.freshness(it.network).is_some() {
+            self.source_was_spent = !it.has_a_source();
         }
         if self.meets_another(it) {
             self.met.merge(it.network.contact());
@@ -221,7 +231,7 @@ impl Situation<'_> {
         documents.catalog.docs().any(|doc| documents.shown(doc).index > Index(0))
     }
 
-    /// Whether it is a guest that has got what its host can give, and that is not all. So it is at a camp, for weeks on end.
+    /// Whether it is a guest that has some of the fleet's text, and no way to get the rest for now.
     pub fn is_a_guest_with_a_part(&self) -> bool {
         let documents = &self.replica.documents;
         documents.me().is_none() && !documents.progress.has_caught_up() && self.has_some_text() && !self.has_a_source()

@@ -132,6 +132,30 @@ fn a_guest_at_a_camp_lists_what_has_come_and_says_that_it_is_not_all() {
     let (mut fleet, guest) = fleet_with_a_guest(&[1], None);
     assert_eq!(fleet.inspect(guest, |it| it.by_name().names().map(|all| all.len())), Some(Ok(2)));
     assert_eq!(fleet.inspect(guest, |it| Folders(it).awaits_chosen()), Some(true));
+    assert_eq!(fleet.inspect(guest, |it| it.require_whole_list()), Some(Err(Rejection::Joining)));
+    fleet.stop(1);
+    fleet.run_for(5 * MINUTE);
+    assert_eq!(fleet.inspect(guest, |it| it.by_name().names().map(|all| all.len())), Some(Ok(2)));
+    fleet.start(1);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_guest_whose_host_goes_away_midway_lists_nothing_until_the_rest_has_come() {
+    let (mut fleet, [host, guest]) = (fleet_of(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "") }, &[]), [1, 2]);
+    append(&mut fleet, BASE, CREW, &crate::returns::noise(1, 500_000));
+    fleet.settle();
+    fleet.isolate(&[BASE]);
+    fleet.run_for(2 * MINUTE);
+    fleet.join(guest, host);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(guest, |it| it.by_name().peek(ICE).is_ok()) == Some(true));
+    fleet.stop(host);
+    fleet.run_for(10 * MINUTE);
+    assert!(fleet.inspect(guest, |it| it.by_name().peek(CREW).is_err()).unwrap());
+    assert_eq!(fleet.inspect(guest, |it| it.may_list()), Some(Err(Rejection::Joining)));
+    fleet.start(host);
+    assert!(fleet.run_until(|fleet| fleet.inspect(guest, |it| it.require_whole_list()) == Some(Ok(()))));
+    assert!(fleet.inspect(guest, |it| it.by_name().peek(CREW).is_ok()).unwrap());
     fleet.assert_promises_kept();
 }
 

@@ -72,13 +72,20 @@ pub(super) async fn search(
     extract::Query(question): extract::Query<Question>,
 ) -> Answer<Vec<Found>> {
     let query = Arc::new(Query::new(&question.q)?);
-    let mut unread = app.engine.inspect(|node| Ok(Listed::all(&node.peer)?)).await?;
+    let takes_a_part = question.unread == Some(true);
+    let list = move |node: &mut NodeView| {
+        if !takes_a_part {
+            node.peer.require_whole_list()?;
+        }
+        Ok(Listed::all(&node.peer)?)
+    };
+    let mut unread = app.engine.inspect(list).await?;
     let (mut matching, mut held_back) = (JoinSet::new(), Vec::new());
     while !unread.is_empty() && !query.is_empty() {
         let (room, query) = (BATCHES.acquire().await.expect("it is never closed"), query.clone());
         let batch;
         (batch, unread) = app.engine.inspect(move |node| Ok((read_some(node, &mut unread)?, unread))).await?;
-        if !batch.held_back.is_empty() && question.unread != Some(true) {
+        if !batch.held_back.is_empty() && !takes_a_part {
             return Err(Rejection::Joining.into());
         }
         held_back.extend(batch.held_back);

@@ -37,8 +37,11 @@ pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
     let path = format!("/v1/search?q={}&limit={}&unread=true", utf8_percent_encode(words, NON_ALPHANUMERIC), u32::MAX);
-    let Status { damaged, confirmed, .. } = peer.get("/v1/status?members=false").await?;
+    let Status { damaged, confirmed, folders_arriving, .. } = peer.get("/v1/status?members=false").await?;
     note_unless(confirmed);
+    if folders_arriving {
+        eprintln!("note: folders are still arriving, and only what has come is searched");
+    }
     for doc in damaged {
         eprintln!("note: {} is damaged here, and is not searched", harmless(&doc));
     }

@@ -11,7 +11,7 @@ use super::echo_debt::{FAST_DISCOUNT, discount};
 use super::link::Link;
 use super::offer::{can_keep_step, keep_step, offer_all};
 use super::outgoing::Outgoing;
-use super::passed::{Passed, may_follow};
+use super::passed::Passed;
 use super::quota::Quota;
 use crate::codec::ChangeEncoder;
 use crate::env::DocEvent;
@@ -104,7 +104,7 @@ impl Fanout {
     }
 
     fn note_passed(&mut self, links: &[Link], changes: &[Outgoing]) {
-        if links.iter().flat_map(|link| &link.feed).any(may_follow) {
+        if links.iter().flat_map(|link| &link.feed).any(|feed| feed.overlap.is_a_part_of_ours()) {
             self.passed.add(changes);
         }
     }

@@ -4,6 +4,7 @@
 //! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
 //! from the store as the link has room, the wanted ones first, and are then live again.
 
+use super::ahead::StreamsAhead;
 use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
 use super::freshness::{Flow, Freshness};
@@ -106,6 +107,8 @@ pub struct Feed {
     pub(super) theirs: Holdings,
     /// The neighbour also has what has [passed](super::passed), which is not noted in `theirs`.
     pub(super) follows: bool,
+    /// Those of which it has had ids that this peer lacked.
+    streams_ahead: StreamsAhead,
     pub(super) overlap: Overlap,
     /// Each owed document, with the checkpoint that the neighbour's copy is sure to show.
     pub(super) owed: FxHashMap<DocId, Checkpoint>,
@@ -175,6 +178,9 @@ impl Feed {
         let mut docs = Vec::from_iter(documents.catalog.docs().filter(is_served).chain(theirs.lost.keys().copied()));
         let marker_queue = theirs.previews.keys().copied().collect();
         let mut feed = Feed { serial, read, theirs, overlap, marker_queue, ..Feed::default() };
+        if feed.overlap.is_a_part_of_ours() {
+            feed.theirs.have.spans_not_in(documents.have()).for_each(|ids| feed.streams_ahead.add(ids.start.stream));
+        }
         let nothing = Checkpoint::default();
         // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
         docs.sort_by_cached_key(|doc| {
@@ -192,7 +198,14 @@ impl Feed {
     /// Whether the neighbour is yet to get this change, of a document that is live.
     pub fn lacks(&self, doc: DocId, span: Span) -> bool {
         let ahead = || self.theirs.ahead.get(&doc).is_some_and(|at| at.cut.covers(span));
-        !self.theirs.have.covers(span) && !ahead()
+        let may_have = !self.overlap.is_a_part_of_ours() || self.streams_ahead.may_have(span.start.stream);
+        !(may_have && self.theirs.have.covers(span) || ahead())
+    }
+
+    /// The neighbour has sent this change.
+    pub fn note_heard(&mut self, span: Span) {
+        self.streams_ahead.add(span.start.stream);
+        self.note_change(span);
     }
 
     pub fn has(&self, ids: Span) -> bool {

@@ -18,7 +18,7 @@ use std::sync::Arc;
 const BLOCK_BYTES: usize = 8 << 10;
 /// An entry takes no more than this beside its edits.
 const MOST_HEADER_BYTES: usize = 40;
-/// A change that inserts so much is kept once for all the queues. A keystroke takes hardly more than a pointer to it would.
+/// A change that inserts so much for each of its edits is kept once for all the queues. A keystroke takes hardly more than a pointer to it would.
 const SHARED_TEXT_BYTES: usize = 32;
 
 /// A place in the queue: how many entries there have been up to it.
@@ -29,7 +29,8 @@ pub struct Place(u64);
 pub struct LowPriorityQueue {
     /// Each change after its document's number plus one, and all within one block. A zero stands for the next of the `shared`.
     blocks: VecDeque<Vec<u8>>,
-    shared: VecDeque<Arc<Uncoded>>,
+    /// Each with what it would have taken in a block.
+    shared: VecDeque<(Arc<Uncoded>, usize)>,
     /// Of the first block.
     taken_bytes: usize,
     waiting_bytes: usize,
@@ -75,13 +76,15 @@ impl LowPriorityQueue {
     }
 
     fn is_worth_sharing(change: &Change) -> bool {
-        text_bytes(change) >= SHARED_TEXT_BYTES
+        let text_bytes = |edit: &Edit| if let Edit::Insert { text, .. } = edit { text.len() } else { 0 };
+        change.edits.iter().map(text_bytes).sum::<usize>() >= SHARED_TEXT_BYTES * change.edits.len()
     }
 
     fn push_shared(&mut self, uncoded: &Arc<Uncoded>) {
         block_for(&mut self.blocks, 1).push(0);
-        self.shared.push_back(uncoded.clone());
-        self.waiting_bytes += 1 + text_bytes(&uncoded.change);
+        let bytes = EncodedChange::of(&uncoded.change, &mut self.edits).weight() as usize;
+        self.shared.push_back((uncoded.clone(), bytes));
+        self.waiting_bytes += bytes;
         self.enter(uncoded.doc);
     }
 
@@ -108,9 +111,9 @@ impl LowPriorityQueue {
                 (DocId(doc as u32), record.and_then(|record| record.read().ok()))
             }
             None => {
-                let Uncoded { doc, change, .. } =
-                    Arc::unwrap_or_clone(self.shared.pop_front().expect("each zero has one"));
-                self.waiting_bytes -= 1 + text_bytes(&change);
+                let (uncoded, bytes) = self.shared.pop_front().expect("each zero has one");
+                let Uncoded { doc, change, .. } = Arc::unwrap_or_clone(uncoded);
+                self.waiting_bytes -= bytes;
                 (doc, Some(change))
             }
         };
@@ -196,10 +199,6 @@ fn block_for(blocks: &mut VecDeque<Vec<u8>>, most_bytes: usize) -> &mut Vec<u8> 
         Some(_) => {}
     }
     blocks.back_mut().expect("there is one by now")
-}
-
-fn text_bytes(change: &Change) -> usize {
-    change.edits.iter().map(|edit| if let Edit::Insert { text, .. } = edit { text.len() } else { 0 }).sum()
 }
 
 #[cfg(test)]

@@ -27,6 +27,11 @@ impl Overlap {
         Overlap { served, lacks_theirs, they_lack_ours, theirs, looked_up: Vec::new() }
     }
 
+    /// Whether the neighbour holds only a part of this peer's folders.
+    pub fn is_a_part_of_ours(&self) -> bool {
+        self.they_lack_ours && !self.lacks_theirs
+    }
+
     /// Whether the document is among the `served`, which a hub asks for each change and each child. The answer is
     /// cached, since a `DocId` keeps its identity.
     #[inline]

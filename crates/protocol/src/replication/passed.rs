@@ -28,7 +28,7 @@ impl Passed {
     /// Has the feed follow if it can, and keep its own account if not. Call it before the feed is offered a change that it
     /// serves, or pays debts.
     pub fn review(&self, feed: &mut Feed) {
-        let can_follow = may_follow(feed) && feed.owes_nothing();
+        let can_follow = feed.overlap.is_a_part_of_ours() && feed.owes_nothing();
         if std::mem::replace(&mut feed.follows, can_follow) != can_follow {
             feed.theirs.have.merge(&self.ids);
         }
@@ -45,7 +45,9 @@ impl Passed {
         let gone = self.ids.without(have);
         if !gone.is_empty() {
             self.ids = self.ids.without(&gone);
-            feeds.filter(|feed| may_follow(feed)).for_each(|feed| feed.theirs.have = feed.theirs.have.without(&gone));
+            feeds
+                .filter(|feed| feed.overlap.is_a_part_of_ours())
+                .for_each(|feed| feed.theirs.have = feed.theirs.have.without(&gone));
         }
     }
 
@@ -58,11 +60,6 @@ impl Passed {
             self.ids = self.ids.without(&held.cut);
         }
     }
-}
-
-/// Whether the neighbour holds only a part of this peer's folders.
-pub fn may_follow(feed: &Feed) -> bool {
-    feed.overlap.they_lack_ours && !feed.overlap.lacks_theirs
 }
 
 #[cfg(test)]
@@ -89,7 +86,8 @@ mod tests {
     /// The first ten changes have passed.
     fn follower() -> (Passed, Feed) {
         let overlap = Overlap::new(&Selection::ALL, Selection::of_folders(["ice"]));
-        let (mut passed, mut feed) = (Passed::default(), Feed { overlap, ..Feed::default() });
+        let (mut passed, mut feed) = (Passed::default(), Feed::default());
+        feed.overlap = overlap;
         passed.review(&mut feed);
         passed.add(&run(&keystrokes(10)));
         assert!(feed.follows && feed.theirs.have.is_empty());
@@ -116,6 +114,13 @@ mod tests {
         let (mut passed, mut feed) = follower();
         passed.trim(&Checkpoint { index: Index(2), cut: ids(0..6).into() }, [&mut feed].into_iter());
         assert_eq!((&passed.ids, &feed.theirs.have), (&ids(6..10), &ids(0..10)));
+    }
+
+    #[test]
+    fn a_follower_is_not_sent_back_what_it_has_sent() {
+        let ((_, mut feed), changes) = (follower(), keystrokes(12));
+        feed.note_heard(changes[10].span());
+        assert_eq!([10, 11].map(|at| feed.lacks(DocId(0), changes[at].span())), [false, true]);
     }
 
     #[test]

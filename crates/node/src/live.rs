@@ -32,6 +32,11 @@ pub enum LiveRequest {
         runs: Option<bool>,
         /// Ids that the client has seen. The answer says which of them this peer lacks.
         expects: Option<Vec<Ids>>,
+        /// For an editor: answers at once, with text that may be old, where a read waits for an old disk to catch up.
+        // Off, since a reader would take that text for the answer. Turn it on only to let somebody write meanwhile.
+        // See journal/bugs/old-disk-passed-for-current.md.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        even_if_old: Option<bool>,
     },
     /// Ends a watch.
     Unwatch,
@@ -97,6 +102,7 @@ struct Fields {
     open: Option<bool>,
     runs: Option<bool>,
     expects: Option<Vec<Ids>>,
+    even_if_old: Option<bool>,
     id: Option<String>,
     base: Option<RevisionTag>,
     run: Option<RunTag>,
@@ -115,10 +121,25 @@ impl TryFrom<Fields> for FromClient {
         fn given<T>(name: &str, field: Option<T>) -> Result<T, String> {
             field.ok_or_else(|| format!("missing field `{name}`"))
         }
-        let Fields { r#type, doc, open, runs, expects, id, base, run, patches, passages, undo, text, ids, tag } =
-            fields;
+        let Fields {
+            r#type,
+            doc,
+            open,
+            runs,
+            expects,
+            even_if_old,
+            id,
+            base,
+            run,
+            patches,
+            passages,
+            undo,
+            text,
+            ids,
+            tag,
+        } = fields;
         let request = match &*r#type {
-            "watch" => LiveRequest::Watch { open, runs, expects },
+            "watch" => LiveRequest::Watch { open, runs, expects, even_if_old },
             "unwatch" => LiveRequest::Unwatch,
             "ping" => LiveRequest::Ping,
             "edit" if passages.is_some() && base.is_none() => return Err("an edit with passages needs a base".into()),

@@ -99,7 +99,7 @@ impl Node {
     /// Follows a document, which also makes it the first to catch up after an outage.
     pub async fn watch(&self, doc: &str) -> Result<Watch, Problem> {
         let (outbox, inbox) = Outbox::new();
-        let watch = LiveRequest::Watch { open: Some(true), runs: None, expects: None };
+        let watch = LiveRequest::Watch { open: Some(true), runs: None, expects: None, even_if_old: None };
         self.engine.live_request(self.engine.subscribe(outbox).await?, doc.into(), watch).await;
         Ok(Watch(inbox))
     }

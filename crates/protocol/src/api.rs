@@ -150,6 +150,13 @@ pub enum Request {
         /// Whether a person has it in front of them.
         open: bool,
     },
+    /// A `Watch` that waits, as a `Read` does, while an old disk catches up. A plain one does not, so that people can write.
+    ReadAndWatch {
+        /// The document's name.
+        doc: Arc<str>,
+        /// As for `Watch`.
+        open: bool,
+    },
     /// Ends one `Watch` that had the same `open`, and answers `Done`.
     Unwatch {
         /// The identity that the `Watch` was answered with, since its name may have changed.

@@ -36,7 +36,8 @@ def lost_disks(facts: Facts, verdict: Verdict) -> None:
             and facts.origin[character].peer not in facts.roster.revoked
             and not facts.is_deleted(character, loss["t"])
         }
-        for view in (it for it in facts.views if (it.peer, it.by) == (peer, "read")):
+        answers = (it for it in facts.views if it.by == "read" or it.body.get("waits_as_a_read"))
+        for view in (it for it in answers if it.peer == peer):
             start = record.last("start", peer, view.t)["t"]
             if not loss["t"] < start < min(until, view.t0):
                 continue

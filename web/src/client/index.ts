@@ -17,6 +17,8 @@ export interface Options {
   token: string;
   /** It must exist. */
   name: string;
+  /** While the peer's disk is an old copy that is catching up, open its old text to write in, and do not wait. */
+  evenIfOld?: boolean;
   /** Gets typing that has left the text, and will not be saved. Show it to its author. It is called in a microtask. */
   onUnsaved(unsaved: Unsaved): void;
 }
@@ -65,7 +67,7 @@ export interface LiveDocument {
 }
 
 /** Resolves with the document's text, and rejects if the peer cannot be reached or refuses. */
-export function open({ url, token, name, onUnsaved }: Options): Promise<LiveDocument> {
+export function open({ url, token, name, evenIfOld = false, onUnsaved }: Options): Promise<LiveDocument> {
   return new Promise((resolve, reject) => {
     const fail = (why: string) => {
       session.leave();
@@ -98,6 +100,7 @@ export function open({ url, token, name, onUnsaved }: Options): Promise<LiveDocu
       keep() {},
       forget() {},
     });
+    session.takesOldText.value = evenIfOld;
     const shutOut = () => {
       session.abandon("the peer no longer takes this token");
       document.close();

@@ -13,7 +13,7 @@ import { NameTools, useName } from "../names/open-document";
 import { download } from "../parts/download";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
-import { contact, isCutOff, isProtected, mayWrite, writer } from "../peer/status";
+import { contact, isCutOff, isProtected, mayWrite, status, writer } from "../peer/status";
 import { docLink, folderLink, historyLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
@@ -150,7 +150,7 @@ export function EditorPage(props: { name: string }) {
         )}
       </div>
       {view && showsAuthors && <Legend view={view} session={session} />}
-      {refusal && <Unopened {...refusal} />}
+      {refusal && <Unopened {...refusal} session={session} />}
       {view && <ConflictPanel view={view} session={session} isReadOnly={isReadOnly} />}
       <div class="editor" ref={host} hidden={isPreview} />
       {view &&
@@ -159,7 +159,18 @@ export function EditorPage(props: { name: string }) {
   );
 }
 
-function Unopened({ code, detail }: { code: string; detail: string }) {
+function Unopened({ code, detail, session }: { code: string; detail: string; session: Session }) {
+  if (code === "joining" && status.value?.state !== "joining")
+    return (
+      <Empty title="This laptop is catching up">
+        Its copy may be old, as after a backup was put back. The document will open as soon as it is current.{" "}
+        {!session.takesOldText.value && (
+          <button class="inline" onClick={() => (session.takesOldText.value = true)}>
+            Write in the old copy meanwhile
+          </button>
+        )}
+      </Empty>
+    );
   if (code === "no-such-document")
     return (
       <Empty title="No such document here">

@@ -59,6 +59,8 @@ export class Session {
   readonly isRevoked = signal(false);
   /** The peer's last refusal, until it takes something again. */
   readonly refusal = signal<{ code: string; detail: string }>();
+  /** Its user wants to write, and does not wait for a peer with an old disk to catch up. */
+  readonly takesOldText = signal(false);
   /** `author` is null where the peer cannot say. */
   onChanges: (changes: ChangeSet, author: string | null) => void = () => {};
 
@@ -225,7 +227,9 @@ export class Session {
     this.isLive = false;
     // A crash of the browser can bring back a draft that was saved since. The answer comes before the text.
     if (this.replica.idAfterDraft) this.send({ type: "recall", ...this.replica.idAfterDraft });
-    this.send({ type: "watch", open: true, runs: true, expects: this.replica.expected() });
+    // Typing must get to the disk even while an old one catches up. Without any, the text that is here may be the newer.
+    const even_if_old = this.takesOldText.peek() || !this.replica.isSaved || undefined;
+    this.send({ type: "watch", open: true, runs: true, expects: this.replica.expected(), even_if_old });
   }
 
   private takeAnswer(answer: Answer): void {

@@ -30,6 +30,8 @@ pub(super) struct WatchOptions {
     open: Option<bool>,
     /// Whether the text and its changes come with the ids of their characters; false if left out.
     runs: Option<bool>,
+    /// Whether to give the text at once while an old disk catches up, as an editor needs; false if left out.
+    even_if_old: Option<bool>,
 }
 
 /// Follow and edit one document, over a WebSocket
@@ -37,20 +39,30 @@ pub(super) struct WatchOptions {
 pub(super) async fn follow_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
-    Query(WatchOptions { open, runs }): Query<WatchOptions>,
+    Query(WatchOptions { open, runs, even_if_old }): Query<WatchOptions>,
     Extension(permit): Extension<Permit>,
     Extension(caller): Extension<Caller>,
     upgrade: Upgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     match app.engine.request(Request::Read { doc: name.clone() }).await {
-        Err(problem) if problem.code != Code::Joining || !is_here(&app.engine, &name).await => return Err(problem),
+        Err(problem)
+            if problem.code != Code::Joining || even_if_old != Some(true) || !is_here(&app.engine, &name).await =>
+        {
+            return Err(problem);
+        }
         _ => {}
     }
-    Ok(accept(upgrade, permit, caller, app, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
+    Ok(accept(
+        upgrade,
+        permit,
+        caller,
+        app,
+        Some((name, LiveRequest::Watch { open, runs, expects: None, even_if_old })),
+    ))
 }
 
-/// A read also waits while an old disk catches up. A recall, like a socket, needs only some copy of the document.
+/// A read also waits while an old disk catches up. A recall, like a watch `even_if_old`, needs only some copy of the document.
 async fn is_here(engine: &Handle, doc: &Arc<str>) -> bool {
     let answer = engine.request(Request::Recall { doc: doc.clone(), id: "-".into() }).await;
     !answer.is_err_and(|problem| matches!(problem.code, Code::Joining | Code::NoSuchDocument))

@@ -327,7 +327,7 @@ async fn with_an_old_disk() -> [Station; 2] {
 }
 
 #[tokio::test]
-async fn a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up() {
+async fn a_socket_waits_for_an_old_disk_to_catch_up_unless_it_is_an_editors() {
     let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "Day 1.\n").await;
     cy.stop();
     // Neither of two copies can vouch for the other.
@@ -340,7 +340,20 @@ async fn a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up() {
     bo.start().await;
     ada.start().await;
     until("reads wait", async || ada.read("log").await.err()).await;
-    assert_eq!(Socket::open(&ada, "/v1/docs/log/live").next("text")["text"], "Day 1.\n");
+    let mut editor = Socket::open(&ada, "/v1/docs/log/live?even_if_old=true");
+    assert_eq!(editor.next("text")["text"], "Day 1.\n");
+    editor.send(json!({"type": "append", "id": "1", "text": "Day 2.\n"}));
+    editor.next("saved");
+    editor.send(json!({"type": "watch"}));
+    assert_eq!(editor.next("text")["text"], "Day 1.\nDay 2.\n");
+
+    let mut reader = Socket::open(&ada, "/v1/live");
+    reader.send(json!({"type": "watch", "doc": "log"}));
+    assert_eq!(reader.next("error")["code"], "joining");
+    cy.start().await;
+    ada.shows("Day 1.\nDay 2.\n").await;
+    reader.send(json!({"type": "watch", "doc": "log"}));
+    assert_eq!(reader.next("text")["text"], "Day 1.\nDay 2.\n");
 }
 
 #[tokio::test]

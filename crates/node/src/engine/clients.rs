@@ -97,12 +97,17 @@ impl Clients {
         // A socket goes on with the document that it watches, whatever that is called by now.
         let watched = self.subscribers.identity_of(subscriber, &doc).unwrap_or_else(|| doc.clone());
         let (waiter, request) = match request {
-            LiveRequest::Watch { open, runs, expects } => {
+            LiveRequest::Watch { open, runs, expects, even_if_old } => {
                 // Asked before the text is read, so that whatever is not named here has had its effect on that text.
                 let mut lacks = expects.unwrap_or_default();
                 lacks.retain(|ids| !supervisor.shows(&watched, ids.0));
                 let options = WatchOptions { open: open.unwrap_or(true), runs: runs.unwrap_or(false) };
-                let watch = Request::Watch { doc: watched, open: options.open };
+                // One that watches already is told every change, and must not lose its text for asking again.
+                let watch = if even_if_old == Some(true) || self.subscribers.identity_of(subscriber, &doc).is_some() {
+                    Request::Watch { doc: watched, open: options.open }
+                } else {
+                    Request::ReadAndWatch { doc: watched, open: options.open }
+                };
                 (Waiter::Watcher { subscriber, doc, options, lacks, _done: done }, watch)
             }
             LiveRequest::Unwatch => {

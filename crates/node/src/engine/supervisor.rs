@@ -112,7 +112,10 @@ impl Supervisor {
             self.folder.save_folders(chosen).map_err(|error| Code::DiskFailed.because(format!("{error:#}")))?;
             self.config.folders = chosen.clone();
         }
-        let only_reads = matches!(request, Request::Read { .. } | Request::Watch { .. } | Request::Unwatch { .. });
+        let only_reads = matches!(
+            request,
+            Request::Read { .. } | Request::Watch { .. } | Request::ReadAndWatch { .. } | Request::Unwatch { .. }
+        );
         match &mut self.mode {
             Mode::Troubled { stand_in: Some((peer, then)), .. } if only_reads => {
                 peer.handle_request(*then, id, request)
@@ -356,6 +359,6 @@ pub fn needs_room(request: &Request) -> bool {
         Pack { .. } => false,
         // A filing is a short line, and the way to empty the trash.
         File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) | EndBringingHome => false,
-        Read { .. } | Recall { .. } | Watch { .. } | Unwatch { .. } | AskForFolders => false,
+        Read { .. } | Recall { .. } | Watch { .. } | ReadAndWatch { .. } | Unwatch { .. } | AskForFolders => false,
     }
 }

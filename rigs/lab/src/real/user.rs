@@ -318,7 +318,12 @@ impl Window {
         self.texts_due += 1;
         FromClient {
             doc: Some(name.clone()),
-            request: LiveRequest::Watch { open: Some(self.is_open), runs: None, expects: None },
+            request: LiveRequest::Watch {
+                open: Some(self.is_open),
+                runs: None,
+                expects: None,
+                even_if_old: Some(true),
+            },
         }
     }
 }

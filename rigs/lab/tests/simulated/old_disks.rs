@@ -2,9 +2,10 @@
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Reply, Request};
+use driftline_protocol::api::{Lost, Rejection, Reply, Request};
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 const A_MINUTE: Duration = Duration::from_secs(60);
@@ -308,6 +309,69 @@ fn a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing() {
     assert_eq!(current, old);
     assert_eq!(old.last(), Some(&Some(("wind".into(), false))));
     assert!(old.iter().flatten().all(|(_, confirmed)| !confirmed));
+}
+
+#[test]
+fn a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader_and_an_editor_at_once() {
+    for is_shore_in_reach in [false, true] {
+        let (mut fleet, [base, _, _, ship, mate]) = shore_and_ship();
+        let backup = fleet.backup(ship);
+        fleet.stop(mate);
+        fleet.append(base, " 40 kn");
+        fleet.settle();
+        fleet.isolate(&[ship, mate]);
+        fleet.restore_copy(ship, &backup);
+        [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(A_MINUTE);
+        assert_eq!(reading(&mut fleet, ship), None);
+        let watch = Request::ReadAndWatch { doc: Fleet::LOG.into(), open: true };
+        assert!(matches!(fleet.ask(ship, &watch), Some(Err(Rejection::Joining))));
+        let to_write = fleet.ask(ship, &Request::Watch { doc: Fleet::LOG.into(), open: true });
+        assert!(matches!(to_write, Some(Ok(Reply::Text { confirmed: false, .. }))));
+        if is_shore_in_reach {
+            fleet.heal();
+        }
+        assert!(fleet.run_until(|fleet| reading(fleet, ship).is_some()));
+        let Some(Ok(Reply::Text { text, .. })) = fleet.ask(ship, &watch) else { panic!("the watch is refused") };
+        assert_eq!(text, if is_shore_in_reach { "wind 40 kn" } else { "wind" });
+    }
+}
+
+/// The ship and a camp have shown a word that no voter has. The camp's link is thin, and it has much else to send.
+#[test]
+fn a_copy_waits_for_what_it_had_shown_from_a_member_that_is_no_voter() {
+    let mut failures = Vec::new();
+    for (seed, kbit, bulk, delay) in (0..4).flat_map(|seed| {
+        [(10_000, 0), (4, 0), (4, 30_000), (24, 30_000)]
+            .into_iter()
+            .flat_map(move |(kbit, bulk)| [0, 20].map(|delay| (seed, kbit, bulk, delay)))
+    }) {
+        let plan =
+            Plan { seed, site_kbit: vec![10_000, 10_000, 10_000, 352, kbit], ..Plan::new(&[0, 1, 2, 3, 4], "wind") };
+        let (mut fleet, [base, _, _, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3, 4]);
+        fleet.seat(base, &[0, 1, 2]);
+        let backup = fleet.backup(ship);
+        fleet.isolate(&[ship, camp]);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let noise = (0..bulk).map(|_| rng.random_range('a'..='z'));
+        fleet.append(camp, &(String::from_iter(noise) + " 40 kn"));
+        assert!(fleet.run_until(|fleet| fleet.text(ship).contains(" 40 kn")));
+        fleet.restore_copy(ship, &backup);
+        fleet.heal();
+        fleet.run_for(Duration::from_secs(delay));
+        fleet.start(ship);
+        for tick in 0..3000 {
+            fleet.run_for(Duration::from_millis(100));
+            let contact = fleet.inspect(ship, |peer| peer.network().contact().len()).unwrap();
+            if let Some((text, confirmed)) = reading(&mut fleet, ship).filter(|_| contact == 5) {
+                if !text.contains(" 40 kn") {
+                    failures.push((seed, kbit, bulk, delay, tick, confirmed));
+                }
+                break;
+            }
+        }
+    }
+    assert_eq!(failures, []);
 }
 
 #[test]

@@ -53,11 +53,11 @@ impl<'s, 'a> Session<'s, 'a> {
             Session { author, peer, socket, opened, copies, not_held, is_waiting, new_edit, last_saved, awaited };
         for doc in LIVE_DOCS {
             let open = session.author.rng.random_bool(0.6);
-            session.send(&json!({"type": "watch", "doc": peer.doc(doc), "open": open}))?;
+            session.send(&json!({"type": "watch", "doc": peer.doc(doc), "open": open, "even_if_old": true}))?;
         }
         // An open document catches up by other ways. Its changes are too large to follow, so only scripts read it.
         if session.author.clients.is_heavy && session.author.rng.random() {
-            session.send(&json!({"type": "watch", "doc": peer.doc(HEAVY_DOC)}))?;
+            session.send(&json!({"type": "watch", "doc": peer.doc(HEAVY_DOC), "even_if_old": true}))?;
         }
         Ok(session)
     }
@@ -91,7 +91,7 @@ impl<'s, 'a> Session<'s, 'a> {
                     }
                 } else if let Some(doc) = self.not_held.pop() {
                     sleep(BACK_OFF);
-                    self.send(&json!({"type": "watch", "doc": self.peer.doc(doc)}))?;
+                    self.send(&json!({"type": "watch", "doc": self.peer.doc(doc), "even_if_old": true}))?;
                 }
             }
             if let Some(edit) = self.author.pending().filter(|_| !self.is_waiting) {

@@ -5,7 +5,7 @@ use crate::platform;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftline_attachments::driver::Attachments;
-use driftline_node::engine::Engine;
+use driftline_node::engine::{Engine, Handle};
 use driftline_node::folder::{Folder, Lock, Running, Settings};
 use driftline_node::observation_log::Writer;
 use driftline_node::platform::is_drive_error;
@@ -15,6 +15,8 @@ use std::time::Duration;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+/// A call by satellite gets through within this.
+const FIRST_CALLS: Duration = Duration::from_secs(5);
 /// For the last answers to leave, after the peer has stopped.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(20);
 /// For what the API has yet to write, before the peer stops.
@@ -101,8 +103,12 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     });
     let limits = Limits::USUAL.within(platform::allow_open_files);
     let (router, last_writes) =
-        http::router(handle, attachments, folder.clone(), guard, page, limits, run.adjustable_clock);
-    tokio::spawn(http::serve(listener, router, limits));
+        http::router(handle.clone(), attachments, folder.clone(), guard, page, limits, run.adjustable_clock);
+    let first_calls = FIRST_CALLS.div_f64(run.clock_scale);
+    tokio::spawn(async move {
+        let _or_nobody_is_in_reach = tokio::time::timeout(first_calls, meet_someone_if_old(handle)).await;
+        http::serve(listener, router, limits).await
+    });
 
     let stop = tokio::spawn(async {
         let _ = stop.await;
@@ -117,6 +123,13 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     outcome.context("this is a bug in Driftline; all that was saved is safe, so start it again")??;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// An old disk answers at once if it is alone, as any peer is before its first call gets through. Clients queue meanwhile.
+async fn meet_someone_if_old(engine: Handle) {
+    while engine.glance(|node| Ok(node.peer.is_an_old_disk_alone())).await.unwrap_or(false) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
 }
 
 /// Clients find the peer by this file, which a start on a full disk cannot write.

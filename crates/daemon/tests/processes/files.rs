@@ -327,6 +327,17 @@ async fn with_an_old_disk() -> [Station; 2] {
 }
 
 #[tokio::test]
+async fn an_old_disk_gives_its_first_calls_time_before_it_answers_alone() {
+    let [mut ada, _bo] = with_an_old_disk().await;
+    ada.stop();
+    ada.clock_scale = 2;
+    let began = std::time::Instant::now();
+    ada.start().await;
+    assert!(began.elapsed().as_secs() >= 2);
+    assert!(!ada.read("log").await.unwrap().confirmed);
+}
+
+#[tokio::test]
 async fn a_socket_waits_for_an_old_disk_to_catch_up_unless_it_is_an_editors() {
     let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "Day 1.\n").await;
     cy.stop();

@@ -110,7 +110,12 @@ impl Inspector<'_> {
         self.0.readiness.is_confirmed(None, &self.0.situation())
     }
 
-    /// The same for one document, which need not wait for a returning peer's edits to others.
+    /// Whether its disk may be old, and it is in contact with nobody. It then answers with what it has.
+    pub fn is_an_old_disk_alone(&self) -> bool {
+        self.0.env.disk_age.may_be_old() && self.0.network.contact().len() <= 1 && !self.0.is_alone()
+    }
+
+    /// As `is_confirmed` for one document, which need not wait for a returning peer's edits to others.
     pub fn is_confirmed_in(&self, doc: &str) -> bool {
         self.0.readiness.is_confirmed(self.1.find(self.0, doc), &self.0.situation())
     }

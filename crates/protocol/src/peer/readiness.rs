@@ -57,6 +57,8 @@ pub(super) struct Readiness {
     among_copies_until: Time,
     /// The last word of a neighbour was that it has no more to give. Its mere absence says nothing.
     source_was_spent: bool,
+    /// Set when it first reaches half of the voters. In a large fleet there is always a backlog somewhere.
+    awaits_backlogs_until: Option<Time>,
 }
 
 /// The parts of a peer that bear on it.
@@ -128,6 +130,9 @@ impl Readiness {
         if it.links.freshness(it.network).is_some() {
             self.source_was_spent = !it.has_a_source();
         }
+        if company == Company::HalfTheVoters {
+            self.awaits_backlogs_until.get_or_insert(now + PATIENCE);
+        }
         if self.meets_another(it) {
             self.met.merge(it.network.contact());
             (self.met_another, self.company_grew) = (now, now);
@@ -187,10 +192,19 @@ impl Readiness {
             || !is_current && (is_patient || now < self.among_copies_until || it.is_with_a_council_of_copies())
     }
 
-    /// Another peer shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
+    /// Another peer shows text that no feed can bring yet. Or a shipmate, or a member with a backlog, may be the last to
+    /// have what this disk has lost.
     fn is_kept_from(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
         let awaits_shipmate = || now < self.awaits_shipmate_until || it.links.is_behind_a_shipmate(it.network);
-        it.is_among(doc, &it.links.withheld_anywhere(it.network)) || it.may_be_old() && awaits_shipmate()
+        let awaits_backlog = || {
+            // A member warns of its backlog only some seconds after the news of contact with it.
+            let may_warn = || now < self.met_another + LINGER && it.is_with_a_distant_non_voter();
+            self.awaits_backlogs_until.is_some_and(|until| now < until)
+                && (it.links.is_behind_another_branch(it.network) || may_warn())
+        };
+        it.is_among(doc, &it.links.withheld_anywhere(it.network))
+            || it.may_be_old() && awaits_shipmate()
+            || it.disk_age.may_be_old() && awaits_backlog()
     }
 
     fn meets_another(&self, it: &Situation) -> bool {
@@ -282,6 +296,13 @@ impl Situation<'_> {
         } else {
             Company::SomeMembers
         }
+    }
+
+    /// The voters say what they hold, and shipmates what they owe. Any other member can only warn of a backlog.
+    fn is_with_a_distant_non_voter(&self) -> bool {
+        let Some((ledger, me)) = self.council.ledger().zip(self.replica.documents.me()) else { return false };
+        let site_of = |peer| ledger.roster().get(peer).map(|it| &it.profile.site);
+        self.network.contact().iter().any(|peer| !ledger.voters().contains(&peer) && site_of(peer) != site_of(me))
     }
 
     fn by_itself(&self) -> Gathered {

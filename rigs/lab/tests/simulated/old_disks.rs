@@ -337,41 +337,41 @@ fn a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader_and_an_editor_at_
     }
 }
 
-/// The ship and a camp have shown a word that no voter has. The camp's link is thin, and it has much else to send.
+/// The ship and a camp have shown a word that no voter has, behind so many other `letters`. The ship is put back from a backup,
+/// and starts so many seconds after the camp is in contact again. Returns whether its first answer in contact has the word.
+fn has_the_camps_word(camp_kbit: u32, letters: usize, seconds: u64) -> bool {
+    let plan = Plan { site_kbit: vec![10_000, 10_000, 10_000, 352, camp_kbit], ..Plan::new(&[0, 1, 2, 3, 4], "wind") };
+    let (mut fleet, [base, _, _, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3, 4]);
+    fleet.seat(base, &[0, 1, 2]);
+    let (backup, mut rng) = (fleet.backup(ship), SmallRng::seed_from_u64(1));
+    fleet.isolate(&[ship, camp]);
+    fleet.append(camp, &(String::from_iter((0..letters).map(|_| rng.random_range('a'..='z'))) + " 40 kn"));
+    assert!(fleet.run_until(|fleet| fleet.text(ship).contains(" 40 kn")));
+    fleet.restore_copy(ship, &backup);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |peer| peer.network().has_quorum()) == Some(true));
+    fleet.run_for(Duration::from_secs(seconds));
+    fleet.start(ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |peer| peer.network().contact().len()) == Some(5));
+    fleet.run_to_the_moment(|fleet| reading(fleet, ship).is_some());
+    let has_it = fleet.text(ship).contains(" 40 kn");
+    assert!(fleet.run_until(|fleet| fleet.text(ship).contains(" 40 kn")));
+    has_it
+}
+
 #[test]
 fn a_copy_waits_for_what_it_had_shown_from_a_member_that_is_no_voter() {
-    let mut failures = Vec::new();
-    for (seed, kbit, bulk, delay) in (0..4).flat_map(|seed| {
-        [(10_000, 0), (4, 0), (4, 30_000), (24, 30_000)]
-            .into_iter()
-            .flat_map(move |(kbit, bulk)| [0, 20].map(|delay| (seed, kbit, bulk, delay)))
-    }) {
-        let plan =
-            Plan { seed, site_kbit: vec![10_000, 10_000, 10_000, 352, kbit], ..Plan::new(&[0, 1, 2, 3, 4], "wind") };
-        let (mut fleet, [base, _, _, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3, 4]);
-        fleet.seat(base, &[0, 1, 2]);
-        let backup = fleet.backup(ship);
-        fleet.isolate(&[ship, camp]);
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let noise = (0..bulk).map(|_| rng.random_range('a'..='z'));
-        fleet.append(camp, &(String::from_iter(noise) + " 40 kn"));
-        assert!(fleet.run_until(|fleet| fleet.text(ship).contains(" 40 kn")));
-        fleet.restore_copy(ship, &backup);
-        fleet.heal();
-        fleet.run_for(Duration::from_secs(delay));
-        fleet.start(ship);
-        for tick in 0..3000 {
-            fleet.run_for(Duration::from_millis(100));
-            let contact = fleet.inspect(ship, |peer| peer.network().contact().len()).unwrap();
-            if let Some((text, confirmed)) = reading(&mut fleet, ship).filter(|_| contact == 5) {
-                if !text.contains(" 40 kn") {
-                    failures.push((seed, kbit, bulk, delay, tick, confirmed));
-                }
-                break;
-            }
+    for (kbit, letters) in [(10_000, 0), (4, 0), (4, 30_000), (24, 30_000), (4, 80_000)] {
+        for seconds in [0, 5, 20] {
+            assert!(has_the_camps_word(kbit, letters, seconds), "{kbit} kbit/s, {letters} letters, {seconds} s");
         }
     }
-    assert_eq!(failures, []);
+}
+
+#[test]
+#[should_panic(expected = "it has not caught up")]
+fn known_issue_a_copy_waits_only_four_minutes_for_a_distant_members_backlog() {
+    assert!(has_the_camps_word(4, 300_000, 0), "it has not caught up");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Attachments through a peer's HTTP API. Neither way is a file ever held in memory.
 
 use crate::client::{Client, document_path, segment};
-use crate::http::files::{File, Files};
+use crate::http::files::{File, Files, Stored};
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::http::Method;
@@ -37,12 +37,27 @@ pub async fn list(peer: &Client, after: Option<&str>) -> Result<Files> {
 
 /// Adds what is left to read of `file`.
 pub async fn upload(peer: &Client, path: &str, file: fs::File, if_taken: IfTaken<'_>) -> Result<File> {
-    let query = match if_taken {
-        IfTaken::Refuse => String::new(),
-        IfTaken::Replace(hash) => format!("?replaces={}", segment(hash)),
-        IfTaken::GoBeside => "?beside=true".into(),
+    upload_shrunk(peer, path, file, None, if_taken).await
+}
+
+/// The same for a photograph that may have an `original`.
+pub async fn upload_shrunk(
+    peer: &Client,
+    path: &str,
+    file: fs::File,
+    original: Option<fs::File>,
+    if_taken: IfTaken<'_>,
+) -> Result<File> {
+    let mut query = match if_taken {
+        IfTaken::Refuse => Vec::new(),
+        IfTaken::Replace(hash) => vec![format!("replaces={}", segment(hash))],
+        IfTaken::GoBeside => vec!["beside=true".into()],
     };
-    peer.call(Method::PUT, &(file_path(path) + &query), body_of(file)?).await
+    if let Some(original) = original {
+        let Stored { hash, .. } = peer.call(Method::POST, "/v1/uploads", body_of(original)?).await?;
+        query.push(format!("original={hash}"));
+    }
+    peer.call(Method::PUT, &format!("{}?{}", file_path(path), query.join("&")), body_of(file)?).await
 }
 
 /// Adds `file` beside a document, and a link to it at the document's end.
@@ -68,8 +83,18 @@ fn body_of(file: fs::File) -> Result<Body> {
 
 /// Writes the file as it was listed, even if it has since been replaced. After an error, what was written is not all of it.
 pub async fn download(peer: &Client, file: &File, out: &mut impl Write) -> Result<()> {
-    let mut body =
-        peer.send(Method::GET, &format!("{}?hash={}", file_path(&file.path), file.hash), Body::empty()).await?;
+    download_part(peer, file, "", &file.hash, out).await
+}
+
+/// The same for what it was before it was shrunk.
+pub async fn download_original(peer: &Client, file: &File, out: &mut impl Write) -> Result<()> {
+    let original = file.original.as_ref().context("it has no original")?;
+    download_part(peer, file, "&part=original", &original.hash, out).await
+}
+
+async fn download_part(peer: &Client, file: &File, query: &str, hash: &str, out: &mut impl Write) -> Result<()> {
+    let address = format!("{}?hash={}{query}", file_path(&file.path), file.hash);
+    let mut body = peer.send(Method::GET, &address, Body::empty()).await?;
     let mut hasher = blake3::Hasher::new();
     while let Some(frame) = body.frame().await {
         let bytes = frame
@@ -79,6 +104,6 @@ pub async fn download(peer: &Client, file: &File, out: &mut impl Write) -> Resul
         hasher.update(&bytes);
         out.write_all(&bytes)?;
     }
-    ensure!(*hasher.finalize().to_hex() == file.hash, "the bytes that came are not those of {}", file.path);
+    ensure!(*hasher.finalize().to_hex() == *hash, "the bytes that came are not those of {}", file.path);
     Ok(())
 }

@@ -10,6 +10,7 @@ mod tables;
 mod upload;
 
 pub use files::Files;
+pub use parcels::LeftBehind;
 pub use upload::{Upload, Uploaded};
 
 use crate::Blob;

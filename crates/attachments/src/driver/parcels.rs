@@ -26,16 +26,29 @@ fn wishes(State { keeper, .. }: &State) -> Vec<u64> {
     wanted.filter(|&blob| !keeper.store().is_whole(blob)).map(name_of).collect()
 }
 
+/// What a pack lacks of attachments.
+#[derive(Default)]
+pub struct LeftBehind {
+    /// How many files it brings news of, without their bytes, since the site has not asked for them.
+    pub unasked: usize,
+    /// How many the site has asked for, and a later pack may have.
+    pub for_later: usize,
+    /// How many the site has asked for that no pack can hold.
+    pub too_large: usize,
+}
+
 impl Attachments {
     /// What a pack for that site is to have besides text.
-    pub async fn enclosures_for(&self, site: &str) -> Result<Enclosures, Problem> {
+    pub async fn enclosures_for(&self, site: &str) -> Result<(Enclosures, LeftBehind), Problem> {
         self.refresh().await?;
         let site = site.to_owned();
         let awaited = self.0.engine.inspect(move |node| Ok(awaited_by(&mut node.peer, &site, TABLE))).await?;
         let new =
             awaited.lines.iter().filter_map(|line| Entry::parse(line)).filter(|it| it.state == catalog::State::Live);
-        let mut names = BTreeSet::from_iter(new.filter_map(|it| it.contents.preview).map(name_of));
+        let mut names = BTreeSet::from_iter(new.clone().filter_map(|it| it.contents.preview).map(name_of));
         names.extend(awaited.wishes);
+        let unasked = new.map(|it| it.contents.file).filter(|&it| it.size() > 0 && !names.contains(&name_of(it)));
+        let mut left = LeftBehind { unasked: BTreeSet::from_iter(unasked).len(), ..LeftBehind::default() };
         let choose = move |state: &mut State| {
             let held = state.keeper.store().blobs().iter().copied().filter(|&it| state.keeper.catalog().keeps(it));
             (Vec::from_iter(held.filter(|&it| names.contains(&name_of(it)))), wishes(state))
@@ -49,9 +62,13 @@ impl Attachments {
             {
                 enclosed.push(Enclosure { name: name_of(blob), bytes: bytes.into() });
                 room = rest;
+            } else if blob.size() > MOST_BYTES {
+                left.too_large += 1;
+            } else {
+                left.for_later += 1;
             }
         }
-        Ok(Enclosures { enclosed, wishes })
+        Ok((Enclosures { enclosed, wishes }, left))
     }
 
     /// Stores what a parcel has enclosed, and returns how much of that was new. Its entries may come in another.

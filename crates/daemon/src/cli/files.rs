@@ -6,8 +6,8 @@ use super::words::{count, harmless, progress, while_busy};
 use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::{
-    Attached, Destination, Exporter, FILES_AT_ONCE, Idle, Importer, Kind, Manner, Options, Outcome, Purpose, Report,
-    Save, Sorter, Source, Watch, all_documents, crew, tell, warn,
+    Attached, Destination, Exporter, FILES_AT_ONCE, Idle, Importer, Kind, Manner, ORIGINALS, Options, Outcome, Purpose,
+    Report, Save, Sorter, Source, Watch, all_documents, crew, tell, warn,
 };
 use crate::http::doc_versions::DocVersion;
 use crate::http::files::FileState;
@@ -159,6 +159,7 @@ async fn export_attachments(attached: &Attached<'_>) -> Result<()> {
     if exports.len() > 0 {
         exported = finish_all("Exporting", "Exported", "attachment", exports).await;
     }
+    exported = exported.and(export_originals(attached).await);
     for tidied in attached.tidy(&written.take()).await {
         match tidied {
             Ok(Outcome::Warning(warning)) => warn(&warning),
@@ -174,6 +175,26 @@ async fn export_attachments(attached: &Attached<'_>) -> Result<()> {
         warn(&format!("the export lacks {left_out} that this metered site has not fetched; see `driftline files`"));
     }
     exported
+}
+
+/// An original waits for an unmetered link, perhaps for months, so one that has not come is no failure.
+async fn export_originals(attached: &Attached<'_>) -> Result<()> {
+    let mut pictures = HashSet::new();
+    let shrunk = attached.lay_out().into_iter().filter(|(it, _)| it.original.is_some() && pictures.insert(&it.hash));
+    let (due, lacking): (Vec<_>, Vec<_>) = shrunk.partition(|(it, _)| attached.can_export_original(it));
+    if !lacking.is_empty() {
+        let lacking = count(lacking.len(), "shrunk photograph");
+        warn(&format!("this peer lacks the original of {lacking}; `driftline files fetch PATH --original` gets one"));
+    }
+    if due.is_empty() {
+        return Ok(());
+    }
+    let exports = due.into_iter().map(async |(attachment, file)| {
+        let export = async { attached.export_original(attachment, &file?).await };
+        export.await.with_context(|| format!("cannot export the original of {}", attachment.path))
+    });
+    finish_all("Exporting", "Exported", "original", exports).await?;
+    say(format!("The originals of shrunk photographs are in the hidden folder {ORIGINALS}."))
 }
 
 #[derive(Args)]

@@ -27,7 +27,7 @@ mod stamp;
 mod versions;
 mod writes;
 
-pub use attached::{Attached, Kind, Manner, Sorter};
+pub use attached::{Attached, Kind, Manner, ORIGINALS, Sorter};
 pub use bases::{Bases, Idle};
 pub use edit::edit;
 pub use export::{Exporter, Purpose};

@@ -5,6 +5,7 @@ use crate::cli::words::{bytes, count, list};
 use axum::Json;
 use axum::extract::State;
 use data_encoding::BASE64;
+use driftline_attachments::driver::LeftBehind;
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::{self, BadParcel, MAX_PARCEL_BYTES, Reply, Request};
 use driftline_protocol::{are_seals_due, correspondence};
@@ -131,7 +132,7 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let sender = app.engine.glance(|node| Ok(node.profile.name.clone())).await?;
-    let enclosures = app.attachments.enclosures_for(&site).await?;
+    let (enclosures, left) = app.attachments.enclosures_for(&site).await?;
     let packed = match app.engine.request(Request::Pack { site: site.clone(), max_bytes, enclosures }).await? {
         Reply::Packed(Err(BadParcel::TooSmall(least))) if text => {
             Err(BadParcel::TooSmall(parcel_text::text_bytes(least)))
@@ -163,10 +164,21 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
     if enclosed > 0 {
         summary += &format!(" It encloses {}.", count(enclosed, "attachment"));
     }
+    summary.extend(left_behind(left));
     if left_out > 0 {
         summary += &format!(" {} must wait for an answer.", count(left_out, "more document"));
     }
     Ok(Json(Pack { files, documents, left_out, summary }))
+}
+
+fn left_behind(LeftBehind { unasked, for_later, too_large }: LeftBehind) -> impl Iterator<Item = String> {
+    let all = [
+        (unasked, "A file crosses only when that site asks for it, with `driftline files fetch`."),
+        (for_later, "That site has asked for more than one pack holds, so pack again after its answer."),
+        (too_large, "That site has asked, but a file of over 64 MiB needs a link."),
+    ];
+    let sentences = |(files, why)| format!(" It leaves out the bytes of {}. {why}", count(files, "attachment"));
+    all.into_iter().filter(|&(files, _)| files > 0).map(sentences)
 }
 
 /// Read a parcel, or those in a mail. One that is refused changes nothing, and the others of its mail are still read

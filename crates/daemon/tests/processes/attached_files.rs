@@ -3,6 +3,7 @@
 use crate::editors::{has, mirror};
 use crate::files::{put_file, warnings, write_and_close};
 use crate::station::{Station, fleet, found, until};
+use driftline::attachments::{IfTaken, upload_shrunk};
 use driftline::client::segment;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
@@ -203,4 +204,49 @@ async fn no_order_of_saves_imports_exports_renames_and_lost_records_loses_a_file
             }
         }
     }
+}
+
+#[tokio::test]
+async fn an_export_has_the_originals_of_shrunk_photographs_and_an_import_keeps_them() {
+    let ([ada], [bo]) = (fleet(["ada"], "").await, fleet(["bo"], "").await);
+    let original = b"\x89PNG at full size";
+    put_file(&ada, "shrunk", "small");
+    write_and_close(&ada.path("original"), original);
+    let [shrunk, full] = ["shrunk", "original"].map(|it| fs::File::open(ada.path(it)).unwrap());
+    upload_shrunk(&ada.client(), "ice/core.jpg", shrunk, Some(full), IfTaken::Refuse).await.unwrap();
+    assert!(ada.says("export out").contains("Exported 1 original.\n"));
+    let kept = ada.path(&format!("out/.originals/core ({:.16}).png", hash("small")));
+    assert_eq!(fs::read(&kept).unwrap(), original);
+    ada.says("mv ice/core.jpg ice/renamed.jpg");
+    assert!(ada.says("export out").contains("Exported 1 original, of which 1 had no changes."));
+
+    ada.says(&format!("export {}", bo.path("stick").display()));
+    fs::remove_dir_all(bo.path("stick/.driftline-bases")).unwrap();
+    fs::remove_file(bo.path("stick/log")).unwrap();
+    bo.says("import stick");
+    let [listed] = &entries(&bo, "/v1/files").await[..] else { panic!("the original is no attachment of its own") };
+    assert_eq!((&listed["original"]["hash"], &listed["original"]["here"]), (&json!(hash(original)), &json!(true)));
+
+    fs::write(&kept, "retouched").unwrap();
+    ada.refuses("export out", "has other bytes");
+    ada.says("export out --replace");
+    assert_eq!(fs::read(&kept).unwrap(), original);
+}
+
+#[tokio::test]
+async fn an_export_names_the_originals_that_have_not_come_and_a_stick_brings_them() {
+    let [mut ada, mut bo] = found(["ada", "bo"], Vec::new());
+    bo.settings.metered = true;
+    bo.folder.save_settings(&bo.settings).unwrap();
+    ada.start().await;
+    bo.start().await;
+    put_file(&bo, "shrunk", "small");
+    put_file(&bo, "original", "large");
+    let [shrunk, full] = ["shrunk", "original"].map(|it| fs::File::open(bo.path(it)).unwrap());
+    upload_shrunk(&bo.client(), "core.jpg", shrunk, Some(full), IfTaken::Refuse).await.unwrap();
+    comes_to_hold(&ada, "core.jpg", "small").await;
+    assert!(warnings(&ada, "export out").contains("lacks the original of 1 shrunk photograph"));
+    bo.says(&format!("export {}", ada.path("stick").display()));
+    ada.says("import stick");
+    assert_eq!(entries(&ada, "/v1/files").await[0]["original"]["here"], true);
 }

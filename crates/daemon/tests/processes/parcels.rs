@@ -178,7 +178,8 @@ async fn a_preview_goes_with_its_entry_and_a_file_when_it_is_asked_for() {
     }
     let listed = async || attachments::list(&ada.client(), None).await.unwrap().files.remove(0);
 
-    pack(&camp, &ada, "");
+    let said = camp.says(&format!("pack --for {} {}", ada.settings.site, ada.path("post").display()));
+    assert!(said.contains("leaves out the bytes of 1 attachment. A file crosses only when that site asks"), "{said}");
     assert!(ada.says("unpack post").contains("1 attachment"));
     let file = listed().await;
     assert!(file.preview.unwrap().here && !file.here);

@@ -1,7 +1,7 @@
 //! Bringing one file in. It replaces only the attachment that it was made from.
 
 use super::{Attached, Attachment, Manner};
-use crate::attachments::{IfTaken, require_size, upload};
+use crate::attachments::{IfTaken, require_size, upload_shrunk};
 use crate::files::Outcome;
 use crate::platform::has_writer;
 use anyhow::{Context, Result, ensure};
@@ -19,14 +19,27 @@ impl Attached<'_> {
         let name = record.as_ref().map_or(name, |it| &it.name);
         let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
         let there = self.listed.get(name);
-        let send = async |if_taken| upload(self.peer, name, self.root.open(file)?.into_std(), if_taken).await;
-        if let Some(same) = there.filter(|it| it.hash == hash) {
-            if !same.here {
+        let (same, mut original) = (there.filter(|it| it.hash == hash), self.originals.of(&hash));
+        if let Some(same) = same
+            && let Some(path) = original
+        {
+            let lacked = same.original.as_ref().filter(|it| !it.here).map(|it| &it.hash);
+            if lacked.is_none() || self.hash_of(path).await?.as_ref() != lacked {
+                original = None;
+            }
+        }
+        let send = async |if_taken| {
+            let open = |file| self.root.open(file).map(|it| it.into_std());
+            upload_shrunk(self.peer, name, open(file)?, original.map(open).transpose()?, if_taken).await
+        };
+        if let Some(same) = same {
+            let lacks_bytes = !same.here || original.is_some();
+            if lacks_bytes {
                 // So a backup or a stick gives the peer bytes that it only knows of. No entry changes.
                 send(IfTaken::Refuse).await?;
             }
             self.records.set(file, name, &[&hash])?;
-            return Ok(if same.here { Outcome::Unchanged } else { Outcome::Changed });
+            return Ok(if lacks_bytes { Outcome::Changed } else { Outcome::Unchanged });
         }
         let mut replaces = there.map(|it| &it.hash).filter(|it| bases.contains(it)).or(bases.first());
         if self.manner == Manner::Replace {

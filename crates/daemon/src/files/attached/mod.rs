@@ -7,16 +7,19 @@ mod exporting;
 mod importing;
 mod kind;
 mod mirror;
+mod originals;
 mod records;
 
 pub use kind::{Kind, Sorter};
 pub use mirror::Mirror;
+pub use originals::ORIGINALS;
 
 use crate::client::Client;
 use crate::http::files::{File as Attachment, FileTrash, Files};
 use crate::http::fleet::Fleet;
 use anyhow::Result;
 use cap_std::fs::Dir;
+use originals::Originals;
 use records::Records;
 use std::collections::{BTreeMap, HashSet};
 use std::io;
@@ -39,6 +42,7 @@ pub struct Attached<'a> {
     root: &'a Dir,
     manner: Manner,
     records: Records,
+    originals: Originals,
     /// By path.
     pub listed: BTreeMap<String, Attachment>,
     pub is_complete: bool,
@@ -59,7 +63,7 @@ impl Attached<'_> {
         let known = all.clone().map(|(hash, _)| hash.clone()).collect();
         let held = all.filter(|&(_, is_here)| is_here).map(|(hash, _)| hash.clone()).collect();
         let listed = files.into_iter().map(|it| (it.path.clone(), it)).collect();
-        Ok(Attached { peer, root, manner, records, listed, is_complete, known, held })
+        Ok(Attached { peer, root, manner, records, originals: Originals::find(root), listed, is_complete, known, held })
     }
 
     /// None if there is no such file. On another thread, so that a mirror's documents do not wait for it.

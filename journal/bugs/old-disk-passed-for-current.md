@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the check from outside
 - Cases: none
-- Test: `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`, `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`, `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader_and_an_editor_at_once`, `a_copy_waits_for_what_it_had_shown_from_a_member_that_is_no_voter`, `known_issue_a_copy_waits_only_four_minutes_for_a_distant_members_backlog`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** In the stories `old_disk`, `lost_cut` and `lone_voter_copy`. A restored laptop and a shipmate that had been off confirmed each other, and so did
 three restored voters. With members in contact, a restored disk served its old text.
@@ -18,7 +18,7 @@ Its four minutes begin again with each member that it meets. Before, copies of t
 (`backups_of_three_days` 767530332; `copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes`). In three more runs, every old answer came before the ship did.
 
 **Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
-others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits and the page do not wait. The formats of the disk and the wire change.
+others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits do not wait. The formats of the disk and the wire change.
 
 **Tried.** Three parts of the promise cannot be kept.
 
@@ -42,21 +42,36 @@ Its only choices are how long to wait, and what to claim. It claims neither `con
 
 A second reader has accepted that proof. It found [two cases that it does not cover](../changed-checks/since-1018d544-second-reading.md).
 
-**Sockets** get an old disk's text at once, marked as neither `confirmed` nor `fresh`. That is not mended.
-06ee9291 and 11063c55 made a watch wait as a read does, and were taken back. The page needs a text to write in, so its user could not write for the rest of an outage.
-`two_voters_that_lose_what_they_had_cut` then turned away 6,400 edits where it had 1,140, and allows 3,000. It also broke the promise that sockets never wait.
-A cure must let the page write without presenting the text as an answer, such as a wait of a few seconds while newer text is arriving.
+**Sockets** got an old disk's text at once. That is mended: a watch waits just as a read does, and the judge holds it to F2.
+06ee9291 had done only that, and was taken back, since the page needs a text to write in: `two_voters_that_lose_what_they_had_cut` turned away 6,400 edits where it allows 3,000.
+So an editor can now ask for the old text by name, with `even_if_old`. The page does once it has typing to save, or its user presses a button that says what the text is.
 
-**A confirmed text that lacks what was once shown, and its proof.** Let the peer be confirmed without a word that it showed before its disk was lost or put back. Where is that word now?
+**The first seconds.** Until its first call is answered a peer is alone, and an old disk that is alone answers. So a script at boot, or an open tab, got old text with the fleet in reach.
+Its API now opens when it has met someone, or after five seconds (`an_old_disk_gives_its_first_calls_time_before_it_answers_alone`). Refusing reads for that time failed seven simulated tests that read a lone copy at once, as the API promises that they may.
+A program that embeds the node does not get this wait.
 
-| The word is | Then |
-|---|---|
-| On a disk in contact | It must be fetched first. That is a fault, and the judge's `confirmed-without-what-it-had` fails it. |
-| On no disk | Take a second history, in which the word was never typed, and the same disks are lost or put back to the same backups. |
-| Only on disks that are out of contact | Take a second history, in which it was never typed, and the same members are silent. |
+**A word that only a member with a backlog has.** The third reading doubted `has_proof`, and was right. A ship and a camp that is no voter show a word while both are cut off. The ship is put back from a backup, and all come into contact.
+The ship was confirmed in 3 s, without the word, which lay behind 30,000 letters on the camp's link (12 of 32 trials: all with such a backlog at 4 kbit/s, and half at 24).
+An old disk now waits while anyone warns of a backlog, for four minutes at most. It waits half a minute for such a warning if a member of that kind is in contact, since with 10 s the warning came too late.
 
-In the last two rows, no peer in contact has had the word. If none has had a cut or a version with its id either, all their disks, packets and clocks can be the same in both histories, so any program answers alike.
-In the second history nothing is missing, and the peer must be confirmed in the end: by F1 in the second row, and by S6 in the third, since only cleanup may wait for a silent member. So it is confirmed in the first too.
-If one of them does know the id from a cut, the peer is behind, and is not confirmed until the word has come or has been written off, which is announced.
+**The proof for a confirmed text that lacks what was once shown.** Let an old disk answer without a word that it showed before. Where is that word at that moment?
 
-The judge excuses only the second row, character by character (`is_destroyed`). Sixteen fresh runs of `lost_cut` had no other breach. This proof is model-labelled, and has had no second reader.
+| The word is | What a program can do | Ours |
+|---|---|---|
+| 1. On no disk | Nothing: see below. | It answers. A loss that a cut knows of is first written off, which is announced. |
+| 2. Only on disks that are out of contact | Choose how long to wait. | It answers, and has the word when its holder is back (`a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`). |
+| 3. On half of the voters, or on a linked shipmate | Fetch it first. | It does. `confirmed-without-what-it-had` in the judge fails anything else. |
+| 4. Only on other members in contact | Choose how long to wait, or wait for each member's whole backlog. | Four minutes at most, and only for a backlog that is warned of. |
+
+*Row 1.* Take a second history in which another word of the same length was typed in that place, and the same disks were lost. Ids, cuts, versions and the edits that name the word are the same in both, since none has its letters.
+So this covers every trace, which the earlier proof, with a history in which nothing was typed, did not. A stub or a digest has at most a hash of them, and among the texts that are longer than a hash some two have the same.
+A program therefore gives the same text in both histories, and that cannot have both words. By F1 it must answer and be confirmed in the end. A trace allows it only to say that something is missing.
+
+*Row 2.* Take a second history in which the silent holders have sunk. Nothing in contact differs, whatever traces it has. That is row 1, in which S6 forbids waiting for them, so a text without the word is given in both.
+Only the flag could differ, since a program might never say `confirmed` while any member is silent. That would change no text that it gives, and one sunk ship would stop every restore and first import in the fleet.
+`confirmed` is documented as having caught up with members that can vouch, which are half of the voters. It is true in that sense, and `fresh` is the claim about what is on its way.
+
+*Row 4 has no such proof.* The disk has forgotten what it showed, so it cannot tell that word from any other edit in a backlog. But a program could wait until each member in contact has sent all that it had, and would then never be wrong.
+In a fleet of hundreds of ships that is the longest backlog of any, which is hours, for each laptop that is restored. We chose four minutes, as for stale shipmates. So this row still reproduces, in the test that has `known_issue` in its name, and the bug stays open for it.
+
+The judge excuses only row 1, character by character (`is_destroyed`). The proof of rows 1 and 2 is model-labelled, and in this form has had no second reader.

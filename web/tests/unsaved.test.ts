@@ -4,6 +4,7 @@ import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { BrowserContext, Page } from "playwright-core";
 import { expect, test } from "vitest";
+import { docLink } from "../src/route";
 import {
   becomesSaved,
   comesToSay,
@@ -15,7 +16,7 @@ import {
   testInChromium,
   visit,
 } from "./support/browser";
-import { lonePeer, type Peer, scratchFolder, stationAndShip } from "./support/fleet";
+import { lonePeer, type Peer, scratchFolder, shipmate, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
 const DAY_MS = 86_400_000;
@@ -170,6 +171,34 @@ test("a delete of text that an old disk lacks is listed, and one of text that a 
   cpSync(backup, ship.dir, { recursive: true });
   await ship.start();
   await expect.poll(() => page.locator(".unsaved s").allTextContents()).toEqual(["Safe to land."]);
+});
+
+test("an old disk that is catching up shows its text only to someone who asks to write in it", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const mate = await shipmate(station, ship);
+  await station.create(DOC, "Windy.\n");
+  for (const peer of [ship, mate]) await peer.comesToShow(DOC, "Windy.\n");
+  link.isCut = true;
+  for (const peer of [ship, mate]) await peer.kill("SIGTERM");
+  await station.edit(DOC, [0, 0, "No landing.\n"]);
+  const backup = scratchFolder();
+  cpSync(ship.dir, backup, { recursive: true });
+  rmSync(ship.dir, { recursive: true });
+  cpSync(backup, ship.dir, { recursive: true });
+  for (const peer of [mate, ship]) await peer.start();
+  await expect.poll(() => ship.text(DOC).catch(() => "waits")).toBe("waits");
+
+  const [reader, writer] = [await visit(ship, docLink(DOC)), await visit(ship, docLink(DOC))];
+  await comesToSay(reader, "This laptop is catching up");
+  await writer.getByRole("button", { name: "Write in the old copy meanwhile" }).click();
+  await comesToShow(writer, "Windy.\n");
+  await writer.locator(".cm-content").press("ControlOrMeta+End");
+  await writer.keyboard.type("Calm.");
+  await becomesSaved(writer);
+  expect(await reader.locator(".cm-content").count()).toBe(0);
+
+  link.isCut = false;
+  await comesToShow(reader, "No landing.\nWindy.\nCalm.\n");
 });
 
 test("a draft that its tab went on to save, as a crash of the browser can bring back, is not saved twice", async () => {

@@ -1,7 +1,7 @@
 //! Reading and rewriting [tables](Table) for the features above the core. Each is a [hidden](crate::hidden) document.
 
 use super::replica::Replica;
-use super::{Inspector, Peer, filing};
+use super::{Inspector, Peer};
 use crate::api::{Rejection, Reply, Revision, Rewrite, Table, TableLine};
 use crate::change::DocId;
 use crate::hidden;
@@ -35,9 +35,8 @@ fn most_bytes(peer: &Peer) -> usize {
     MOST_BYTES_IN_A_CHANGE.min(peer.env.thresholds.limits.most_deleted())
 }
 
-/// Fails unless all can be made. Returns the tables' documents, for [`apply`].
+/// For a peer whose standing lets it write. Fails unless all can be made. Returns the tables' documents, for [`apply`].
 pub(super) fn check(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: bool) -> Result<Vec<DocId>, Rejection> {
-    filing::require_standing(peer, needs_operator)?;
     if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
         return Err(Rejection::Joining);
     }

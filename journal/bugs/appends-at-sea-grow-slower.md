@@ -15,4 +15,5 @@ And a late seal leaves `Author::pending` before the next edit. The parsed seals 
 
 **Cost.** One look at a long document's streams. A turn keeps the seals of all the documents that it edits.
 
-**Left.** Appends with no line end still grow slower, and take 0.6 ms after 14,000. That is not traced.
+**Left.** Appends with no line end still grow slower, and take 0.6 ms after 14,000. At 5d386a62, 4,000 appends took 0.46 s of processor time early on, and 0.75 s after 20,000.
+In a profile of 165 samples, 27% were in making seals, 17% in `Author::advance`, and 13% in `OwnWordings::keep`. Which of those grows is not traced.

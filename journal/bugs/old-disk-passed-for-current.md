@@ -53,6 +53,7 @@ A program that embeds the node does not get this wait.
 **A word that only a member with a backlog has.** The third reading doubted `has_proof`, and was right. A ship and a camp that is no voter show a word while both are cut off. The ship is put back from a backup, and all come into contact.
 The ship was confirmed in 3 s, without the word, which lay behind 30,000 letters on the camp's link (12 of 32 trials: all with such a backlog at 4 kbit/s, and half at 24).
 An old disk now waits while anyone warns of a backlog, for four minutes at most. It waits half a minute for such a warning if a member of that kind is in contact, since with 10 s the warning came too late.
+An empty disk waits so only to be confirmed. Its reads did too at first, and a joining laptop then showed nothing for half a minute (`a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_later`).
 
 **The proof for a confirmed text that lacks what was once shown.** Let an old disk answer without a word that it showed before. Where is that word at that moment?
 

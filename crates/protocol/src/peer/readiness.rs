@@ -59,6 +59,8 @@ pub(super) struct Readiness {
     source_was_spent: bool,
     /// Set when it first reaches half of the voters. In a large fleet there is always a backlog somewhere.
     awaits_backlogs_until: Option<Time>,
+    /// Like a newcomer, such a disk gives each document as soon as it has come. Only its confirmation waits for backlogs.
+    was_empty: bool,
 }
 
 /// The parts of a peer that bear on it.
@@ -130,6 +132,7 @@ impl Readiness {
         if it.links.freshness(it.network).is_some() {
             self.source_was_spent = !it.has_a_source();
         }
+        self.was_empty |= documents.progress.held().index == Index(0);
         if company == Company::HalfTheVoters {
             self.awaits_backlogs_until.get_or_insert(now + PATIENCE);
         }
@@ -144,7 +147,7 @@ impl Readiness {
             self.among_copies_until = now + LINGER;
         }
         let has_all = it.has_caught_up() && it.is_vouched_for() && it.has_proof() || is_alone;
-        let may_lack_its_own = it.may_be_old() && self.is_kept_from(now, None, it);
+        let may_lack_its_own = it.may_be_old() && self.is_kept_from(now, None, it) || self.awaits_backlog(now, it);
         self.vouches = has_all && !it.knows_it_is_behind() && !hides_edits(documents) && !may_lack_its_own;
         if self.vouches && !self.was_confirmed {
             self.lacks = it.links.withheld_anywhere(it.network);
@@ -186,25 +189,25 @@ impl Readiness {
             |word: &Freshness| word.behind() > 0 || it.company() < Company::HalfTheVoters || it.has_proof();
         let is_current = it.links.vouchers(it.network).any(|word| has_come(word) && is_up_to_date(word))
             && !(awaits_more && self.is_kept_from(now, doc, it))
+            && (self.was_empty || !self.awaits_backlog(now, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
         is_arriving && !it.is_sated
             || !is_current && (is_patient || now < self.among_copies_until || it.is_with_a_council_of_copies())
     }
 
-    /// Another peer shows text that no feed can bring yet. Or a shipmate, or a member with a backlog, may be the last to
-    /// have what this disk has lost.
+    /// Another peer shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
     fn is_kept_from(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
         let awaits_shipmate = || now < self.awaits_shipmate_until || it.links.is_behind_a_shipmate(it.network);
-        let awaits_backlog = || {
-            // A member warns of its backlog only some seconds after the news of contact with it.
-            let may_warn = || now < self.met_another + LINGER && it.is_with_a_distant_non_voter();
-            self.awaits_backlogs_until.is_some_and(|until| now < until)
-                && (it.links.is_behind_another_branch(it.network) || may_warn())
-        };
-        it.is_among(doc, &it.links.withheld_anywhere(it.network))
-            || it.may_be_old() && awaits_shipmate()
-            || it.disk_age.may_be_old() && awaits_backlog()
+        it.is_among(doc, &it.links.withheld_anywhere(it.network)) || it.may_be_old() && awaits_shipmate()
+    }
+
+    /// A member with a backlog may be the last, too. It warns of that only some seconds after the news of contact with it.
+    fn awaits_backlog(&self, now: Time, it: &Situation) -> bool {
+        let may_warn = || now < self.met_another + LINGER && it.is_with_a_distant_non_voter();
+        it.disk_age.may_be_old()
+            && self.awaits_backlogs_until.is_some_and(|until| now < until)
+            && (it.links.is_behind_another_branch(it.network) || may_warn())
     }
 
     fn meets_another(&self, it: &Situation) -> bool {

@@ -72,6 +72,7 @@ Only a start pages out: a newcomer keeps its fleet's past in memory until its ne
 
 | Change | By itself, from the heap's profile |
 |---|---|
+| With over 64 MiB of heap, a round of the table holds 4 MiB of pages and not 12 | Those were 8.5 and 10.5 MiB of two hubs' peaks at the target. The gain is reasoned: the slice's peak fell outside a flush. It costs two more rounds of parity for such a flush. |
 | A clone of the ledger shares its epochs | 2.3 MiB become 0.4, at each checkpoint. |
 | A flush cuts its layer into sheets as it goes | One copy of up to 3 MiB less, during a flush (reasoned). |
 | History boxes each document's progress, and its lists grow by a quarter | 10 MiB become 6 for 10,000 documents. |
@@ -88,3 +89,20 @@ Processor time until the peer knows its standing, after a clean stop. The builds
 
 We had wanted half. Before the last row, decoding the archive took 42%, decoding the ledger 25%, comparing both copies of each 13%, and paging out 6%.
 A start that decodes no old stream needs a swap file that lasts, with the groups' digests. That is a new stored format.
+
+## Together
+
+`hub-of-93`, one run each. The second has the changes of this page, with the node still optimised for size. The third also has the hub's own, and the node optimised for speed.
+The profiler ran in the hubs of all three. The first and third failed on edits that were refused as `busy`, as a starved machine does, and none says anything about delay.
+
+| Peak resident, MiB | 5d386a62 | Second, settling for 120 s | Third | Wanted |
+|---|--:|--:|--:|--:|
+| The hub that adopts every ship | 161 | 137 | 126 | 110: **missed** |
+| Its shipmate | 107 | 81 | 75 | |
+| Median ship | 75 | 48 | 49 | |
+| Largest ship | not captured | 54 | 53 | 48: **missed** |
+
+- **A ship** has 27 MiB of program, 12 of heap at rest, and about 10 more in the surge. It has a second peak when all its documents are read, which fills the views, and `/v1/fleet` then takes 4.5 MiB for 7,800 epochs.
+  The largest gain that is left is to link the code that runs side by side, which needs a profile in the build.
+- **A newcomer** still writes each byte about ten times, and redb is still compacted on the peer's thread.
+- **A busy laptop's profile is flat.** Taking in changes is 20%, history 14%, its own saves 7%, and `status` 3%. We changed none of it.

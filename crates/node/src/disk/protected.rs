@@ -9,6 +9,7 @@ use super::pages::{PAGE_BYTES, Page, Pages, ZEROS};
 use super::parity::{Parity, STRIPES, xor};
 use super::parity_file::{ParityFile, Side};
 use super::recent_pages::RecentPages;
+use crate::heap;
 use redb::{BackendError, StorageBackend};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -18,6 +19,8 @@ use std::{fmt, io, thread};
 
 /// A round writes all of the parity twice, so a usual flush should fit into one.
 pub const MOST_WAITING_PAGES: usize = 3072;
+/// A peer whose heap is this large is a hub at its peak. It spends a few more rounds, to keep a third as many pages waiting.
+const LARGE_HEAP_BYTES: usize = 64 << 20;
 const PAGES_PER_WRITE: usize = 16;
 /// A smaller table is read through at every start, which takes a few milliseconds.
 pub const LEAST_PAGES_TO_TRUST: usize = 2048;
@@ -111,7 +114,8 @@ impl ProtectedFile {
 
     fn write_pages(&self, first: usize, pages: &[Page]) -> io::Result<()> {
         for (number, page) in (first..).zip(pages) {
-            if self.files().waiting.len() >= MOST_WAITING_PAGES {
+            let most = if heap::bytes() > LARGE_HEAP_BYTES { MOST_WAITING_PAGES / 3 } else { MOST_WAITING_PAGES };
+            if self.files().waiting.len() >= most {
                 self.round()?;
             }
             self.files().add_to_round(number, page)?;

@@ -36,9 +36,9 @@ impl Kept {
         documents.progress.write_offs(self.through, at).iter().flat_map(|it| it.ids.spans()).collect()
     }
 
-    /// Whether every write-off that covers the edit has kept it.
-    pub(super) fn has(&self, documents: &Documents, ids: First<Span>) -> bool {
-        let later = documents.progress.write_offs(self.through, documents.progress.newest().index);
+    /// Whether every write-off up to `at` that covers the edit has kept it.
+    pub(super) fn has(&self, documents: &Documents, ids: First<Span>, at: Index) -> bool {
+        let later = documents.progress.write_offs(self.through, at);
         self.characters.touches(ids) && !later.iter().any(|it| it.ids.touches(documents.renumberings.current(ids)))
     }
 

@@ -79,8 +79,8 @@ impl Reports {
         request: impl FnOnce() -> Option<RequestHash>,
     ) -> Option<FirstTry> {
         if let Some(Receipt { ids, revision, intent, .. }) = self.receipts.find(&mut env.store, doc, id) {
-            let is_in_doubt =
-                self.losses.is_in_doubt(doc, documents.renumberings.current(ids)) && !self.kept.has(documents, ids);
+            let is_in_doubt = self.losses.is_in_doubt(doc, documents.renumberings.current(ids))
+                && !self.kept.has(documents, ids, documents.progress.newest().index);
             return Some(if self.losses.is_lost(documents, doc, ids) {
                 FirstTry::Lost
             } else if is_in_doubt && !self.rivalled.is_made_anew(&mut env.store, ids) {

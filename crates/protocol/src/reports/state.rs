@@ -95,7 +95,10 @@ impl Reports {
             } else if doc.is_some_and(|doc| !documents.presence(doc).has_come()) {
                 // Its folder has been dropped, so nothing here shows whether it was kept.
                 (report.outcome, report.moved_by) = (Outcome::Unchecked, None);
-            } else if let Some(doc) = doc.filter(|_| !self.kept.has(documents, First(report.ids))) {
+            } else if let Some(doc) = doc
+                // Its text says nothing of a write-off that it has yet to pass.
+                && !self.kept.has(documents, First(report.ids), documents.shown(doc).index)
+            {
                 in_doubt.entry(doc).or_default().push(report);
             }
         }

@@ -9,7 +9,7 @@ use super::retyping::{Gone, dispute_over_the_end};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::text::{Text, covers, touch};
 use super::twins::AddedLines;
-use super::{latest, moves, neighbours, pairs, wording};
+use super::{latest, moves, neighbours, pairs, strays, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Span, Version};
@@ -67,7 +67,9 @@ pub fn respond(
 ) -> Response {
     let mending = neighbours::mend(text, seals, clashes, kept);
     if mending.seals.is_empty() {
-        return due(text, seals, clashes, kept, is_crew);
+        let mut response = due(text, seals, clashes, kept, &is_crew);
+        response.new.extend(strays::marks(text, seals, &response.new, kept, is_crew));
+        return response;
     }
     let (replaced, new) = mending.seals.into_iter().unzip();
     Response { new, replaced, spent: mending.wordings }

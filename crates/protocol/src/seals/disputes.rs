@@ -9,7 +9,7 @@ use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
 use super::kept::UNCUT;
 use super::notes::{self, Cause, Note};
-use super::passage::Origins;
+use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, common_words, covers, ends_word, hull};
 use super::wording;
@@ -85,15 +85,24 @@ fn unproved_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> Vec<Stri
         let wording = wording::of_seal(text, &seal.clone().without_context(), &text.to_word_ends(extent.clone()));
         let named = Version::from_iter(seal.passage.runs.iter().map(|run| run.ids));
         let added = Version::from_iter(seal.passage.added());
+        // A paste reads as whatever others have made of it.
+        let is_as_typed = |run: &&Run| run.origin == Origin::Typed || text.stretches(run.ids).len() == 1;
+        let typed = seal.passage.runs.iter().filter(|run| run.is_added()).filter(is_as_typed);
+        let typed = Version::from_iter(typed.map(|run| run.ids));
         let rivals = seals.iter().filter(|it| it.author() != seal.author()).flat_map(|it| it.passage.added());
         let others = Version::from_iter(rivals.chain(seal.passage.added_with_corrections(text))).without(&added);
         for (at, (place, word)) in words.iter().enumerate().filter(|(_, it)| has_any(&it.0, &named)) {
             if !wording.iter().flat_map(|it| it.text.split(ends_word)).any(|it| it == word) {
                 denied.insert(at);
-            } else if has_any(place, &added) && !has_any(place, &others) {
+            } else if has_any(place, &typed) && !has_any(place, &others) {
                 written.insert(at);
             }
         }
+    }
+    for (seal, sides) in seals.iter().filter_map(|it| Some((it, it.disputed_sides().filter(|it| !it.is_empty())?))) {
+        let named = Version::from_iter(seal.passage.runs.iter().map(|run| run.ids));
+        let is_had = |word: &str| sides.iter().flat_map(|it| it.text.split(ends_word)).any(|it| it == word);
+        denied.extend((0..words.len()).filter(|&at| has_any(&words[at].0, &named) && !is_had(&words[at].1)));
     }
     denied.difference(&written).map(|&at| words[at].1.clone()).collect()
 }

@@ -62,12 +62,14 @@ impl OwnWordings {
 
     /// A log's entries are not kept, since they are many and others may stand beside them. But in a document that this peer also
     /// corrects, several lines at once may be a last section that it had deleted. And one who `has_replaced` some of a new entry
-    /// may have a rival who has replaced that too.
+    /// may have a rival who has replaced that too. One that [was typed](Seal::was_typed) may be seen and deleted in mid-word.
     pub fn keep(&mut self, env: &mut Env, doc: DocId, mut seal: Seal, cut: Index, has_replaced: bool) {
         let is_a_section = |run: &Run| run.text.as_ref().is_none_or(|text| text.trim().contains('\n'));
         let is_kept = match seal.demand {
             Demand::Appended => {
-                has_replaced || self.docs.contains_key(&doc) && seal.passage.runs.iter().any(is_a_section)
+                has_replaced
+                    || seal.was_typed()
+                    || self.docs.contains_key(&doc) && seal.passage.runs.iter().any(is_a_section)
             }
             Demand::Disputed(_) => false,
             _ => true,

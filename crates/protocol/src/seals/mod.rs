@@ -51,6 +51,7 @@ mod since;
 mod sketch;
 mod stand_in;
 mod state;
+mod strays;
 mod successor;
 mod suspects;
 #[cfg(test)]

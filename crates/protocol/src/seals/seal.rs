@@ -137,14 +137,24 @@ impl Seal {
         PeerId::author_of(self.edit.stream)
     }
 
+    /// None unless it is a dispute.
+    pub fn disputed_sides(&self) -> Option<&[Side]> {
+        if let Demand::Disputed(sides) = &self.demand { Some(sides) } else { None }
+    }
+
     /// Whether it keeps a garbled word marked, and says nothing of any wording.
     pub fn only_marks(&self) -> bool {
-        matches!(&self.demand, Demand::Disputed(sides) if sides.is_empty())
+        self.disputed_sides().is_some_and(<[Side]>::is_empty)
     }
 
     /// Whether it is broken from the start, and some of its passage has been deleted since.
     pub fn is_a_cut_dispute(&self, text: Text) -> bool {
         matches!(self.demand, Demand::Disputed(_)) && !self.passage.runs.iter().all(|run| text.has_all(run.ids))
+    }
+
+    /// Whether some word of its passage was added by more than one edit.
+    pub fn was_typed(&self) -> bool {
+        self.passage.runs.iter().any(|run| run.origin == Origin::Typed)
     }
 
     /// Whether it is of a later edit by the same author.
@@ -396,7 +406,7 @@ impl Seal {
                 && entries::ends_an_own_entry(text, self.author(), lines.start)
         };
         let is_run_into =
-            !text.is_whole_lines(lines.clone()) && !follows_an_entry() && !has_lost_a_pasted_end(text, passage);
+            !text.is_whole_lines(lines.clone()) && !follows_an_entry() && !is_excused(text, passage, &lines);
         if is_adrift || has_rival || is_run_into || !stand_as_lines(text, &passage.runs) {
             let wide = text.line_around(lines.clone());
             let start = if text.is_line_end(lines.start) { lines.start } else { wide.start };
@@ -450,10 +460,15 @@ fn stand_as_lines(text: Text, runs: &[Run]) -> bool {
     stand_in_order(text, runs, None, |gap| gap.start == gap.end || text.is_whole_lines(gap))
 }
 
-/// Then someone who had seen the passage has edited that end of it, and answers for what stands there.
-fn has_lost_a_pasted_end(text: Text, passage: &Passage) -> bool {
-    passage.runs.first().is_some_and(|run| run.lost_ends(text)[0])
-        || passage.runs.last().is_some_and(|run| run.lost_ends(text)[1])
+/// Whether each end of these `lines` that is run into is that of a paste which has been cut there. Whoever did that had seen the
+/// paste, and answers for what stands beside the rest of it.
+fn is_excused(text: Text, passage: &Passage, lines: &Range<usize>) -> bool {
+    let is_cut = |run: Option<&Run>, end: usize| {
+        run.is_some_and(|run| run.lost_ends(text)[end] && !text.stretches(run.ids).is_empty())
+    };
+    let ends = [(is_cut(passage.runs.first(), 0), lines.start), (is_cut(passage.runs.last(), 1), lines.end)];
+    ends.iter().any(|(is_cut, _)| *is_cut)
+        && ends.iter().all(|&(is_cut, at)| is_cut || text.is_line_start(at) || text.is_line_end(at))
 }
 
 pub fn share_a_line(text: Text, theirs: Range<usize>, ours: Range<usize>) -> bool {

@@ -9,7 +9,7 @@ use super::notes::Note;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
 use super::sketch::Sketch;
-use super::text::{IdSet, Text, covers, hull, touch};
+use super::text::{IdSet, Text, covers, touch};
 use super::{conflicts, entering, moves};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
@@ -105,10 +105,7 @@ impl Sealing {
             };
             let is_inside_a_paste = |old: &Range<usize>| {
                 let words = text.words_around(old.clone());
-                let pastes = seal.passage.runs.iter().filter(|run| run.origin == Origin::Pasted);
-                pastes
-                    .filter_map(|run| hull(text.stretches(run.ids)))
-                    .any(|it| it.start < words.start && words.end < it.end)
+                pastes(text, seal).any(|it| it.start < words.start && words.end < it.end)
             };
             let goes_on = changed.touching(&range).iter().any(|it| !is_inside_a_paste(&it.old));
             goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds() })
@@ -123,10 +120,15 @@ impl Sealing {
         let near = Vec::from_iter(near.map(|(at, seal)| (at, seal.judge(text))));
         let intact =
             near.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Intact(_))).map(|&(at, _)| published[at]);
-        let sealed = continued.iter().map(|it| pending[it.at]).chain(intact.filter(|seal| is_typed_on(seal)));
+        let typed_on = intact.filter(|seal| !seal.is_answer && is_typed_on(seal));
+        let sealed = continued.iter().map(|it| pending[it.at]).chain(typed_on.clone());
         let added = Version::from_iter(sealed.flat_map(|seal| seal.passage.added()));
-        let only_adds =
-            changed.0.iter().map(|it| text.ids(it.old.clone()).iter().all(|&ids| added.covers(ids))).collect();
+        let only_adds = |old: &Range<usize>| {
+            let is_around = |paste: Range<usize>| paste.start < old.start && old.end < paste.end;
+            let is_in_a_paste = || typed_on.clone().flat_map(|seal| pastes(text, seal)).any(is_around);
+            old.is_empty() || text.ids(old.clone()).iter().all(|&ids| added.covers(ids)) && !is_in_a_paste()
+        };
+        let only_adds = changed.0.iter().map(|it| only_adds(&it.old)).collect();
         // Finding the sides is dear, and one key is not likely to make a long conflict read as one of them. But it may delete
         // from that conflict, or a character by which it holds its place.
         let parties = near.iter().filter_map(|(at, verdict)| match verdict {
@@ -446,6 +448,11 @@ pub fn seals_over(
         }
     }
     new
+}
+
+/// Where they stand.
+fn pastes(text: Text, seal: &Seal) -> impl Iterator<Item = Range<usize>> {
+    seal.passage.runs.iter().filter(|run| run.origin == Origin::Pasted).flat_map(move |run| run.places(text))
 }
 
 /// A paste keeps its seal whatever is done inside it, so a delete there stands alone.

@@ -111,8 +111,11 @@ impl Desk {
 
     /// One author responds to the seals. Returns whether it had anything to add. Odd peers are one crew, and even ones another.
     fn review(&mut self, kept: &mut Vec<(Index, Seal)>) -> bool {
+        self.review_as(kept.first().map(|(_, seal)| seal.author()), kept)
+    }
+
+    fn review_as(&mut self, me: Option<PeerId>, kept: &mut Vec<(Index, Seal)>) -> bool {
         let seals = Vec::from_iter(&self.published);
-        let me = kept.first().map(|(_, seal)| seal.author());
         let response = answers::respond(self.text(), &seals, &conflicts::find(self.text(), &seals), kept, |it| {
             Some(it.0 % 2) == me.map(|it| it.0 % 2)
         });
@@ -120,7 +123,7 @@ impl Desk {
         BTreeSet::from_iter(&response.replaced).iter().rev().for_each(|&&at| drop(self.published.remove(at)));
         self.published.extend(response.new.iter().cloned());
         if !response.replaced.is_empty() {
-            self.review(kept);
+            self.review_as(me, kept);
         }
         !response.new.is_empty()
     }

@@ -14,6 +14,19 @@ use std::collections::BTreeSet;
 const SHIP: usize = 0;
 const SHORE: usize = 1;
 
+/// What a voyage is drawn from.
+#[derive(Clone, Copy)]
+struct Size {
+    /// Of its first text: at least, and less than.
+    characters: [usize; 2],
+    /// A leg has fewer.
+    sittings: i32,
+}
+
+const LONG: Size = Size { characters: [40, 200], sittings: 10 };
+/// Most edits are at an end of such a text, or delete all of it.
+const SHORT: Size = Size { characters: [4, 20], sittings: 6 };
+
 struct Person {
     site: usize,
     next: Id,
@@ -22,6 +35,7 @@ struct Person {
 
 struct Voyage {
     rng: SmallRng,
+    size: Size,
     sites: [Desk; 2],
     people: Vec<Person>,
     written: BTreeSet<String>,
@@ -33,9 +47,9 @@ fn prose(rng: &mut SmallRng, len: usize) -> String {
 }
 
 impl Voyage {
-    fn new(seed: u64) -> Voyage {
+    fn new(seed: u64, size: Size) -> Voyage {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let len = rng.random_range(40..200);
+        let len = rng.random_range(size.characters[0]..size.characters[1]);
         let text = prose(&mut rng, len);
         let person = |peer| Person {
             site: usize::from(peer % 2),
@@ -43,7 +57,7 @@ impl Voyage {
             kept: Vec::new(),
         };
         let written = text.split_whitespace().map(String::from).collect();
-        Voyage { rng, sites: apart(&text), people: (1..=6).map(person).collect(), written, story: vec![] }
+        Voyage { rng, size, sites: apart(&text), people: (1..=6).map(person).collect(), written, story: vec![] }
     }
 
     /// One person makes a correction, at once or key by key.
@@ -72,13 +86,16 @@ impl Voyage {
             let new = after.split_whitespace().filter(|&word| count(&after, word) > count(&before, word));
             self.written.extend(new.map(String::from));
             // So is a word that a paste has whole, though it has deleted an equal one.
-            let pasted = Vec::from_iter(patch.2.split(char::is_whitespace));
-            self.written.extend(pasted.iter().skip(1).rev().skip(1).map(|&word| word.into()));
+            let is_pasted = |word: &&str| {
+                let start = word.as_ptr().addr() - after.as_ptr().addr();
+                patch.0 <= start && start + word.len() <= patch.0 + patch.2.len()
+            };
+            self.written.extend(after.split_whitespace().filter(is_pasted).map(String::from));
         }
         person.next = desk.next;
         desk.seen.0 += u64::from(person.site == SHORE);
         let cut = if person.site == SHORE { desk.seen } else { UNCUT };
-        let kept = desk.pending.iter().filter(|seal| seal.demand != Demand::Appended);
+        let kept = desk.pending.iter().filter(|seal| seal.demand != Demand::Appended || seal.was_typed());
         person.kept.extend(kept.map(|seal| (cut, Seal { is_answer: true, ..seal.clone() })));
         if person.site == SHORE {
             desk.pending.clear()
@@ -95,14 +112,14 @@ impl Voyage {
         let mut has_news = true;
         while std::mem::take(&mut has_news) {
             for person in self.people.iter_mut().filter(|it| is_there(it)) {
-                has_news |= desk.review(&mut person.kept);
+                has_news |= desk.review_as(Some(PeerId::author_of(person.next.stream)), &mut person.kept);
             }
         }
     }
 
     fn leg(&mut self) {
         let shared = self.sites[SHORE].published.clone();
-        (0..self.rng.random_range(2..10)).for_each(|_| self.sitting());
+        (0..self.rng.random_range(2..self.size.sittings)).for_each(|_| self.sitting());
         let [ship, shore] = &mut self.sites;
         ship.edits.iter().for_each(|edit| shore.document.apply(edit).unwrap());
         shore.edits.clear();
@@ -135,13 +152,22 @@ impl Voyage {
     }
 }
 
-/// `SEED` and `SEEDS` choose others.
 #[test]
 fn every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting() {
+    search(LONG, 500);
+}
+
+#[test]
+fn so_does_each_in_a_text_of_a_few_words() {
+    search(SHORT, 1500);
+}
+
+/// `SEED` and `SEEDS` choose others.
+fn search(size: Size, seeds: u64) {
     let number = |name, usual| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
     let (first, mut invented, mut failed) = (number("SEED", 0), 0, Vec::new());
-    for seed in first..first + number("SEEDS", 500) {
-        let mut voyage = Voyage::new(seed);
+    for seed in first..first + number("SEEDS", seeds) {
+        let mut voyage = Voyage::new(seed, size);
         for _ in 0..3 {
             voyage.leg();
             let words = voyage.invented();
@@ -158,9 +184,9 @@ fn every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correc
     println!("All of {invented} invented words are marked.");
 }
 
-fn assert_all_are_marked(seeds: &[u64]) {
+fn assert_all_are_marked(size: Size, seeds: &[u64]) {
     for &seed in seeds {
-        let mut voyage = Voyage::new(seed);
+        let mut voyage = Voyage::new(seed, size);
         for _ in 0..3 {
             voyage.leg();
             assert!(voyage.invented().iter().all(|(_, is_shown)| *is_shown), "seed {seed}");
@@ -170,15 +196,48 @@ fn assert_all_are_marked(seeds: &[u64]) {
 
 #[test]
 fn a_garbled_word_stays_marked_though_two_people_each_delete_an_end_of_its_conflict() {
-    assert_all_are_marked(&[794018587, 794020803, 794023064, 794047754]);
+    assert_all_are_marked(LONG, &[794018587, 794020803, 794023064, 794047754]);
 }
 
 #[test]
 fn so_does_it_if_keys_make_the_passage_read_as_a_side_that_has_it() {
-    assert_all_are_marked(&[794036284, 900018702, 900024012, 900037966]);
+    assert_all_are_marked(LONG, &[794036284, 900018702, 900024012, 900037966]);
 }
 
 #[test]
 fn half_a_word_is_marked_though_the_seal_that_cut_it_has_lost_its_bounds() {
-    assert_all_are_marked(&[794024596, 794030314]);
+    assert_all_are_marked(LONG, &[794024596, 794030314]);
+}
+
+fn short(sittings: i32) -> Size {
+    Size { sittings, ..SHORT }
+}
+
+#[test]
+fn a_piece_of_a_word_is_marked_though_it_passes_for_an_appended_line() {
+    assert_all_are_marked(LONG, &[1731015233]);
+    assert_all_are_marked(short(4), &[3005336, 3000448, 1006474, 4007280, 4007106]);
+}
+
+#[test]
+fn so_is_one_beyond_a_seal_that_has_lost_its_neighbour() {
+    assert_all_are_marked(SHORT, &[8016632, 8001957, 11004100]);
+    assert_all_are_marked(short(7), &[9019636]);
+    assert_all_are_marked(short(4), &[21027961]);
+}
+
+#[test]
+fn lines_that_have_lost_one_pasted_end_are_broken_if_the_other_is_run_into() {
+    assert_all_are_marked(LONG, &[1731012477, 1733009576]);
+}
+
+#[test]
+fn a_delete_is_sealed_as_one_though_a_paste_or_an_answer_has_just_added_its_text() {
+    assert_all_are_marked(LONG, &[1730016473]);
+    assert_all_are_marked(short(5), &[7020898]);
+}
+
+#[test]
+fn no_word_is_proved_by_a_later_wording_or_by_a_paste_that_others_have_changed() {
+    assert_all_are_marked(short(4), &[4050012, 21001151]);
 }

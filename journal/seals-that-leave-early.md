@@ -26,3 +26,23 @@ A script that updates its own value pays nothing: of two who change one word, at
 While it is away, 123 of 187 conflicts now have both wordings, where 74 had.
 
 Both figures are from before the note of a partial delete was made to wait.
+
+## What no program can do, and what is only too dear
+
+Three promises meet here. People who type together in contact raise no conflict (K1). An edit shows as soon as it arrives, whoever is away. And garbled text never shows before its mark.
+
+**No program keeps all three for two edits that are made at the same moment.** Ann and Bo each type a letter into one word, and neither has the other's yet. Both edits leave their laptops, with whatever a program adds to them, and reach a reader before either reaches the other author.
+
+- In one history the links hold. A second later each sees both letters and types on. That is live typing, so the reader must not show a mark.
+- In the other, both laptops are shut just after their edits have left. Neither ever sees the word, so the reader must show a mark, or not show the word.
+
+Until those edits have left, the two histories are the same on both laptops. So the reader gets the same bytes at the same times in both, and does the same. If it marks the word it breaks the first promise in one history, if it waits it breaks the second, and otherwise it breaks the third in the other.
+For a number or a replacement we give up the first. For letters we give up the third.
+
+**That does not cover edits that are made far apart in time, or a mark that stays away while the laptops are shut.** A program could tell those from live typing, and this one does not always.
+
+| Option | Result |
+|---|---|
+| One seal for each word that a typist enters, which allows its author's later keys | Reckoned only, from 1,200 runs of typing in `no-hubs` at 17 bytes a seal: 5 to 8% more bytes, and a companion and reviews for each document that is edited. It marks live typing in one word too. |
+| Whoever holds an edit that has waited ten seconds seals it | Argued only. In a fleet that is behind that is every edit. To publish only the seals that break, a hub would have to load each document. |
+| Each reader compares the changes in its journal | Argued only. A change does not say what its author had seen since its basis, and a net change has no basis. |

@@ -57,6 +57,26 @@ So the note of a partial delete now waits in memory until its conflict has gone,
 With all of that, `no-hubs` has 18.2 bytes an edit and 12.0 million allocations. The short `peak` went from 12.6 bytes to 11.3, against 10.4 before any of it.
 So a key in a busy, disputed text still costs about 9% more bytes. Most of that seems to be the marks, and the conflicts of two replacements that now show. It was not cut further.
 
+## A note for each state
+
+A note knows a passage in one state. The note of a partial delete waited in its author's memory, so when another peer deleted the rest, the whole had none.
+A new check in `fuzz --corrections` restores the text as it stood between any two people's turns. It showed the wider cause: any edit to the sentence ends a state that a restore can bring back.
+
+| Option | Notes in `no-hubs`, and in the short `peak` | Result |
+|---|--:|---|
+| A note from the first edit of each sitting in or beside any conflict | 810 | 19.0 bytes an edit against 18.2, even with notes coded as numbers. The scenarios' text has no stops, so each run of typing is in some conflict's sentence. |
+| Only in a sentence that ends within 500 characters. Elsewhere, from each delete. | 299 and 1,041 | One small busy document passed for a sentence. |
+| A text of over 200 characters with no stop is no sentence | 202 and 526 | 18.4 and 11.7 bytes, against 18.2 and 11.3. |
+| **The same, and elsewhere only from the first delete** | 60 and 264 | Chosen. 18.2 and 11.4. |
+| A restore names the old ids of what it brings back | | Argued only. It is exact in any text and sends nothing, but does not help an undo, a paste or a file that comes back. Marks would have to outlast their text. |
+
+Each figure is seed 1, with notes coded as numbers. That coding halves a note's bytes, but changes the wire, and was left out once notes were few.
+
+- A note's sides are left out while its conflict stands, unless they are short. The full note follows if the same peer deletes the rest.
+- A note used to reach 2,000 characters each way, and then never matched. Where there is no stop it now ends at a *landmark*, which depends on four bytes alone.
+- A note that matches by one end only is not used up. It may be of another version.
+- A change that only adds notes starts no review.
+
 ## Not done
 
 - A note is read only at the edit. A peer that restores before the note has reached it shows no mark.

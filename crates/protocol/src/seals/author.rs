@@ -5,12 +5,13 @@ use super::changed::Changed;
 use super::crossing::A_WORD;
 use super::early::{self, Early};
 use super::kept::{OwnWordings, UNCUT};
-use super::notes::{Begun, settled};
+use super::notes::{Begun, Note, settled};
 use super::passage::Origin;
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::seal::{Demand, Seal};
 use super::sealing::{Sealed, Sealing, Word, needs_distant_seals, sketch_of_edit};
+use super::sittings::Sentences;
 use super::sketch::Sketch;
 use super::text::Text;
 use super::{copies, disputes, dormant, entering};
@@ -228,6 +229,14 @@ impl Author {
         let may_bring_back = goes_back || changed.0.iter().any(|it| it.old.len() + it.new.len() > 1);
         let replaces = changed.0.iter().any(|it| !it.old.is_empty() && !it.new.is_empty());
         let brought = (may_bring_back && !read.notes.is_empty()).then(|| Changed(changed.0.clone()));
+        let sitting = near.iter().find_map(|&at| pending.seals[at].noted.as_ref());
+        let sitting = sitting.filter(|_| changed.deletes_at_most_a_key());
+        let mut noted = sitting.cloned().unwrap_or_default();
+        // Only a delete can take a sitting into another sentence.
+        let altered = match read.seals.is_empty() || sitting.is_some() && changed.types_a_key() {
+            true => Vec::new(),
+            false => notes_of_a_sitting(env, documents, doc, read, &changed, &mut noted)?,
+        };
         let before =
             |text: Text| Sealing::before(text, changed, &own, &published, matches!(intent, Intent::Settling(_)));
         let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
@@ -262,7 +271,7 @@ impl Author {
                 seal.bounds.names_the_seen = true;
             }
             new.extend(checked.into_iter().filter_map(Result::err));
-            let woken = match (intent, &brought) {
+            let mut woken = match (intent, &brought) {
                 (Intent::Settling(wording), _) => settled(text, wording, &read.notes),
                 (_, Some(changed)) => {
                     let standing = published.iter().enumerate().filter(|(at, _)| !removed.contains(at));
@@ -278,9 +287,15 @@ impl Author {
             entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids));
             // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
+            let count = pending.seals.len();
             let disputed = add_pending(pending, new, &continued, intent, [is_late, replaces], [now, due]);
+            noted.extend(disputed.iter().map(|seal| seal.edit));
+            pending.seals[count..].iter_mut().for_each(|own| own.noted = Some(noted.clone()));
             pending.follow_own(text);
-            (removed, disputed, woken, self.begun.due(text, doc, dormant))
+            let altered = altered.into_iter().map(|note| note.left_by(ids.start.plus(ids.len - 1), seen));
+            let notes = altered.chain(self.begun.due(text, doc, dormant)).collect();
+            let notes = dormant::news(&read.notes, &mut woken, notes);
+            (removed, disputed, woken, notes)
         };
         if let Ok((removed, disputed, woken, notes)) =
             look_at(env, documents, doc, |text| text.focus(around.new, after))
@@ -485,6 +500,22 @@ fn reading<'a>(
     });
     read.refresh(env, documents, doc);
     read
+}
+
+/// See [`Sentences::notes`].
+fn notes_of_a_sitting(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    published: &Published,
+    changed: &Changed,
+    noted: &mut Vec<Id>,
+) -> Result<Vec<Note>, Rejection> {
+    let Some(sentences) = look_at(env, documents, doc, |text| Sentences::changed_by(text, changed))? else {
+        return Ok(Vec::new());
+    };
+    let (_, seals) = published.counting_near(documents, doc, &sentences.sketch());
+    look_at(env, documents, doc, |text| sentences.notes(text, changed, &seals, noted))
 }
 
 /// Whether it has put more than a word in the place of other text.

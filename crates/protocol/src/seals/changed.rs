@@ -42,6 +42,11 @@ impl Changed {
         self.0.iter().all(|it| it.old.is_empty() && it.new.len() <= 1)
     }
 
+    /// Whether it deletes no more than one character in any place.
+    pub fn deletes_at_most_a_key(&self) -> bool {
+        self.0.iter().all(|it| it.old.len() <= 1)
+    }
+
     /// Whether it puts one character in the place of one, and does nothing else.
     pub fn replaces_one(&self) -> bool {
         matches!(&self.0[..], [it] if it.old.len() == 1 && it.new.len() == 1)

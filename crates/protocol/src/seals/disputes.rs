@@ -177,6 +177,7 @@ impl Touched {
                     .then(|| dispute(text, start..end, Vec::new(), parties[0].edit, UNCUT).without_context()),
                 note: (is_settling || !changed.types_a_key()).then(|| {
                     Note::of(text, start..end, dispute(text, start..start, sides.clone(), parties[0].edit, UNCUT))
+                        .of_the_first_cut(is_first)
                 }),
                 cut: if is_settling { Some(Cause::Choice) } else { cut },
                 is_a_key,
@@ -211,7 +212,7 @@ impl Touched {
         (
             gone,
             new.into_iter().chain(mark).collect(),
-            note.zip(cause).map(|(note, cause)| note.left_by(edit, seen, cause)),
+            note.zip(cause).map(|(note, cause)| note.caused_by(cause).left_by(edit, seen)),
         )
     }
 

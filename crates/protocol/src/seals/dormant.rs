@@ -19,8 +19,8 @@ use std::collections::BTreeSet;
 /// Of all the notes of a document. The oldest go first.
 const MOST_BYTES: usize = 64 << 10;
 
-/// The lines of the notes whose passages the edit with these `ids` has brought back, and a dispute for each. None is needed where
-/// one of the `standing` seals disputes the place already.
+/// The lines of the notes whose sentences the edit with these `ids` has brought back, and a dispute for each passage that it has. None
+/// is needed where one of the `standing` seals disputes the place already.
 pub fn wake<'a>(
     text: Text,
     changed: &Changed,
@@ -33,10 +33,26 @@ pub fn wake<'a>(
     if !found.is_empty() {
         let disputes = standing.filter(|seal| matches!(seal.demand, Demand::Disputed(_)));
         let marked = Vec::from_iter(disputes.filter_map(|seal| seal.passage.remains(text)));
-        found.retain(|(.., place)| !marked.iter().any(|it| covers(it, place)));
+        found.retain(|found| !marked.iter().any(|it| covers(it, &found.place)));
     }
     let edit = ids.start.plus(ids.len - 1);
-    found.into_iter().map(|(line, note, place)| (line, dispute(text, place, note.sides().into(), edit, UNCUT))).unzip()
+    let lines = found.iter().filter(|it| it.is_whole).map(|it| it.line).collect();
+    (lines, found.into_iter().map(|it| dispute(text, it.place, it.note.sides().into(), edit, UNCUT)).collect())
+}
+
+/// Those of the `new` notes that say more than the later ones, and than the `notes` that are not `gone`. What they outdate goes.
+pub fn news(notes: &[(Id, Note)], gone: &mut BTreeSet<Id>, new: Vec<Note>) -> Vec<Note> {
+    let mut news = Vec::<Note>::new();
+    for note in new.into_iter().rev() {
+        let standing = || notes.iter().filter(|(line, _)| !gone.contains(line));
+        if !news.iter().any(|it| it.is_like(&note)) && !standing().any(|(_, it)| note.repeats(it)) {
+            let outdated = Vec::from_iter(standing().filter(|(_, it)| it.is_like(&note)).map(|(line, _)| *line));
+            gone.extend(outdated);
+            news.push(note);
+        }
+    }
+    news.reverse();
+    news
 }
 
 /// Removes these lines of `notes`, and adds the `new` ones.
@@ -49,6 +65,7 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, notes: &[(Id, Note)], mut gone: 
     }
     let Some(companion) = companion(editor.documents, doc).filter(|_| gone.len() + new.len() > 0) else { return };
     let Editor { env, documents, recovery } = editor;
+    env.counts.add("conflict noted", new.len() as u64);
     if hidden::rewrite(env, documents, recovery, companion, |line| gone.contains(&line.id), &new).is_err() {
         env.counts.bump("seal not written");
     }

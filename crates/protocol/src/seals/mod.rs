@@ -48,6 +48,7 @@ mod sections;
 mod sentences;
 mod settling;
 mod since;
+mod sittings;
 mod sketch;
 mod stand_in;
 mod state;

@@ -4,7 +4,7 @@ use super::changed::{Changed, Stretch};
 use super::crossing::overlap;
 use super::line;
 use super::seal::{Demand, Seal};
-use super::text::{Text, touch};
+use super::text::{Text, covers, touch};
 use crate::api::Side;
 use crate::change::{DocId, Index};
 use crate::time::Wall;
@@ -14,12 +14,18 @@ use std::ops::Range;
 
 /// No seal's line begins with it.
 const SIGN: char = '!';
-/// How far a sentence is followed in each direction.
-const REACH: usize = 2000;
+/// How far a sentence is followed in each direction. Text that has no stop or line break so near *runs on*.
+const REACH: usize = 500;
+/// So does a longer text that has none at all.
+const LONGEST_BARE_TEXT: usize = 200;
+/// In bytes. Where text runs on, a note has at least so much of it on each side of the passage.
+const LEAST_CONTEXT: usize = 16;
 /// In bytes, of the text before a passage by which its place is told from others that read alike.
 const LEAD: usize = 256;
 /// Longer sides are left out of a note.
 const MOST_BYTES_OF_SIDES: usize = 8 << 10;
+/// The same while the conflict still stands, and has them itself.
+pub const LONGEST_SHORT_SIDES: usize = 80;
 const MOST_BEGUN: usize = 8;
 
 /// What the edit that left a note did. The notes' lines have these by number.
@@ -46,10 +52,12 @@ pub struct Note {
     pub seal: Seal,
     /// Of its passage. They are not published.
     ids: Vec<Span>,
+    /// No edit had deleted from its passage before. Nor is that published.
+    is_first: bool,
 }
 
-/// The notes of conflicts that edits have begun to delete here, oldest first. Such a conflict is still marked, and few are deleted to
-/// the end. If another peer or another start does that, its last edit leaves a note of what was left.
+/// The notes of conflicts that edits have begun to delete here, oldest first. The first is published at once, since anyone may
+/// delete the rest. But few are deleted to the end, so long sides follow only then.
 #[derive(Default)]
 pub struct Begun(Vec<(DocId, Note)>);
 
@@ -58,6 +66,8 @@ impl Begun {
     pub fn due(&mut self, text: Text, doc: DocId, new: Vec<Note>) -> Vec<Note> {
         let can_wait = |it: &Note| it.cause == Cause::Key || it.cause == Cause::Cut && is_left(text, &it.ids);
         let (waiting, others): (Vec<_>, Vec<_>) = new.into_iter().partition(can_wait);
+        let standing = waiting.iter().filter(|it| it.is_first && is_left(text, &it.ids));
+        let short = Vec::from_iter(standing.map(|it| it.clone().shortened()));
         self.0.extend(waiting.into_iter().map(|note| (doc, note)));
         self.0.drain(..self.0.len().saturating_sub(MOST_BEGUN));
         let is_due = |note: &Note| {
@@ -67,8 +77,7 @@ impl Begun {
         let mut due = Vec::from_iter(self.0.extract_if(.., |it| it.0 == doc && is_due(&it.1)).map(|it| it.1));
         // The first has all that the later ones have.
         due.dedup_by(|later, first| later.ids.iter().any(|&a| first.ids.iter().any(|&b| overlap(a, b))));
-        due.extend(others);
-        due
+        [short, due, others].concat()
     }
 
     pub fn forget(&mut self, doc: DocId) {
@@ -90,9 +99,12 @@ impl Note {
 
     pub fn of_words([before, words, after]: [String; 3], seal: Seal) -> Note {
         let (all, place) = ([&*before, &words, &after].concat(), before.len()..before.len() + words.len());
-        let edges = edges(&all);
-        let start = edges[edges.partition_point(|&it| it <= place.start) - 1];
-        let end = edges[edges.partition_point(|&it| it < place.end)];
+        let [is_cut_before, is_cut_after] = [&before, &after].map(|it| it.chars().count() >= REACH);
+        let start = (0..=place.start).rfind(|&at| is_edge(&all, at)).filter(|&at| at > 0 || !is_cut_before);
+        let end = (place.end..=all.len()).find(|&at| is_edge(&all, at)).filter(|&at| at < all.len() || !is_cut_after);
+        let start = start.or_else(|| (0..place.start.saturating_sub(LEAST_CONTEXT)).rfind(|&at| is_landmark(&all, at)));
+        let end = end.or_else(|| (place.end + LEAST_CONTEXT..all.len()).find(|&at| is_landmark(&all, at)));
+        let (start, end) = (start.unwrap_or(0), end.unwrap_or(all.len()));
         Note {
             lens: [place.start - start, place.len(), end - place.end],
             checksums: [start..place.end, place.start..end, lead(place.start)]
@@ -100,18 +112,46 @@ impl Note {
             cause: Cause::Cut,
             at: 0,
             ids: Vec::new(),
+            is_first: false,
             seal: Seal { passage: Default::default(), context: Default::default(), ..seal },
         }
     }
 
+    pub fn of_the_first_cut(self, is_first: bool) -> Note {
+        Note { is_first, ..self }
+    }
+
+    pub fn caused_by(self, cause: Cause) -> Note {
+        Note { cause, ..self }
+    }
+
     /// As this `edit` leaves it, whose author had `seen` that checkpoint.
-    pub fn left_by(self, edit: Id, seen: Index, cause: Cause) -> Note {
-        let note = Note { cause, seal: Seal { edit, seen, ..self.seal }, ..self };
-        if note.sides().iter().map(|side| side.text.len()).sum::<usize>() > MOST_BYTES_OF_SIDES {
-            note.without_sides()
-        } else {
-            note
-        }
+    pub fn left_by(self, edit: Id, seen: Index) -> Note {
+        Note { seal: Seal { edit, seen, ..self.seal }, ..self }.with_sides_up_to(MOST_BYTES_OF_SIDES)
+    }
+
+    /// For a conflict that still stands.
+    pub fn shortened(self) -> Note {
+        self.with_sides_up_to(LONGEST_SHORT_SIDES)
+    }
+
+    fn with_sides_up_to(self, bytes: usize) -> Note {
+        if self.sides().iter().map(|side| side.text.len()).sum::<usize>() > bytes { self.without_sides() } else { self }
+    }
+
+    /// Whether the two know the same passage in the same place.
+    pub fn is_like(&self, other: &Note) -> bool {
+        (self.lens, self.checksums) == (other.lens, other.checksums)
+    }
+
+    /// Whether it says nothing that an `older` one like it does not.
+    pub fn repeats(&self, older: &Note) -> bool {
+        self.is_like(older) && self.cause == older.cause && (self.sides().is_empty() || self.sides() == older.sides())
+    }
+
+    /// Whether these `lines` of a companion begin with a note. Notes and seals are never added in one change.
+    pub fn begins(lines: &str) -> bool {
+        lines.starts_with(SIGN)
     }
 
     pub fn dated(self, now: Wall) -> Note {
@@ -119,7 +159,7 @@ impl Note {
     }
 
     pub fn sides(&self) -> &[Side] {
-        if let Demand::Disputed(sides) = &self.seal.demand { sides } else { &[] }
+        self.seal.disputed_sides().unwrap_or_default()
     }
 
     pub fn without_sides(self) -> Note {
@@ -140,7 +180,15 @@ impl Note {
         let [before, words, after, head, tail, lead, cause] = numbers?[..] else { return None };
         let (lens, at) = ([before, words, after].map(|it| it as usize), u64::from_str_radix(at, 16).ok()?);
         let cause = *[Cause::Cut, Cause::Key, Cause::Choice].get(cause as usize)?;
-        Some(Note { lens, checksums: [head, tail, lead], cause, at, seal: line::read(seal)?, ids: Vec::new() })
+        Some(Note {
+            lens,
+            checksums: [head, tail, lead],
+            cause,
+            at,
+            seal: line::read(seal)?,
+            ids: Vec::new(),
+            is_first: false,
+        })
     }
 
     /// The bytes of each place in `all` that has its passage, and whether all of its sentence is there or only one end.
@@ -148,7 +196,10 @@ impl Note {
         let [before, words, after] = self.lens;
         let has = |side: usize, start: usize| {
             let part = [start.checked_sub(before).map(|it| it..start + words), Some(start..start + words + after)];
-            let is_at_an_edge = |it: &Range<usize>| edges.binary_search(&[it.start, it.end][side]).is_ok();
+            let is_at_an_edge = |it: &Range<usize>| {
+                let (at, may_run_on) = ([it.start, it.end][side], [before, after][side] >= LEAST_CONTEXT);
+                at <= all.len() && (is_edge(all, at) || may_run_on && is_landmark(all, at))
+            };
             let part = part[side].clone().filter(is_at_an_edge).and_then(|it| all.get(it));
             part.is_some_and(|it| crc32fast::hash(it.as_bytes()) == self.checksums[side])
         };
@@ -167,17 +218,39 @@ fn lead(start: usize) -> Range<usize> {
     start.saturating_sub(LEAD)..start
 }
 
-/// Where lines and sentences begin and end, in rising order.
+/// `range`, with the rest of its first sentence and of its last, and the edges of those. None if the text runs on.
+pub fn sentences_around(text: Text, range: &Range<usize>) -> Option<Range<usize>> {
+    let before = text.slice(range.start.saturating_sub(REACH)..range.start);
+    let start = (1..before.len()).rfind(|&at| is_edge(&before, at)).or((range.start < REACH).then_some(0))?;
+    let after = text.slice(range.end..range.end + REACH);
+    let is_last = text.len() < range.end + REACH;
+    let end = (1..after.len()).find(|&at| is_edge(&after, at)).or(is_last.then_some(after.len()))?;
+    let all = range.start - before[start..].chars().count()..range.end + after[..end].chars().count();
+    let has_no_edge = || all == (0..text.len()) && all.len() > LONGEST_BARE_TEXT && range.len() < LONGEST_BARE_TEXT;
+    (!has_no_edge()).then_some(all)
+}
+
+/// Where what a note knows of a text may begin and end, in rising order.
 fn edges(text: &str) -> Vec<usize> {
-    let is_edge = |&at: &usize| {
-        matches!(
-            text.as_bytes().split_at(at),
-            ([] | [.., b'\n'] | [.., b'.' | b'!' | b'?', b' '], _)
-                | (_, [] | [b'\n' | b'\r', ..])
-                | ([.., b'.' | b'!' | b'?'], [b' ', ..])
-        )
-    };
-    (0..=text.len()).filter(is_edge).collect()
+    (0..=text.len()).filter(|&at| is_edge(text, at) || is_landmark(text, at)).collect()
+}
+
+/// Whether a line or a sentence begins or ends at this byte.
+fn is_edge(text: &str, at: usize) -> bool {
+    matches!(
+        text.as_bytes().split_at(at),
+        ([] | [.., b'\n'] | [.., b'.' | b'!' | b'?', b' '], _)
+            | (_, [] | [b'\n' | b'\r', ..])
+            | ([.., b'.' | b'!' | b'?'], [b' ', ..])
+            // The stops of Chinese and Japanese: 。！？
+            | ([.., 0xe3, 0x80, 0x82] | [.., 0xef, 0xbc, 0x81 | 0x9f], _)
+    )
+}
+
+/// About one place in 32 is, by the bytes before it alone. Those stand in for edges where text runs on. Stored notes depend on them.
+fn is_landmark(text: &str, at: usize) -> bool {
+    let hash = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes).wrapping_mul(0x9e37_79b9);
+    text.is_char_boundary(at) && text.as_bytes()[..at].last_chunk().is_some_and(|it| hash(it) >> 27 == 0)
 }
 
 /// The lines of the notes whose passage someone has just chosen as this `wording`.
@@ -187,40 +260,49 @@ pub fn settled(text: Text, wording: &Range<usize>, notes: &[(Id, Note)]) -> BTre
     notes.iter().filter(is_kept).map(|(line, _)| *line).collect()
 }
 
-/// The line of each note whose passage an edit has brought back, with the note and that passage's place.
+/// A passage that an edit has brought back.
+pub struct Found<'a> {
+    pub line: Id,
+    pub note: &'a Note,
+    pub place: Range<usize>,
+    /// All of its sentence is there, and not only one end.
+    pub is_whole: bool,
+}
+
+/// The passages of these `notes` that an edit has brought back.
 ///
 /// An edit that `goes_back` may bring half of the sentence, since keys may have deleted the rest before they reached the passage.
-pub fn find<'a>(
-    text: Text,
-    changed: &Changed,
-    notes: &'a [(Id, Note)],
-    goes_back: bool,
-) -> Vec<(Id, &'a Note, Range<usize>)> {
+pub fn find<'a>(text: Text, changed: &Changed, notes: &'a [(Id, Note)], goes_back: bool) -> Vec<Found<'a>> {
     let Some(longest) = notes.iter().map(|(_, it)| it.lens.iter().sum::<usize>()).max() else { return Vec::new() };
     let around = changed.surroundings(longest + LEAD).new;
     let all = text.slice(around.clone());
     let edges = edges(&all);
-    let mut found = Vec::<(Id, &Note, Range<usize>)>::new();
+    let mut found = Vec::<Found>::new();
     for (line, note) in notes.iter().rev() {
         let mut places = note.places(&all, &edges);
         let is_in_place = |it: &Range<usize>| crc32fast::hash(&all.as_bytes()[lead(it.start)]) == note.checksums[2];
         // An empty passage would be found at every line's end.
         places.retain(|(it, is_whole)| (*is_whole || goes_back) && (!it.is_empty() || is_in_place(it)));
         places.sort_by_cached_key(|(it, is_whole)| (!is_whole, !is_in_place(it)));
-        let in_text = |(bytes, _): (Range<usize>, bool)| {
+        let back = places.into_iter().find_map(|(bytes, is_whole)| {
             let start = around.start + all[..bytes.start].chars().count();
-            start..start + all[bytes].chars().count()
-        };
-        let is_back = |place: &Range<usize>| {
-            let mut met = changed.0.iter().filter(|it| touch(&it.new, place));
+            let place = start..start + all[bytes.clone()].chars().count();
             let is_in_it = |it: &Range<usize>| place.is_empty() || it.start < place.end && place.start < it.end;
-            met.any(|it| {
-                if it.old.is_empty() { is_in_it(&it.new) && (goes_back || note.cause != Cause::Choice) } else { true }
-            }) && (place.is_empty() || note.cause == Cause::Key || text.without_half_words(place.clone()) == *place)
-                && found.iter().all(|it| it.2 != *place)
-        };
-        let place = places.into_iter().map(in_text).find(is_back);
-        found.extend(place.map(|place| (*line, note, place)));
+            // To delete the space beside a passage can end its conflict.
+            let is_as_it_was = goes_back && is_whole && is_in_place(&bytes);
+            let brings_it = |it: &Stretch| {
+                !it.old.is_empty() || is_as_it_was || is_in_it(&it.new) && (goes_back || note.cause != Cause::Choice)
+            };
+            let has_its_ends = || note.cause == Cause::Key || text.without_half_words(place.clone()) == place;
+            let is_back = changed.0.iter().any(|it| touch(&it.new, &place) && brings_it(it))
+                && (place.is_empty() || is_whole || has_its_ends())
+                && found.iter().all(|it| it.place != place || is_whole && !it.is_whole);
+            is_back.then_some(Found { line: *line, note, place, is_whole })
+        });
+        found.extend(back);
     }
+    // The others are of the same conflict in another state.
+    let whole = Vec::from_iter(found.iter().filter(|it| it.is_whole).map(|it| it.place.clone()));
+    found.retain(|it| it.is_whole || !whole.iter().any(|whole| covers(whole, &it.place)));
     found
 }

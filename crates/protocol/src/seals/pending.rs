@@ -103,6 +103,8 @@ pub struct Own {
     /// It was loaded from the slot, which has only [`Seal::brief`].
     lacks_context: bool,
     pub trace: Trace,
+    /// The edits of the seals whose conflicts its [sitting](super::sittings) has left a note of. None once that has ended.
+    pub noted: Option<Vec<Id>>,
     /// Of the changes that have come since it last took any in.
     crossing: Crossing,
 }
@@ -128,6 +130,7 @@ impl Own {
             may_have_left: false,
             lacks_context: false,
             trace: Trace::default(),
+            noted: None,
             crossing: Crossing::None,
         }
     }
@@ -187,6 +190,7 @@ impl Own {
         let is_near = self.sketch.get_or_insert_with(|| Sketch::of(named())).may_meet(&theirs.sketch)
             && (theirs.begins_the_text() || theirs.names_any(named()));
         self.crossing = self.crossing.max(if is_near { self.trace.crossing(theirs) } else { Crossing::Unproved });
+        self.noted.take_if(|_| is_near);
         if is_near && now < self.last_key + LONGEST_TRANSIT && theirs.has_a_low_clock(&self.trace) {
             self.crossing = self.crossing.max(Crossing::Likely);
         }

@@ -390,7 +390,7 @@ fn ids_near(text: Text, changed: &Changed) -> impl Iterator<Item = Span> {
 }
 
 /// Adds to the places `among` those of every other seal that may be part of one of their conflicts that `matter`.
-fn with_all_that_join(
+pub fn with_all_that_join(
     text: Text,
     seals: &[&Seal],
     mut among: Vec<usize>,

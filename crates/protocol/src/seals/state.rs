@@ -1,6 +1,7 @@
 //! All that a peer keeps about seals.
 
 use super::author::Author;
+use super::notes::Note;
 use super::reader::{Reader, sealed_docs};
 use super::review::Reviews;
 use super::stand_in::StandIn;
@@ -11,6 +12,7 @@ use crate::identity::PeerId;
 use crate::naming::sealed_by;
 use crate::store::{Kind, Store};
 use crate::time::Time;
+use driftline_text::Edit;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -89,6 +91,10 @@ impl Seals {
         };
         self.last_change = now;
         let is_own = change.is_some_and(|change| Some(PeerId::author_of(change.span().start.stream)) == documents.me());
+        let adds_notes = |edit: &Edit| matches!(edit, Edit::Insert { text, .. } if Note::begins(text));
+        if change.is_some_and(|change| change.edits.iter().all(adds_notes)) {
+            return;
+        }
         if is_own || self.author.kept.has_after(doc, Default::default()) {
             self.reviews.note(doc, now);
         }

@@ -3,9 +3,10 @@
 //! Every word that no author ever had must lie under a conflict, and all peers must list the same conflicts. No two people type
 //! at once, and an outage lasts minutes, so no two edits that cross are both live. A fleet that is never apart must have none.
 //! No correction ends a conflict, unless it deletes all of the passage or makes it read as one side had it.
-//! The conflicts then end as [`super::settlements`] says.
+//! The conflicts then end as [`super::settlements`] says, and come back as [`super::versions`] says.
 
 use super::settlements::edit_and_settle;
+use super::versions::edit_and_restore;
 use crate::chance::generator;
 use crate::fleet::{Crash, Fleet, Plan};
 use crate::host::Order;
@@ -54,6 +55,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     voyage.counts.extend(voyage.fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
     failures.extend(voyage.fleet.judge_so_far().failures);
     failures.extend(edit_and_settle(&mut voyage.fleet, seed, &mut voyage.counts).err());
+    failures.extend(edit_and_restore(&mut voyage.fleet, seed, &mut voyage.counts).err());
     (failures, voyage.counts)
 }
 

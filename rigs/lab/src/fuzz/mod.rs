@@ -12,6 +12,7 @@ mod readers;
 mod removal_races;
 mod settlements;
 mod storm;
+mod versions;
 mod voyages;
 mod writing;
 

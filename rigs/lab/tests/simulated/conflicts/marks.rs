@@ -141,3 +141,74 @@ fn keys_at_the_end_of_a_fresh_paste_do_not_widen_a_conflict_within_it() {
         assert_all_show(&mut fleet, &[["58", "48", "55"]]);
     }
 }
+
+/// Puts `text` back over whatever is left, as a restore of that version does.
+fn restore(fleet: &mut Fleet, peer: usize, text: &str) {
+    let len = fleet.text(peer).len();
+    fleet.restore_text(peer, 0..len, text);
+}
+
+#[test]
+fn a_mark_comes_back_whole_though_two_peers_or_two_starts_have_each_deleted_a_part() {
+    for (second, is_apart, is_by_keys) in
+        [(SHORE, false, false), (SHIP, false, false), (SHIP, true, false), (SHIP, false, true), (SHIP, true, true)]
+    {
+        let mut fleet = corrected_apart(|_| {});
+        let delete = |fleet: &mut Fleet, peer, part: &str| {
+            let start = fleet.text(peer).find(part).unwrap();
+            match is_by_keys {
+                true => (start..start + part.len()).rev().for_each(|at| fleet.splice(peer, at..at + 1, "")),
+                false => fleet.delete(peer, part),
+            }
+        };
+        if is_apart {
+            fleet.isolate(&[SHIP, MATE]);
+        }
+        delete(&mut fleet, SHORE, "Set 5");
+        fleet.run_for(60 * SECOND);
+        fleet.stop(SHORE);
+        fleet.start(SHORE);
+        fleet.run_for(60 * SECOND);
+        delete(&mut fleet, second, "8 psi.\n");
+        meet(&mut fleet);
+        assert_eq!(fleet.text(READER), "");
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.stop(peer));
+        restore(&mut fleet, READER, "Set 58 psi.\n");
+        let shown = shown(&mut fleet, READER).concat();
+        let has_all = ["58", "48", "55"].iter().all(|it| shown.iter().any(|side| side.contains(it)));
+        assert!(has_all, "{:?}: {shown:?}", (second, is_apart, is_by_keys));
+    }
+}
+
+#[test]
+fn every_version_of_a_marked_sentence_comes_back_marked() {
+    let edits = [(SHORE, 0..3, "Keep"), (SHIP, 8..11, "bar"), (MATE, 7..7, "0"), (SHORE, 5..6, ""), (SHIP, 0..1, "D")];
+    for version in 0..=edits.len() {
+        let mut fleet = corrected_apart(|_| {});
+        let mut versions = Vec::new();
+        for (peer, old, new) in edits.iter().cloned().chain([(READER, 0..12, "")]) {
+            versions.push((fleet.text(READER), shown(&mut fleet, READER)[0][0].clone()));
+            fleet.splice(peer, old, new);
+            meet(&mut fleet);
+        }
+        let (text, passage) = &versions[version];
+        restore(&mut fleet, 1, text);
+        assert!(shown(&mut fleet, 1).iter().any(|it| it[0].contains(passage)), "{text:?}");
+    }
+}
+
+#[test]
+fn so_does_one_in_a_text_that_has_no_stop_or_line_break() {
+    let filler = |from: usize| String::from_iter((from..from + 600).map(|number| format!("w{number:x} ")));
+    let (head, tail) = (filler(256), filler(900));
+    let mut fleet = apart(&format!("{head}45 {tail}"), |fleet| {
+        fleet.splice(SHIP, head.len()..head.len() + 1, "5");
+        fleet.splice(SHORE, head.len() + 1..head.len() + 2, "8");
+    });
+    for (peer, len) in [(SHORE, head.len() + 1), (SHIP, tail.len() + 2)] {
+        fleet.splice(peer, 0..len, "");
+        meet(&mut fleet);
+    }
+    restore(&mut fleet, READER, &format!("{head}58 {tail}"));
+    assert_eq!(shown(&mut fleet, READER), [["58", "48", "55"]]);
+}

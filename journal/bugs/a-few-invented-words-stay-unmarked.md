@@ -22,10 +22,14 @@
 | Two people who were apart each deleted a character by which an open conflict held its place. | The first such delete gives each garbled word a seal of its own. |
 | Keys made a passage read as a side that had a garbled word, since that side was partly the merged text. | A side proves no word that one seal has otherwise and none has written so. |
 | A seal that had lost its bounds had cut off half of a prompt author's word. | That author objects. |
+| A late seal at the end of a text took a piece of a rival's word for an appended line, or had lost the neighbour that bounded it. | Whoever typed the piece marks it (`seals/strays.rs`), and keeps the wording of an entry that was typed key by key. |
+| Lines whose paste had been cut at one end were intact whatever ran into the other. | Each end is excused by itself. |
+| A delete passed for the taking back of an addition, though only an answer or the inside of a paste had added that text. | It is sealed as a delete. |
+| A garbled word was proved by the wording of a later edit, or by a paste that others had changed. | Neither proves it. |
 
 **Seen.** `fuzz --corrections --seeds 20000 --first 3860507463` passes, with 9,702 invented words, on the seals of 0713a064. 139 times one was unmarked while a laptop was still shut.
 
-**What is left.** The model invents words about a hundred times faster. Before the last two fixes it found 7 of 236,717 in 80,000 seeds. Six now pass, and the seventh was a word that its typist had written.
-No search of that size has been run since, and nothing proves that there are no more.
+**What is left.** The model invents words about a hundred times faster. In 80,000 fresh seeds it found 4 of 235,218 before the last four fixes, and in 80,000 others 1 of 237,092 after them.
+In that one, seed 1842008302, a conflict with three sides covered the word only because it began at the space after it, and a key then parted the two.
 
 `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` let one word in 200 pass for a time. It again allows none, and 100,000 seeds with 77,250 invented words pass.

@@ -190,7 +190,10 @@ fn due(
                 && spare.next().is_some()
         };
         let may_be_due = consider(ours, *cut, &given, &marked).is_some() || is_corrected(&mut spare);
-        let latest = may_be_due.then(|| up_to_date(ours, *cut, kept, seals));
+        // Joined with later edits, it would pass for an ordinary wording from which someone has deleted those words.
+        let has_lost_a_copy = || ours.passage.runs.iter().any(|run| ours.may_have_gone_as_spare(text, run));
+        let latest =
+            may_be_due.then(|| if has_lost_a_copy() { ours.clone() } else { up_to_date(ours, *cut, kept, seals) });
         let new = latest.and_then(|it| consider(&it, *cut, &given, &marked)).map(|due| match due {
             Due::Answer(seal, at) => {
                 given[at] += 1;

@@ -8,7 +8,7 @@
 //! differ anywhere else in their passage.
 
 use super::changed::Changed;
-use super::passage::Origin;
+use super::passage::{Origin, Run};
 use super::seal::{Demand, Seal};
 use super::text::{Text, covers, hull};
 use driftline_text::{Id, Span, Splice, Version};
@@ -99,6 +99,14 @@ fn pieces_of<'a>(text: Text, seal: &'a Seal) -> impl Iterator<Item = Option<Piec
             && runs.iter().map(|run| run.ids.len).sum::<u64>() == place.len() as u64;
         is_untouched.then(|| Piece { seal, first: runs[0].ids.start, place })
     })
+}
+
+impl Seal {
+    /// Whether it is a settlement or a restore that typed this `run`, and none of that is left. Its author may still mean those
+    /// words, which then stand under another's ids.
+    pub(super) fn may_have_gone_as_spare(&self, text: Text, run: &Run) -> bool {
+        self.demand == Demand::Settled && run.origin == Origin::Pasted && text.stretches(run.ids).is_empty()
+    }
 }
 
 impl Piece<'_> {

@@ -97,7 +97,11 @@ pub fn of_runs<'a>(
     extent: &Range<usize>,
 ) -> Option<Wording> {
     let is_earlier = |run: &Run| run.ids.end() != seal.edit.plus(1) && seal.demand != Demand::Settled;
-    let mut pieces = Vec::from_iter(runs.into_iter().flat_map(|run| pieces_of(text, run, is_earlier(run))));
+    let pieces_of = |run| match seal.may_have_gone_as_spare(text, run) {
+        true => vec![Piece::Unknown],
+        false => pieces_of(text, run, is_earlier(run)),
+    };
+    let mut pieces = Vec::from_iter(runs.into_iter().flat_map(pieces_of));
     let live = |piece: &Piece| if let Piece::Live(stretch) = piece { Some(stretch.clone()) } else { None };
     let within = |at: usize| at.clamp(extent.start, extent.end);
     let reach = hull(pieces.iter().filter_map(live).chain(seal.passage.place(text)))?;

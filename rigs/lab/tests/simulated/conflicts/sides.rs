@@ -589,3 +589,43 @@ fn a_choice_does_not_keep_half_a_line_of_a_rival_whose_wording_is_known_in_part(
         assert_choices_have_only(&mut fleet, &format!("{TEXT}Sled lost\nGo in\n"));
     }
 }
+
+#[test]
+fn no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_left() {
+    const TEXT: &str = "Drain the tank.\nOpen upper valve slowly. Then start the pump.\n";
+    let (due, mut seen) = (TEXT.replace("upper", "bypass"), 0);
+    for [editor, other] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        for appender in [editor, other] {
+            let mut fleet = apart(TEXT, |fleet| {
+                fleet.import_lines(
+                    editor,
+                    16..TEXT.len(),
+                    &TEXT[16..].replace("upper", "lower").replace("pump", "fan"),
+                );
+                fleet.import_lines(
+                    other,
+                    16..TEXT.len(),
+                    &TEXT[16..].replace("upper", "left").replace("pump", "motor"),
+                );
+            });
+            let conflict = fleet.conflicts(READER).unwrap().remove(0);
+            let choice = &due[conflict.position..];
+            fleet.isolate(&[SHIP, MATE]);
+            for peer in [editor, other] {
+                fleet.settle_conflict(peer, &conflict, Some(choice)).unwrap();
+            }
+            fleet.run_for(5 * SECOND);
+            fleet.append(appender, "Logged at noon.\n");
+            fleet.run_for(HOUR / 10);
+            meet(&mut fleet);
+            fleet.run_for(HOUR / 10);
+            let due = format!("{due}Logged at noon.\n");
+            if fleet.text(READER) != due {
+                let all = choices(&mut fleet);
+                assert!(all.iter().all(|it| *it == due), "{all:?}");
+                seen += all.len();
+            }
+        }
+    }
+    assert!(seen > 0, "no copy was left over");
+}

@@ -71,14 +71,18 @@ impl Fleet {
             let ledger = inspector.ledger()?;
             let is_placed = ledger.roster().by_key(&me)?.is_member() && inspector.held() >= ledger.stable().index;
             let earlier = client.unheard.take().filter(|(read, ..)| is_placed && *read == ledger.index());
-            if earlier.as_ref().is_some_and(|&(_, since, _)| self.now - since < LONGEST_HIDING) {
+            let held = Folders(inspector).held().clone();
+            let earlier = earlier.map(|(read, since, had, folders)| {
+                (read, since, had, if held.includes(&folders) { folders } else { folders.intersection(&held) })
+            });
+            if earlier.as_ref().is_some_and(|&(_, since, ..)| self.now - since < LONGEST_HIDING) {
                 client.unheard = earlier;
                 return None;
             }
-            client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone()));
-            let had = earlier.filter(|_| !*is_damaged)?.2;
-            let mut docs =
-                self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc) && Folders(inspector).has(doc));
+            client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone(), held));
+            let (_, _, had, folders) = earlier.filter(|_| !*is_damaged)?;
+            let is_held = |doc| folders.covers(doc) && Folders(inspector).has(doc);
+            let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc) && is_held(doc));
             let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, ledger.index());
             let is_hidden = |doc, ids| had.covers(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids);
             docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| is_hidden(doc, ids)))

@@ -6,6 +6,7 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::{Known, Loss, Lost, Output, Rejection, Reply, Request, RequestId, Revision, RunId};
 use driftline_protocol::change::{EDIT_BYTES, Index, MAX_NAME_BYTES, TARGET_BYTES};
 use driftline_protocol::naming::{pinned, unpinned};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -71,8 +72,8 @@ pub(super) struct Client {
     pub has_seen_a_poll: bool,
     /// Whether the peer has called itself confirmed since it started.
     pub was_confirmed: bool,
-    /// How far the peer had read at some recent time, and what it held then.
-    pub unheard: Option<(Index, Time, Version)>,
+    /// How far the peer had read at some recent time, what it held then, and the folders that it has held ever since.
+    pub unheard: Option<(Index, Time, Version, Selection)>,
     /// What each document last showed.
     pub shown: BTreeMap<Arc<str>, Version>,
     /// What the peer has withdrawn, and nobody has issued again.

@@ -36,7 +36,7 @@ fn play_driftline(scenario: &Scenario, start: u64) -> Result<Report> {
     let folder = tempfile::tempdir()?;
     let (hosts, dir, notes) = (vec!["127.0.0.1:7400".into()], folder.path().join("peers"), folder.path().to_owned());
     real::host(scenario, &Share { hosts, index: 0, start, dir, notes, program: None })?;
-    real::merge(scenario, &[folder.path().join("0.record")], &[], None)
+    real::merge(scenario, &[folder.path().join("0.record")], &[], &real::Views::default())
 }
 
 fn main() -> Result<()> {

@@ -334,3 +334,33 @@ Nothing was found that loses an edit. Text that had passed its seals was called 
 - Sticks that were full or copied, and that met a partial peer, an old disk or an empty one. On an earlier build, also an exFAT image. After an old or empty disk, reads wait another 30 s though `stick` has said that it is done.
 
 The shared coder, and packets that pass a typist's sync, were read, and had no trial of their own.
+
+## Handbooks, the idle mirror, choices and the swap file
+
+An independent tester tried e1ec58cc and the changes that followed it, on real peers, on a machine with a load of about 100. That found 7 faults.
+
+| Seen | |
+|---|---|
+| A side that knew only its line overwrote a look-alike line, in 1 of 142 choices beside a manual that was pasted anew. | It came with 8f791123, and was never released. |
+| After two equal choices and an entry, a side lacked a word that everybody had kept, and choosing it deleted that word. | Also at 5d386a62. |
+| The same story leaves a stray copy of a word, under a conflict. | Open. |
+| [Links to tabs, and pictures in figures](bugs/handbooks-tabs-and-figures-were-misread.md): two faults. | Mended. |
+| [Other marks stay as text](bugs/some-marks-of-handbooks-stay-as-text.md). | Open. |
+| [A killed export leaves a hidden draft](bugs/a-killed-export-can-leave-a-hidden-draft.md). | Open. |
+
+**What held.**
+
+| | |
+|---|---|
+| ExpressLRS's handbook (MkDocs): 84 documents, 352 attachments | Exported byte for byte on another peer. All 73 pages were opened: 303 boxes and 407 pictures were drawn. |
+| Another student's vault (Obsidian): 838 and 1,048 | The same, but five names with `?`, `"` or `>` come out [spelt for Windows](../docs/files.md#names). A sixth of the pages were opened: 527 boxes, and all 195 pictures. |
+| Both oracles of attachments | Seeds 907310000 to 907313000. |
+| `rigs/attachments.py`, one run each | 10 MB took 1.068 times their size, and 1.069 with outages, which swallowed another 0.024. Text's p99 rose from 0.555 to 0.575 s during the first 61 of 100 MB. The sender peaked at 29 MiB for 10 MB, and 31 for 1 GB. |
+| Attachments across nine kinds of crossed rename; 12 renames retried after a kill | No bytes lost, and both peers alike. |
+| `mirror`, from rest, in 19 stories | Ten ways to save, folders moved and swapped, rotation, git, a full queue of notices, an old disk, and 32 kills. None missed a change. |
+| `import` and `export` that pass over files | 3,600 random steps gave the same texts, files and messages as at f6d0a51f. 284 kills in mid-run, and a full disk, lost and doubled nothing. |
+| 850 documents, changed and then settled on two or three peers apart; four stories on the page | No added line was lost. The second fault above is from these. |
+| The swap file, with 1.6 million starts and three typists | Kills, a full and a read-only disk, a live backup, and the file cut short or overwritten. Of 6,262 saves one was lost, which only the disk had that was wiped for the backup. |
+
+The changed checks of crossed attachments, old disks, invented words, written-off deletes and backups were read against their diffs. None excuses a fault that the old one caught.
+The first leaves one thing unsaid: its oracle now counts a stray's second line as emptied, once an operator has emptied the trash of it.

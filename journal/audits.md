@@ -341,9 +341,9 @@ An independent tester tried e1ec58cc and the changes that followed it, on real p
 
 | Seen | |
 |---|---|
-| A side that knew only its line overwrote a look-alike line, in 1 of 142 choices beside a manual that was pasted anew. | It came with 8f791123, and was never released. |
-| After two equal choices and an entry, a side lacked a word that everybody had kept, and choosing it deleted that word. | Also at 5d386a62. |
-| The same story leaves a stray copy of a word, under a conflict. | Open. |
+| A side that knew only its line overwrote a look-alike line, in 1 of 142 choices beside a manual that was pasted anew. | It came with 8f791123, which is [taken out again](choosing-a-side.md), and was never released. |
+| After two equal choices and an entry, a side lacked a word that everybody had kept, and choosing it deleted that word. | [Mended](bugs/a-side-lacked-a-word-that-went-as-a-spare-copy.md). Also at 5d386a62. |
+| The same story leaves a stray copy of a word, under a conflict. | [Open](bugs/an-entry-after-two-equal-choices-raises-a-conflict.md). |
 | [Links to tabs, and pictures in figures](bugs/handbooks-tabs-and-figures-were-misread.md): two faults. | Mended. |
 | [Other marks stay as text](bugs/some-marks-of-handbooks-stay-as-text.md). | Open. |
 | [A killed export leaves a hidden draft](bugs/a-killed-export-can-leave-a-hidden-draft.md). | Open. |

@@ -40,6 +40,7 @@ For memory, the floor of this design is one encoder and one decoder for each chi
 | Eight bulk channels | Beyond those, deferred keystrokes go live as the link has room, so an open document waits for a fifth of a second of them at most. Large changes and owed documents still open one. |
 | Late coding (`gathered.rs`, `coded/prefetch.rs`) | A link codes its changes when the batch leaves, and first reads the memory that they need. The bytes are the same. |
 | One copy of a deferred passage | Pastes and seals wait in each queue as a pointer. |
+| A word of bits for the streams in which a child has been ahead (`ahead.rs`) | A change in any other stream is not looked up in its ids. Those lookups were 6.5% of the samples after the changes above. Not measured since. |
 | Smaller odds and buffers | The odds for long numbers are made at their first use. An idle stream's buffer keeps 4 kB, and not 16. |
 | 128 documents a turn between hubs | It was 32. Not measured. |
 
@@ -53,7 +54,44 @@ With the ids, the quota for backlogs, the bulk channels and late coding, [`hub-o
 | `delay_p99`, `all_p99` | 1.85, 2.9 s | 1.86, 3.0 s |
 | Bytes an edit | 1.54 | 1.54 |
 
+Each by itself, in 50 s of that scenario with no past and small documents, simulated once each on a crowded machine. The coders' share is of all samples, and about half of it is the ships' decoding.
+These runs ended before the fleet was at rest, so they passed no gate.
+
+| | Largest heap, MiB | Coders' share | Bytes an edit | `delay_p99`, s |
+|---|--:|--:|--:|--:|
+| None of the four | 66.0 | 8.1% | 1.60 | 2.7 |
+| All four | 48.4 | 6.2% | 1.62 | 2.7 |
+| All but the account of ids | 65.9 | 6.2% | 1.62 | 2.7 |
+| All but late coding | 48.2 | 8.4% | 1.61 | 2.7 |
+| All but the limit on bulk channels | 48.8 | 6.2% | 1.61 | 2.7 |
+
+The limit on bulk channels shows only when all children have a long queue. In the test of that, 26 channels became 13. In the target's heap their copies fell from 38 MiB to under 5.
+**The quota cannot be seen in the simulator**, whose processors are endless, and was not run by itself on real peers. Nor were the shared passages and the smaller odds.
+
+Real `target.toml`, once each. The later build lacks `ahead.rs`, and also has the work on old streams and the program's size.
+
+| | 5d386a62 | After | Must |
+|---|--:|--:|--:|
+| `delay_p99` | 23.8 s | 9.3 s | 4 |
+| Median and p99 from 420 to 450 s | 4.4, 32.4 s | 2.6, 11.1 s | |
+| p99 in the surge before that | 3.2 s | 2.3 s | |
+| Edits rejected | 476 | 10 | 0 |
+| Largest peer | 246 MiB | 164 MiB | 128 |
+| A hub's sampled heap at its peak, in runs of their own | 197 and 214 MiB | 121 and 123 MiB | |
+| A hub's thread computes, under the ordinary load | 13.2% | 12.8% | |
+
+**The musts are missed, and a hub's processor time has hardly fallen.** The gain in delay comes of the order of its work. That build was compiled partly for size, which cost 4 to 17%.
+We tried to time both builds side by side in a real `hub-of-93`, and to run it whole. The machine had six times more work than cores, the fleet starved, and those figures mean nothing. So a hub held to half a core is not measured.
+
+## What stands in the way
+
+- **Coding is still over two fifths of a hub's time at the peak**, and a third of that is seals, which count as wanted with their document. No other item is over 5%. Only coding a change once for many children would remove it.
+- **A child still costs about 0.45 MiB**, of which 0.35 is its encoder. Smaller tables change the wire, and the parcels that share their code.
+- A feed that is in debt keeps its own ids, holes and all, until it has paid.
+- Of the pairs over 6 s, 2,200 were the hundred ships' backlog, and 1,036 the removed ship's return. We do not know on which hop the first waited.
+
 ## Wrong guesses
 
 - [That a coder's time does not go on cache misses](one-coder-for-a-hub.md#a-second-look). That was measured with 26 coders on an idle processor. With 93 on a shared one, half of the samples in `Letters::byte` were on the two reads of its table.
+- That a shared passage could count in its queue by its text. A change of 5,000 single letters then passed for short, and went live. A simulated test caught it.
 - That the ids and the coders were all. The slice has few seals, and its queues stay short. Only the target's own profile showed the order of the work to be the cause.

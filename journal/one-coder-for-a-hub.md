@@ -130,4 +130,4 @@ The last costs 1.4% more bytes than the second. We chose it because real links f
 
 - A deferred change is still encoded into each link's queue, decoded, and coded by that link's own picture. One paste that takes over 0.4 s takes every thin link out of step, for up to 100,000 changes.
 - Children with chosen folders, as in `target`, share nothing. Nor do metered ones.
-- Each link still keeps its own set of the ids that its neighbour has.
+- Each link still keeps its own set of the ids that its neighbour has, unless that [holds only some folders](a-hub-and-its-children.md).

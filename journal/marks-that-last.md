@@ -71,6 +71,7 @@ A new check in `fuzz --corrections` restores the text as it stood between any tw
 | A restore names the old ids of what it brings back | | Argued only. It is exact in any text and sends nothing, but does not help an undo, a paste or a file that comes back. Marks would have to outlast their text. |
 
 Each figure is seed 1, with notes coded as numbers. That coding halves a note's bytes, but changes the wire, and was left out once notes were few.
+Without it, and with the marks for [pieces of words](bugs/a-few-invented-words-stay-unmarked.md), eight seeds of `no-hubs` average 17.65 bytes against 17.48, and 11.3 million allocations against 10.6. Seed 1 alone has 16.5 million.
 
 - A note's sides are left out while its conflict stands, unless they are short. The full note follows if the same peer deletes the rest.
 - A note used to reach 2,000 characters each way, and then never matched. Where there is no stop it now ends at a *landmark*, which depends on four bytes alone.

@@ -31,5 +31,6 @@
 
 **What is left.** The model invents words about a hundred times faster. In 80,000 fresh seeds it found 4 of 235,218 before the last four fixes, and in 80,000 others 1 of 237,092 after them.
 In that one, seed 1842008302, a conflict with three sides covered the word only because it began at the space after it, and a key then parted the two.
+In texts of a few words, 80,000 fresh seeds left 2 of 169,900: seeds 31009566 and 31063739 of `so_does_each_in_a_text_of_a_few_words`. Both pass if `strays.rs` also suspects any rival where a wording has lost a letter that it found. What that would mark needlessly was not measured, so it was left out.
 
 `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` let one word in 200 pass for a time. It again allows none, and 100,000 seeds with 77,250 invented words pass.

@@ -124,8 +124,13 @@ impl Document {
 
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches_of(&self, ids: Span) -> Vec<std::ops::Range<usize>> {
-        let Some(name) = self.sequence.streams.name(ids.start) else { return Vec::new() };
-        self.sequence.stretches(name, name + ids.len.min(COUNTER_LIMIT - ids.start.counter))
+        self.stretches_as(ids)
+    }
+
+    /// The same in any collection, such as one that holds a single stretch without allocating.
+    pub fn stretches_as<T: Default + FromIterator<std::ops::Range<usize>>>(&self, ids: Span) -> T {
+        let Some(name) = self.sequence.streams.name(ids.start) else { return T::default() };
+        self.sequence.stretches(name, name + ids.len.min(COUNTER_LIMIT - ids.start.counter)).collect()
     }
 
     /// Who wrote the text: the length of each stretch of it, from left to right, and its stream.

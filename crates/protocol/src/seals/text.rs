@@ -64,7 +64,7 @@ impl<'a> Text<'a> {
         let later = &self.window[self.window.partition_point(|(run, _)| order_of(run.end()) <= order_of(ids.start))..];
         let has_all = |(run, _): &(Span, usize)| run.start <= ids.start && ids.end() <= run.end();
         if !self.is_all_in_window && !later.first().is_some_and(has_all) {
-            return self.document.stretches_of(ids).into();
+            return self.document.stretches_as(ids);
         }
         let mut stretches = SmallVec::new();
         for (run, at) in later.iter().take_while(|(run, _)| order_of(run.start) < order_of(ids.end())) {

@@ -85,7 +85,7 @@ impl Sequence {
     }
 
     /// Where the live characters from `name` up to `end`, in one stream, stand, in the order of their names. Opens no leaf.
-    pub fn stretches(&self, mut name: Name, end: Name) -> Vec<Range<usize>> {
+    pub fn stretches(&self, mut name: Name, end: Name) -> impl Iterator<Item = Range<usize>> + use<> {
         let mut found = SmallVec::<[(Name, Range<usize>); 4]>::new();
         while name < end {
             let index = &self.streams[run::slot(name)].index;
@@ -106,7 +106,7 @@ impl Sequence {
             name = next;
         }
         found.sort_unstable_by_key(|&(name, _)| name);
-        found.into_iter().map(|(_, stretch)| stretch).collect()
+        found.into_iter().map(|(_, stretch)| stretch)
     }
 
     /// How many visible characters come before `place`.

@@ -73,12 +73,16 @@ One author changes a word, and the other wipes and restores the manual. The word
 |---|---|
 | Move the word when it arrives | Not built. A peer would delete and type text on a guess, and two could both do so. |
 | Quote more | Not built. A seal would need the whole manual, and every wording is kept for 30 days. |
-| **Find the quoted words in the rival's text** (`seals/completing.rs`) | Chosen. It is only a choice, with its preview. Nothing more is stored or sent. |
+| Find the quoted words in the rival's text | Built in 8f791123, and taken out again before any release. It overwrote a line. |
+| **Withhold the choice** | Stays. |
 
-The words before and after the change must stand in just one place of the rival's text, with as many line breaks between. The rest of the side is then the rival's own characters, and every other rule of a choice applies.
-At first only the words outside the seal's passage counted. That failed on "Turn valve 9 by hand", where the sealed "9" alone tells the line from its neighbours. Unchanged characters at the passage's ends now count too, if it takes that.
+The words before and after the change had to stand in just one place of the rival's text, with as many line breaks between. The side then took that place.
+In 1,200 seeds of `--crossings` from 773000000, the conflicts with two choices went from 802 of 1,583 to 914 of 1,575, and 3,000 fresh seeds passed.
 
-In 1,200 seeds of `--crossings` from 773000000, 802 of 1,583 conflicts had two choices before, and 914 of 1,575 with the first version.
+But no word stands twice in those seeds. An independent test used a list of lines such as "Turn valve 37 by hand", and had the rival also change the line after the true one.
+The only place that still fitted was another line, and the choice overwrote it: 1 of 74 choices. One match is no proof when the rival may have changed the true place.
+
+A next try should only ever add text, and demand that the place reads exactly as the side did before its change. It needs an oracle whose lines look alike.
 
 ## Undo
 

@@ -126,29 +126,16 @@ test("on a small phone, Keep and Edit are in view under long wordings", async ()
   }
 });
 
-async function pastedAnew(manual: string, at: number) {
+test("a side that knows one line of a manual that was pasted anew cannot be chosen", async () => {
+  const manual = Array.from({ length: 30 }, (_, step) => `Turn valve ${step} by hand.\n`).join("");
   const { station, ship, apart } = await sharing(manual);
   await apart(async () => {
-    await ship.edit(DOC, [at, 0, " or 4"]);
+    await ship.edit(DOC, [manual.indexOf("9") + 1, 0, " or 4"]);
     await station.edit(DOC, [0, manual.length, ""], [0, 0, manual]);
   });
-  return { station, page: await openDoc(station, DOC) };
-}
-
-test("a side that fits several lines of a manual that was pasted anew cannot be chosen", async () => {
-  const line = "Turn valve 9 by hand.\n";
-  const { station, page } = await pastedAnew(line.repeat(30), 9 * line.length + line.indexOf("9") + 1);
-  await expect.poll(async () => (await sides(station)).flat().join()).toContain("Turn valve 9 or 4 by hand.");
+  const page = await openDoc(station, DOC);
   await comesToSay(page, "bo had, in part");
   expect(await page.getByRole("button", { name: "Use this wording, bo’s" }).count()).toBe(0);
-});
-
-test("a side that fits one line of a manual that was pasted anew puts its change there", async () => {
-  const manual = Array.from({ length: 30 }, (_, step) => `Turn valve ${step} by hand.\n`).join("");
-  const { station, page } = await pastedAnew(manual, manual.indexOf("9") + 1);
-  await page.getByRole("button", { name: "Use this wording, bo’s" }).waitFor();
-  const [{ sides }] = await conflicts(station);
-  expect(sides.find(({ author }) => author === "bo")?.text).toBe(manual.replace("9", "9 or 4"));
 });
 
 test("a side has nothing that a colleague went on to type in mid-sentence", async () => {

@@ -4,7 +4,6 @@
 //! and it lies in a sentence that is in dispute. Any other stays: what was written later, and the sentences that only a rival
 //! has. Where those have no clear place beside the chosen wording, the side cannot be chosen.
 
-use super::completing::{Role, complete};
 use super::letters::{self, Letter, Place, Word, line_breaks, spell};
 use super::seal::{Demand, Seal};
 use super::sentences::{self, Sentence};
@@ -218,10 +217,6 @@ impl<'a> Merged<'a> {
     fn choose(&self, side: usize, since: &Since) -> Option<String> {
         let Quotation { author, wording, .. } = &self.quotations[side];
         let own = self.without_later_deletes(side);
-        let completed = self.completed(side, &own);
-        // Then its rival has typed anew the text on both sides of each change, and so has deleted what lay between.
-        let is_all_seen = completed.is_some();
-        let own = completed.unwrap_or(own);
         let is_whole = if wording.pieces.is_some() { own.iter().all(Letter::is_known) } else { !wording.is_partial };
         if !is_whole || self.rivals(side).any(|it| self.quotations[it].is_inferred) {
             return None;
@@ -242,7 +237,7 @@ impl<'a> Merged<'a> {
         let stays = BTreeSet::from_iter(result.iter().flat_map(|it| it.word.places()));
         let later = all.iter().flat_map(Word::places).filter(|&at| since.added.contains(self.ids[at]));
         let undoes_a_delete = |it: &Letter| match it.place {
-            Place::Deleted(Some(id)) => since.outlasted.contains(id) || !is_all_seen && self.may_be_unseen(side, id),
+            Place::Deleted(Some(id)) => since.outlasted.contains(id) || self.may_be_unseen(side, id),
             _ => false,
         };
         if since.has_a_side
@@ -261,18 +256,6 @@ impl<'a> Merged<'a> {
             return None;
         }
         Some(self.spell_out(&result, &own))
-    }
-
-    /// A `side`'s `own` letters, if it is known only in part, and its only rival's text says the rest.
-    fn completed(&self, side: usize, own: &[Letter]) -> Option<Vec<Letter>> {
-        let [rival] = Vec::from_iter(self.rivals(side))[..] else { return None };
-        let role = |letter: &Letter| match self.id(letter).filter(|&id| self.sealed[side].contains(id)) {
-            None => Role::Context,
-            Some(id) if self.added.contains(id) => Role::Added,
-            Some(_) => Role::Found,
-        };
-        let has_retyped = self.quotations[rival].wording.pieces.is_some() && !self.quotations[rival].only_adds;
-        has_retyped.then(|| complete(own, &self.sides[rival], role))?
     }
 
     /// Whether a `side`'s author wrote this letter, and no rival names it or a later one. Then no rival need have deleted it.

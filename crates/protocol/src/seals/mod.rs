@@ -14,7 +14,6 @@ mod author;
 mod budget;
 mod changed;
 mod choices;
-mod completing;
 mod conflicts;
 mod copies;
 mod crossing;

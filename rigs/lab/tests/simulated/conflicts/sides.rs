@@ -498,56 +498,15 @@ fn a_choice_runs_no_line_into_one_that_only_the_rival_added() {
 }
 
 #[test]
-fn a_change_to_one_line_of_a_manual_that_was_wiped_and_restored_can_be_chosen() {
-    let manual = String::from_iter((1..600).map(|step| format!("{step}. Turn valve {step} by hand.\n")));
-    let changes = [
-        &[("valve 12 by hand.", "valve 12 by hand. Wear gloves.")][..],
-        &[("valve 50 by", "valve 500 by")],
-        &[("1. Turn valve 1 ", "1. Open valve 1 ")],
-        &[("valve 70 by hand", "valve 70 by motor"), ("300. Turn", "300. Never turn")],
-    ];
-    for [restorer, other] in [[SHORE, SHIP], [SHIP, SHORE]] {
-        for changes in changes {
-            let mut had = String::new();
-            let mut fleet = apart(&manual, |fleet| {
-                for (old, new) in changes {
-                    let at = fleet.text(other).find(old).unwrap();
-                    fleet.paste(other, at..at + old.len(), new);
-                }
-                had = fleet.text(other);
-                fleet.splice(restorer, 0..manual.len(), "");
-                fleet.restore_text(restorer, 0..0, &manual);
-            });
-            let conflict = fleet.conflicts(READER).unwrap().remove(0);
-            let side = conflict.sides.iter().position(|it| it.author.is_some_and(|it| usize::from(it.0) == other));
-            let choice = conflict.choices[side.unwrap()].clone();
-            assert!(choice.is_some(), "{changes:?}: {:?}", conflict.sides[side.unwrap()]);
-            fleet.settle_conflict(READER, &conflict, choice.as_deref()).unwrap();
-            meet(&mut fleet);
-            assert_all_read(&mut fleet, &had);
-        }
-    }
-}
-
-#[test]
-fn a_change_finds_its_line_by_the_word_that_it_was_typed_against() {
-    let manual = String::from_iter((0..30).map(|step| format!("Turn valve {step} by hand.\n")));
-    let mut fleet = apart(&manual, |fleet| {
-        fleet.insert_after(SHIP, "valve 9", " or 4");
-        fleet.splice(SHORE, 0..manual.len(), &manual);
+fn no_choice_puts_a_change_over_a_line_that_only_looks_like_its_own() {
+    const TEXT: &str = "Turn pump 2 by hand.\nTurn valve 37 by hand.\nTurn valve 3 by motor.\nTurn pump 8 by hand.\n\
+                        Turn valve 1 by hand.\nTurn valve 47 by motor.\nTurn pump 6 by motor.\n";
+    let mut fleet = apart(TEXT, |fleet| {
+        fleet.insert_after(SHIP, "valve 37", " or 4");
+        fleet.splice(SHORE, 0..TEXT.len(), &TEXT.replace("Turn valve 3 by", "Shut valve 3 by"));
     });
-    assert_eq!(choices(&mut fleet), [manual.clone(), manual.replacen('9', "9 or 4", 1)]);
-}
-
-#[test]
-fn a_change_that_fits_several_lines_of_a_restored_text_cannot_be_chosen() {
-    let log = "Wind 40 kn, no ice.\n".repeat(60);
-    let mut fleet = apart(&log, |fleet| {
-        fleet.splice(SHIP, 605..607, "55");
-        fleet.splice(SHORE, 0..log.len(), "");
-        fleet.restore_text(SHORE, 0..0, &log);
-    });
-    assert!(choices(&mut fleet).iter().all(|it| *it == log));
+    let all = choices(&mut fleet);
+    assert!(!all.is_empty() && all.iter().all(|it| it.contains("Turn valve 1 by hand.\n")), "{all:?}");
 }
 
 #[track_caller]

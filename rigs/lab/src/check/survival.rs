@@ -84,6 +84,8 @@ impl Fates {
         // Hundreds of peers can be late for one reason, which must not crowd other failures out of the report.
         let in_contact = evidence.looks().filter(|(_, look)| look.island.is_some() && evidence.all_in_contact);
         failures.extend(in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look)).take(5));
+        // Nor must a seal that is still on its way hide the loss of what a user has saved.
+        let mut unsaved = Vec::new();
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
             let mut to_report = record.remembered.intersection(&written_off);
@@ -100,15 +102,23 @@ impl Fates {
                 // What it had compacted would come back, if it could be in contact.
                 own = own.without(&self.held);
             }
-            if let Some(ids) = look.island.map_or(&own, |island| &due[&island]).without(&look.have).spans().next() {
-                let author = evidence.records.iter().find(|record| record.saved.touches(ids));
-                let author = author.map_or("a peer that never called it saved", |record| &record.name);
-                failures.push(format!("lost: at the end {name} lacks {}, by {author}", show(ids)));
+            let lacking = look.island.map_or(&own, |island| &due[&island]).without(&look.have);
+            if let Some(ids) = lacking.intersection(&self.saved).spans().next().or(lacking.spans().next()) {
+                match evidence.records.iter().find(|record| record.saved.touches(ids)) {
+                    Some(author) => {
+                        failures.push(format!("lost: at the end {name} lacks {}, by {}", show(ids), author.name))
+                    }
+                    None => unsaved.push(format!(
+                        "lost: at the end {name} lacks {}, by a peer that never called it saved",
+                        show(ids)
+                    )),
+                }
             }
             if let Some(ids) = look.island.and_then(|_| self.refused.intersection(&look.have).spans().next()) {
                 failures.push(format!("{name} holds {}, which was refused back to its author", show(ids)));
             }
         }
+        failures.extend(unsaved.into_iter().take(5));
         let wronged = self.refused.intersection(&self.saved).without(&self.outlawed).without(&self.retired);
         if let Some(ids) = wronged.without(&given_up).spans().next() {
             failures.push(format!("{} was refused, though its author was never revoked or retired", show(ids)));

@@ -189,6 +189,16 @@ impl Importer<'_> {
             }
             return Ok(Outcome::Unchanged);
         }
+        let has_left = || held.name.as_deref() != Some(name) && !has_a_kept_name(self.file);
+        if self.options.is_mirror
+            && bytes.is_empty()
+            && has_left()
+            && self.bases.is_some_and(|it| it.vacated(self.file).is_some())
+        {
+            // The base has outlasted the removal of its file, as a kill or a full disk can have it. This is a new one.
+            self.with_bases(|bases| bases.detach(self.file))?;
+            return self.add(save, None).await;
+        }
         let rotation =
             |text: &str| rotation::of(self.bases.filter(|_| base.is_mirrored)?, self.file, &base, text, save);
         let mut contents = self.as_meant(bytes, Some(&base), &base.text).or_else(|error| {

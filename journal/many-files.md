@@ -34,3 +34,23 @@ A plain export also wrote each base twice, and now does so once. That leaves thr
 | `rm` and `trash restore` sent a request for each name, and each made the table of names anew. | Up to 2,000 go as one change. A single rename still costs the whole table. |
 | `restore --all` read a whole shelf for each document. | Readers share a shelf's index for ten seconds. |
 | Python's `watch` copied the text for each patch. | It does so once for each edit. |
+
+## Figures
+
+`rigs/beside.py` at 20,000 documents, on a disk. The machine had a load of 100 to 200 on 32 cores, so only processor seconds can be compared. Wall seconds are in brackets.
+
+| | 5d386a62, one run | Now, two runs |
+|---|--:|--:|
+| First `import` | 44 (139) | 40 (36) and 45 (53) |
+| First `export` | 62 (408) | 31 (38) and 39 (40) |
+| `import`, unchanged | 9.4 (13) | 1.2 (2.3) and 1.2 (1.6) |
+| `export`, unchanged | 26 (97) | 1.3 (2.9) and 1.3 (2.0) |
+
+By `strace -c` at 2,000 documents, a first export makes 9,760 syncs where it made 16,000. The single write of a base saves 2,000, and sharing the rest. An unchanged one makes 9 requests where it made 2,009.
+
+**Not cured.**
+
+- A first import still makes four requests for each file, and takes as much processor time as before.
+- A line in a mirrored log still costs the whole log: its file and base are written anew, and the base is read four times. Hashing its lines once gave 2.9 s at 30 MB, where 4.5 s had been measured on another day. Only a base that can be appended to would end that.
+- Beyond 10,000 files there are no tripwires left, so `echo >>` is read as an editor's save. In a log of 100 MB that takes 90 s.
+- A mirror's start still compares every document, and may write every base, on one thread. A new name still costs a layout of all files.

@@ -23,3 +23,10 @@ The random days take the same path as a running mirror: their looks examine only
 They do not wait between looks, so `mirror_at_rest.rs` checks that each kind of change ends the wait.
 
 At rest the mirror makes 20 system calls a second, to ask whether its path still leads to the same folder.
+
+| Share of a core, with its peer | Before | Now |
+|---|--:|--:|
+| 2,000 documents | 10 and 13% | 0.09% |
+| 20,000 | 100%, on another day | 0.46% |
+
+The mirror's own part is 0.03% at 2,000. A peer compacts for a while after an import, with or without a mirror: 0.17 s in one spell of ten seconds at 2,000 documents.

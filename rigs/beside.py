@@ -24,7 +24,8 @@ from typing import NamedTuple
 
 from laptop import Laptop, WebSocket, path, until
 
-IDLE_SECONDS = 30
+# The peer is still compacting what was imported during some of these.
+IDLE_SPELLS, IDLE_SECONDS = 7, 25
 WORDS = ["valve", "pump", "winch", "hatch", "filter", "engine", "fuel", "check", "open", "close", "the", "and", "45"]
 GIT = ["git", "-c", "user.name=x", "-c", "user.email=x@example.org", "-c", "gc.auto=0", "-c", "maintenance.auto=false"]
 
@@ -37,15 +38,11 @@ class Cost(NamedTuple):
         return f"{self.wall:.2f} ({self.processor:.2f})"
 
 
-class Peer(Laptop):
-    keeps_connections = True
-
-
 class Bench:
     """A lone peer, and the cells that have been measured on it."""
 
     def __init__(self, root: Path) -> None:
-        self.root, self.peer = root, Peer(root, "peer", 1, host=f"127.77.{os.getpid() % 250}.2")
+        self.root, self.peer = root, Laptop(root, "peer", 1, host=f"127.77.{os.getpid() % 250}.2")
         self.peer.join("init")
         self.pids = [self.peer.pid]
         self.cells: dict[str, tuple[str, str]] = {}
@@ -165,8 +162,10 @@ def measure(bench: Bench, documents: int) -> None:
     assert "0/7.md" in peer.cli("search", "needle")
     bench.time("`ls`", bench.cli("ls"), rounds=3)
     with bench.mirror("out"):
-        idle = bench.cost(lambda: time.sleep(IDLE_SECONDS))
-        bench.cells["An idle `mirror` and its peer, share of a core"] = (f"{idle.processor / idle.wall:.2%}", "")
+        spells = [bench.cost(lambda: time.sleep(IDLE_SECONDS)) for _ in range(IDLE_SPELLS)]
+        shares = sorted(it.processor / it.wall for it in spells)
+        idle = f"{shares[IDLE_SPELLS // 2]:.2%}, at most {shares[-1]:.2%}"
+        bench.cells["An idle `mirror` and its peer, share of a core"] = (idle, "")
         bench.time_a_line("a small file", "0/7.md")
 
         def make_a_document() -> None:

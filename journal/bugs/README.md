@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-738 mended, 40 partly mended, 42 open, and 11 that no program can mend.
+739 mended, 40 partly mended, 43 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -16,6 +16,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [On a very thin link, a checkpoint delays the warning that a paste is on its way](a-checkpoint-delays-the-warning-of-a-paste.md) | promise | open | see its file |
+| [Under `mirror`, a change that is repeated on an older text can pass for a choice of wording](a-cherry-pick-passes-for-a-choice-of-wording.md) | promise | open | see its file |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | promise | open | see its file |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | promise | open | see its file |
@@ -531,6 +532,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One WebSocket message took a gigabyte](one-message-took-a-gigabyte.md) | crash | mended | `a_message_takes_little_more_memory_than_its_size` |
 | [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
+| [After a full disk, `mirror` took a logger's new file for a trashed document's](a-base-outlasted-its-removed-file.md) | hang | mended | `days_that_once_went_wrong_go_well` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |

@@ -72,6 +72,7 @@ A new check in `fuzz --corrections` restores the text as it stood between any tw
 
 Each figure is seed 1, with notes coded as numbers. That coding halves a note's bytes, but changes the wire, and was left out once notes were few.
 Without it, and with the marks for [pieces of words](bugs/a-few-invented-words-stay-unmarked.md), eight seeds of `no-hubs` average 17.65 bytes against 17.48, and 11.3 million allocations against 10.6. Seed 1 alone has 16.5 million.
+Finding a seal's characters without allocating then took seed 1 to 13.3 million, seed 2 from 8.9 to 8.3, and the short `peak` from 22.0 to 18.8, where it had 23.3 before these notes.
 
 - A note's sides are left out while its conflict stands, unless they are short. The full note follows if the same peer deletes the rest.
 - A note used to reach 2,000 characters each way, and then never matched. Where there is no stop it now ends at a *landmark*, which depends on four bytes alone.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-739 mended, 40 partly mended, 43 open, and 11 that no program can mend.
+739 mended, 40 partly mended, 45 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,6 +9,7 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
+| [A rare choice drops both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
@@ -23,6 +24,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | open | see its file |
+| [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | open | see its file |
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | promise | open | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | promise | open | see its file |

@@ -22,7 +22,9 @@ fn destroy(station: &mut Station, text: &str) {
 /// Destroys the log's second entry. False if a compaction came first, so that the first entry has gone with it.
 fn destroy_the_second_entry(station: &mut Station) -> bool {
     destroy(station, "Man overboard");
-    places_of(station, "blobs.redb", "Day 1. Lan overboard").1.is_empty()
+    let count = |text| places_of(station, "blobs.redb", text).1.len();
+    // A pending seal may quote both entries too, after a space.
+    count("Day 1. Lan overboard") == count(" Day 1. Lan overboard")
 }
 
 #[tokio::test]

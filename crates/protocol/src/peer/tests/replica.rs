@@ -102,6 +102,7 @@ impl Shelf {
 
     fn append(&mut self, text: &str) -> Span {
         let Ok(Reply::Saved { ids, .. }) = self.save(text, Draft::Append(text.into())) else { panic!() };
+        let _heard_by_the_links = self.env.effects.take_events();
         ids
     }
 
@@ -408,6 +409,7 @@ fn only_the_markers_say_whether_a_write_off_has_taken_an_edit_that_a_preview_lac
         assert!(shelf.claim(FRESH).is_some());
         shelf.replica.recovery.allow(ours);
         assert_eq!(shelf.claim(FRESH), None);
+        let _heard_by_the_links = shelf.env.effects.take_events();
         let mut fleets = shelf.replica.documents.fleet_copy(&mut shelf.env, LOG).unwrap();
         shelf.ledger.record(0, shelf.ledger.all_in(&Version::from_iter([ours])));
         shelf.read_ledger();

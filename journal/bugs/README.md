@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-739 mended, 40 partly mended, 45 open, and 11 that no program can mend.
+740 mended, 40 partly mended, 45 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -629,6 +629,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A thief's order to erase history took the means of undoing its wipe](thiefs-erasure-took-the-means-of-undoing.md) | security | mended | `a_thiefs_wipe_is_undone_though_it_has_erased_the_history_and_emptied_the_trash` |
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
 | [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
+| [A click away from a document was undone if it was renamed or deleted at that moment](a-click-away-from-a-document-was-undone.md) | promise | mended | `a click that leaves a document is not undone by the news that it is in the trash` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |

@@ -11,7 +11,10 @@ interface Route {
 
 export const route = signal<Route>({ path: "/", query: new URLSearchParams(), visit: 0 });
 
+let followed = "";
+
 export function followRoute(): void {
+  followed = location.hash;
   const [path, query] = location.hash.slice(1).split("?");
   if (history.state === null) history.replaceState(Math.random(), "");
   route.value = { path: path || "/", query: new URLSearchParams(query), visit: history.state };
@@ -45,8 +48,12 @@ export function folderLink(path: string): string {
   return path ? `#/?folder=${encodeURIComponent(path)}` : "#/";
 }
 
-/** Goes there without giving Back another step. */
+/**
+ * Goes there without giving Back another step, unless the user has just gone elsewhere: a click changes the address at
+ * once, and the page is told only later.
+ */
 export function replaceRoute(link: string): void {
+  if (location.hash !== followed) return;
   history.replaceState(null, "", link);
   followRoute();
 }

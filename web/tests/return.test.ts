@@ -290,6 +290,23 @@ test("the report says so if edits kept their place in a document that is in the 
   await comesToSay(page, "and these edits with it");
 });
 
+test("a click that leaves a document is not undone by the news that it is in the trash", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, PLAN);
+  const profile = await newProfile();
+  // A busy browser may deliver the peer's message before it tells the page of the click's new address.
+  await profile.addInitScript(() =>
+    addEventListener("hashchange", (event) => event.stopImmediatePropagation(), { once: true }),
+  );
+  const page = await openDoc(peer, DOC, profile);
+  await page.getByRole("link", { name: "Link", exact: true }).click();
+  await peer.command("rm", DOC);
+  await comesToSay(page, "In the trash");
+  expect(await page.evaluate(() => location.hash)).toBe("#/link");
+  await page.evaluate(() => dispatchEvent(new HashChangeEvent("hashchange")));
+  await page.locator('[aria-current="page"]', { hasText: "Link" }).waitFor();
+});
+
 test("a report that was read is no news when only its digest changes, as it does on becoming final", async () => {
   const { station, ship, link, page } = await shipAtSea();
   await page.keyboard.type("!");

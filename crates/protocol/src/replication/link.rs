@@ -49,6 +49,8 @@ pub struct Link {
     pub local: bool,
     /// It is upward, or leads towards the root of this peer's crew.
     pub(super) leads_to_a_root: bool,
+    /// The documents whose old copies have come on it, if it is upward.
+    pub(super) parents_copies: BTreeSet<DocId>,
     pub(super) trust: Trust,
     /// The child's inviter has vouched for it, which counts while the roster lacks it.
     pub is_vouched: bool,
@@ -116,6 +118,7 @@ impl Link {
             neighbour: None,
             upward,
             leads_to_a_root: upward || cx.network.is_crews_uplink(id),
+            parents_copies: BTreeSet::new(),
             local,
             is_out_of_step: false,
             trust: Trust::Stranger,
@@ -174,6 +177,11 @@ impl Link {
         let read = cx.docs.progress.read();
         let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
         (level || !Rule::LedgerFirst.holds()) && self.is_heard(cx.network)
+    }
+
+    /// Whether it leads to a parent that answers, and that has sent its old copy of this document.
+    pub(crate) fn sets_the_order_of(&self, doc: DocId, network: &Network) -> bool {
+        self.parents_copies.contains(&doc) && self.is_heard(network)
     }
 
     pub(super) fn is_heard(&self, network: &Network) -> bool {

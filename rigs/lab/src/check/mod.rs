@@ -89,7 +89,10 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     let records = evidence.records;
     let fates = survival::Fates::new(evidence);
     let cleanup = cleanup::Cleanup::new(evidence.fleet_record);
-    let mut failures: Vec<String> = records.iter().flat_map(|record| record.failures.iter().cloned()).collect();
+    let of_peers = records.iter().flat_map(|record| record.failures.iter().cloned());
+    // An overload has every peer reject requests, which must not crowd a loss out of the report.
+    let (rejections, mut failures): (Vec<_>, Vec<_>) = of_peers.partition(|why| why.contains(REJECTED));
+    failures.extend(rejections.into_iter().take(5));
     failures.extend(evidence.fleet_record.disagreements());
     failures.extend(fates.failures(evidence));
     failures.extend(cleanup.failures(evidence));

@@ -1,4 +1,4 @@
-# Three checks that today's code outgrew
+# Three checks that the code outgrew
 
 - **`destroy_the_second_entry`, in the process tests of losses,** took any place where both entries stand together for a compacted base, and began again. A pending seal now quotes both, so it began again for ever. It now leaves out the seal's copy, which follows a space. What the ten tests assert is unchanged.
 - **Two tests of one replica** have no links, so nothing took their events, and the new assertion that links hear of a change first failed. They now take those events. The assertion stays.

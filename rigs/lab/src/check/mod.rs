@@ -37,6 +37,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// How a peer's failure says that it has turned down what it should have taken.
+pub const REJECTED: &str = "rejected a valid request";
+
 /// All that there is to judge. Peers are known by their place in `records` and `looks`.
 pub struct Evidence<'a> {
     pub fleet_record: &'a FleetRecord,

@@ -333,7 +333,7 @@ impl<'a> PeerRunner<'a> {
             }
             FromPeer::Error { doc, id, code, detail, .. } => {
                 if !self.user.hear_error(now, &doc.unwrap_or_default(), id.as_deref(), code, recorder) {
-                    recorder.fail(now, format!("rejected a valid request: {detail}"));
+                    recorder.fail(now, format!("{}: {detail}", crate::check::REJECTED));
                 }
             }
             FromPeer::State { .. } => {}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-740 mended, 41 partly mended, 45 open, and 11 that no program can mend.
+740 mended, 41 partly mended, 47 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,6 +10,8 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [A rare choice drops both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | open | see its file |
+| [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
+| [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |

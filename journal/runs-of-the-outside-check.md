@@ -687,3 +687,16 @@ A damaged ship, from seed 5512: 200 trials of each harm, and none failed. A furt
 
 All 25 cases of `make test-networks` held. `cargo install --git` of a local URL, outside the checkout, gave a program on which the README's two laptops work and serve the page.
 The Debian package and the Windows build were not tried. The machine had no toolchain for Windows.
+
+## At b5f3b795
+
+By a reader who wrote none of the product. A release build, with four jobs and the folders in memory, under a load of 60 to 170 on 32 cores. Seeds from 591970616, and from 345171141 with `--folders`.
+Eight of eight passed without folders, and four of seven with. None of 103,025 saved edits was found lost. Four more runs were stopped at a deadline, with no result. The highest resident peak of a peer, read every 2 s, was 103 MiB.
+
+| Seed | Broken | How |
+|---|---|---|
+| 345171141 | `F1/comes-back` | Two removals that had been asked for at 50 s were carried out only some 80 s into the 90 of peace. The five who were removed last were not back at its end, and the one whose log was read was back 30 s after its removal. It is like 618203943, above. Not traced. |
+| 345171145 | `F1/comes-back` | Removals were still being carried out late in the peace. Not traced. |
+| 345171143 | `X3/crowd-shuts-nobody-out` | A new client's request timed out beside the crowd. It is like [an earlier fault](bugs/crowd-holds-up-a-busy-peer.md). Not traced. |
+
+[The three are filed together.](bugs/runs-with-folders-fail-to-keep-time-under-load.md) A damaged ship, from seed 528721435: 100 trials of each harm, and none failed.

@@ -1237,3 +1237,27 @@ The list gains 17 promises, J1 to J7, B1 to B5 and U1 to U5, and these nine stor
 In the four runs with files that were read for it, no peer's resident peak passed 41 MiB, with some 220 files or one of 24 MiB. A file of 6 MiB took 1.07 and 1.09 times its size on a metered ship's link, for two laptops and through a kill.
 
 **Not tried:** a power cut or a full disk with attachments or parcels, previews, emptying the trash of files, people's sockets, and the port that `lan on` opens.
+
+## At b5f3b795
+
+By a reader who wrote none of the product. Release builds, with the folders in memory, under a load of 60 to 170 on 32 cores. No saved edit or file was found lost or doubled. The highest resident peak of a peer, read every 2 s, was 93 MiB.
+
+| What | From seed | Runs | Saved edits | Failed |
+|---|---|--:|--:|--:|
+| Seven stories of old and lost disks, `parcel_beside_a_sleeper`, `files_in_a_storm` and `old_streams`, twice each | 502031438 | 20 | 20,878 | 1 |
+| Every story once, but `many_restarts`, which was stopped at a deadline | 249674657 | 62 | 93,699 | 7 |
+| `upgrade` and `upgrade_at_work` from 1018d544 | 290943017 | 6 | 12,068 | 0 |
+| The same from 5d386a62 | 169061269 | 6 | 3,719 | 3 |
+| A copy of `upgrade` for one wire format, from 5d386a62 | 950809630 | 4 | 15,307 | 0 |
+
+| Broken | In | Whose fault |
+|---|---|---|
+| F2 | `backups_of_three_days` 502031441 | [New](bugs/old-disks-answer-while-a-sound-ship-feeds-them.md) |
+| F2 | `worse_damage` 249674683 | [New](bugs/a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) |
+| T3 | `comings_and_goings` 249674696 | Edits changed sides on a bystander, and were reported `exact`, as at 3bc69b57. Not traced. |
+| W1 | `each_other` 249674694 | One peer lost contact during the last look, with no cut, as it had three seconds before. The waits said so truly. Why it lost contact is not traced. |
+| T4 | `no_council`, `good_standing` (185 times), `camps_and_a_write_off`, `removed_by_parcel` | As above |
+| B4 | `removed_by_parcel` | As above |
+| Not set up, with C1, F3, S7 and in two W3 | `upgrade` from 5d386a62, all three | The story does not fit. It demands that the two programs refuse each other, and records them as cut off, while these two talk. |
+
+The copy, which is not kept, records no such cut and leaves out the demands that versions be named. It demands delivery between the old and the new instead.

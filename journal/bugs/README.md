@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-740 mended, 41 partly mended, 47 open, and 11 that no program can mend.
+740 mended, 41 partly mended, 50 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,6 +10,8 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [A rare choice drops both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | open | see its file |
+| [A laptop with a wrecked table answers without its own edit, which a shipmate in contact has](a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) | wrong | open | see its file |
+| [Restored voters answer with old text while a sound ship in contact has the newer](old-disks-answer-while-a-sound-ship-feeds-them.md) | wrong | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
@@ -47,6 +49,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | promise | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [A return loads all the markers of a document](returns-load-all-markers.md) | promise | open | `known_issue_a_removed_ship_comes_home_without_loading_all_the_markers` |
+| [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | promise | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | promise | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
 | [Smaller misses that have no file of their own](smaller-misses.md) | promise | open | see its file |

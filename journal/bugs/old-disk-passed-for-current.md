@@ -75,4 +75,4 @@ Only the flag could differ, since a program might never say `confirmed` while an
 *Row 4 has no such proof.* The disk has forgotten what it showed, so it cannot tell that word from any other edit in a backlog. But a program could wait until each member in contact has sent all that it had, and would then never be wrong.
 In a fleet of hundreds of ships that is the longest backlog of any, which is hours, for each laptop that is restored. We chose four minutes, as for stale shipmates. So this row still reproduces, in the test that has `known_issue` in its name, and the bug stays open for it.
 
-The judge excuses only row 1, character by character (`is_destroyed`). The proof of rows 1 and 2 is model-labelled, and in this form has had no second reader.
+The judge excuses only row 1, character by character (`is_destroyed`). The proof of rows 1 and 2 is model-labelled. [A second reader](../changed-checks/since-5d386a62-last-reading.md) accepts it, and found a breach of row 3.

@@ -1,0 +1,12 @@
+# Three of seven runs with folders missed a time limit under load
+
+- Class: promise
+- State: open
+- Found by: the check from outside with `--folders`, seeds 345171141, 345171143 and 345171145, at b5f3b795
+- Test: none
+
+**How it showed.** Twice as `F1/comes-back`: removals were carried out late in the 90 real seconds of peace, and the removed were not back at their end. In 345171141 those had been asked for three minutes before.
+Once as `X3/crowd-shuts-nobody-out`: a new client's request timed out. No edit was found lost. Eight runs without folders, at the same time, passed.
+
+**Cause.** Not traced. The load was 60 to 170 on 32 cores, and a run took three to six minutes where it should take one. That starvation is the whole cause is not shown.
+They are like [a slow return](mass-return-does-not-come-to-rest.md) and [a crowd on a busy peer](crowd-holds-up-a-busy-peer.md).

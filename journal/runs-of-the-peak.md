@@ -100,3 +100,19 @@ The same command, on 32 cores of an AMD EPYC with one ext4 disk, in this order.
 | 17c6fb25 | 2.3 s | 292 ms | 3.99 | 91 MiB | 287 s | 3,270 s | 14 s | yes |
 
 The failed run lost far more time to the host than any other. But [cleanup has little slack](bugs/peak-short-ends-with-markers.md) in the sound ones too. The busiest peer took 0.2 cores under load, where it had taken 0.12, which is not traced.
+
+## After hubs put open documents first
+
+The same command, on 32 virtual cores with one disk, in this order. Processor time is the whole machine's, set-up included.
+
+| | `delay_p99` | `save_p99` | `bytes_per_edit` | Largest, median peer | Rejected | Processor | Waited for the host's cores | Passed |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 5d386a62 | 4.63 s | 2.6 s | 6.69 | 126, 78 MiB | 45 | 6,533 s | 322 s | yes |
+| f96ce258 | 4.46 s | 2.2 s | 6.41 | 97, 69 MiB | 6 | 6,205 s | 27 s | yes |
+| 5d386a62 | 3.99 s | 2.0 s | 6.08 | 111, 78 MiB | 14 | 5,934 s | 119 s | yes |
+| f96ce258 | 4.26 s | 2.1 s | 6.23 | 98, 70 MiB | 5 | 6,040 s | 8 s | yes |
+| 5d386a62 | 19.83 s | 3.3 s | 7.87 | 119, 77 MiB | 26 | 6,623 s | 2,321 s | **no: markers were left** |
+| f96ce258 | 5.41 s | 2.2 s | 6.66 | 105, 70 MiB | 7 | 6,305 s | 747 s | yes |
+
+Memory fell by a sixth. Delay and processor time show no change: here every child holds all folders, and every core is shared by 19 peers.
+**Both are worse than 45b2b365,** which took 3.2 to 3.6 s and 5.0 to 5.4 bytes on another day. [Lasting marks](marks-that-last.md) and early seals came in between, and are the likely cause. The two were not run in turns.

@@ -10,7 +10,7 @@ No edit was lost in any of these. [Performance](../../docs/performance.md) and [
 
 | Scenario | Promised, or bound | Measured |
 |---|---|---|
-| `peak-short`, on real processes at 988ee398 | N2: under four bytes an edit, and 99% within about 2 s | 4.06 to 4.14 bytes, and 3.1 to 3.6 s |
+| `peak-short`, on real processes at f96ce258 | N2: under four bytes an edit, and 99% within about 2 s | 6.2 to 6.7 bytes, and 4.3 to 5.4 s |
 | `target`, with 1,500 real peers | 6 s, and 128 MiB | [Both are missed in every run](../where-the-time-goes.md#every-run-of-the-target) |
 | `dark-hubs`, simulated | A tenth over the 5.3 s of d614c6e3 | 11.9 s |
 | `vessel-returns`, simulated at f3032c91 | As at d614c6e3 | 1.7 times the memory, and nine times the processor on a busy machine |

@@ -512,7 +512,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing within a run of control characters was saved backwards](typing-in-a-box-went-backwards.md) | wrong | mended | `what is typed within a run of zeros is saved in its order` |
 | [An entry that was typed during a restart landed under a colleague's heading](typing-landed-under-a-colleagues-heading.md) | wrong | mended | `typing at the end of %j stays above a colleague's later entry, or is listed` |
 | [An entry that was begun during a restart went between a colleague's heading and their words](typing-split-a-colleagues-entry.md) | wrong | mended | `typing %j on an empty line does not split a colleague's %j` |
-| [An open tab sent its typing to another peer that had taken the address](typing-went-to-another-peer.md) | wrong | mended | `typing is not sent to another peer that has taken the address` |
+| [An open tab sent its typing to another peer that had taken the address](typing-went-to-another-peer.md) | wrong | mended | `typing is not sent to another peer at the address` |
 | [With no receipt, `import` guessed wrongly whether a failed import was saved](unanswered-import-is-guessed-at.md) | wrong | mended | `a_file_that_changed_after_an_unanswered_import_is_left_to_the_peer_that_has_the_receipt` |
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | mended | `undo and redo put nothing beside %s` |

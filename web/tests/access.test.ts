@@ -193,13 +193,21 @@ test.fails("known issue: a sign-in gets to the peer, though an impostor has left
   expect(await (await visit(peer, "#/", profile)).content()).not.toContain("The impostor's page");
 });
 
-test("typing is not sent to another peer that has taken the address", async () => {
+test.for([false, true])("typing is not sent to another peer at the address (stale pass: %s)", async (isStale) => {
   const peer = await lonePeer();
   await peer.create("log.md", "");
   const page = await openDoc(peer, "log.md");
   await peer.kill();
   await comesToSay(page, "This browser keeps your typing");
   await page.keyboard.insertText("For the first fleet.");
+  // A tab can see the browser's new key before it sees the pass that another tab has stored with it.
+  const keepThePass = () => {
+    const [read, pass] = [Storage.prototype.getItem, localStorage.getItem("driftline.pass")];
+    Storage.prototype.getItem = function (key) {
+      return key === "driftline.pass" ? pass : read.call(this, key);
+    };
+  };
+  if (isStale) await page.evaluate(keepThePass);
   const other = await new Peer("cy", "halley").setUp("init", "--listen", "127.0.0.1:0");
   await other.create("log.md", "");
   const [ownUrl, address] = [other.url, new URL(peer.url).host];

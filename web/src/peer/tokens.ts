@@ -30,7 +30,7 @@ export async function signInWith(token: string): Promise<boolean> {
   const derive = (name: string) => bytesToHex(blake3(utf8ToBytes(name), { key }));
   const offered = { token: derive(await runName()), peer: derive("peer") };
   if (!(await isGood(offered))) return false;
-  await keepKey(token).catch(() => {});
+  await keepKey(token, offered.peer).catch(() => {});
   lastingToken = token;
   return adopt(offered);
 }
@@ -41,9 +41,9 @@ export async function renewToken(): Promise<boolean> {
   const stored = shelf().get("pass");
   if (stored === undefined) return false;
   if (await isGood(stored)) return adopt(stored);
-  const code = await codeFor(await runName()).catch(() => undefined);
-  const token = code && (await trade(code)).token;
-  return !!token && adopt({ ...stored, token });
+  const signed = await codeFor(await runName()).catch(() => undefined);
+  const token = signed && (await trade(signed.code)).token;
+  return !!token && adopt({ token, peer: signed?.peer ?? stored.peer });
 }
 
 /** What a sign-in code buys, or in `detail` why the peer does not take it. */

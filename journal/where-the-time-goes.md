@@ -87,12 +87,14 @@ Open documents now go first, so nine in ten of the slowest edits were saved out 
 | A draft of f6d0a51f | C | Four hubs profiled | 9.3 | 4.2 | 164, 55 | 0 | Pass |
 | That draft | A | Priority | 7.8 | 4.0 | 154, 55 | 0 | Pass |
 | f6d0a51f | C | | 15.5 | 6.0 | 166, 56 | 0 | Pass |
-| b5f3b795 | A | | 22.0 | 22.5 | 195, 57 | 26,482 | A4GATES |
+| b5f3b795 | A | | 22.0 | 22.5 | 195, 57 | 26,482 | Pass |
 | b5f3b795 | D | With faults | 37.6 | 22.2 | 196, 56 | 6 | Pass |
-MORERUNS
+| b5f3b795 | A | | 13.4 | 10.8 | 199, 57 | 13,658 | Pass |
+| b5f3b795 | D | | 18.7 | 14.8 | 187, 56 | 649 | Pass |
 
 One more run at 5d386a62 only served for profiles, and was stopped after the peak.
 
+- **b5f3b795 is probably worse than f6d0a51f.** All three of its runs as written refused edits and took over 185 MiB, and none of the three before did. [That is not traced](bugs/the-target-refuses-edits-again.md). The builds were not run in turns.
 - **The hosts decide much.** In the run of 22.0 s, three hubs' hosts lost 33 to 43% of their time to other guests from 420 to 480 s. Those hubs got a third of a core, and waited for one for over half of the time.
 - **With faults, b5f3b795 lost nothing and showed no wrong text.** Edits were under 4 s again from 520 s, which is 42 s after the power came back. The must is 20 s. The removed ship returned in between, and took 38 s.
 
@@ -109,7 +111,7 @@ One more run at 5d386a62 only served for profiles, and was stopped after the pea
 
 1. **A hub codes each edit for each child, on one thread.** Coders are 42% of its time at the peak, a third of that for seals, and the rest of the profile is flat. It takes 26% of a core in the surge, against a limit of 1%. Meanwhile its shipmate has no children. Next we would share a site's children between its peers, or code on several threads.
 2. **The removed ship takes half of the allowance by itself,** even with priority. Its log shows 4.3 s until its gateway is admitted, 3.8 s more for the other laptop, and 5.8 s until it is a member. Admitting a crew in one epoch is the first thing to try.
-3. **Memory.** A hub has 114 MiB before the surge, 150 to 165 at the peak, and 132 at rest afterwards. Its shipmate has 89. A child costs an encoder and a decoder, 0.45 MiB, so this design cannot go far under 130.
+3. **Memory.** In that run a hub has 114 MiB before the surge, 150 to 165 at the peak, and 132 at rest afterwards. Its shipmate has 89. A child costs an encoder and a decoder, 0.45 MiB, so this design cannot go far under 130.
 
 ## Three scaled days
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-740 mended, 41 partly mended, 50 open, and 11 that no program can mend.
+740 mended, 41 partly mended, 51 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -56,6 +56,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
+| [The target refuses edits again, and its hubs take 30 MiB more](the-target-refuses-edits-again.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |

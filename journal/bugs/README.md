@@ -584,7 +584,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The policy removes a member that is catching up, again and again](policy-outruns-a-catch-up.md) | hang | mended | `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` |
 | [A power cut made a sound disk count as a copy](power-cut-made-a-copy.md) | hang | mended | `a_power_cut_that_loses_the_logs_change_times_makes_no_copy` |
 | [Python sent a huge append for ever, and waited a minute for a frozen peer](python-waited-past-its-patience.md) | hang | mended | `far_too_much_is_refused_like_a_little_too_much` |
-| [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines` |
+| [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser long is previewed all the same, and its boxes tick their own lines` |
 | [An older copy did not reach a damaged leader through a peer that was damaged too](remnant-stops-at-a-damaged-peer.md) | hang | mended | `an_older_copy_passes_through_a_peer_that_is_damaged_too` |
 | [One voter that kept restarting stopped cleanup](restarting-voter-stops-cleanup.md) | hang | mended | `markers_go_while_one_voter_keeps_restarting` |
 | [A quorum that came and went put a restoration off for good](restless-quorum-put-off-a-restoration.md) | hang | mended | `a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good` |

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `quotes_freeze_the_preview`
-- Test: `a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines` in `web/tests/odd-text.test.ts`, `the preview says so if it cannot be made, and comes when it can` in `web/tests/odd-text.test.ts`, `a preview that is kept from following the text says so` in `web/tests/odd-text.test.ts`, `a little text that makes a million cells is cut short` in `web/src/editor/render.test.ts`, `a very long line is broken, and loses nothing` in `web/src/editor/render.test.ts`
+- Test: `a text that takes the parser long is previewed all the same, and its boxes tick their own lines` in `web/tests/odd-text.test.ts`, `the preview says so if it cannot be made, and comes when it can` in `web/tests/odd-text.test.ts`, `a preview that is kept from following the text says so` in `web/tests/odd-text.test.ts`, `a little text that makes a million cells is cut short` in `web/src/editor/render.test.ts`, `a very long line is broken, and loses nothing` in `web/src/editor/render.test.ts`
 
 **How it showed.** 320 kB of quoted headings gave no preview in a minute, and the tab did not answer. Nor did it with one
 long line of Thai, of combining marks or of mixed directions.

@@ -28,10 +28,11 @@ test.each([
   expect(await page.locator(".cm-specialChar").count()).toBeLessThanOrEqual(1000);
 });
 
-test("a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines", async () => {
-  const quotes = "> # a\nb\n".repeat(20_000);
+test("a text that takes the parser long is previewed all the same, and its boxes tick their own lines", async () => {
+  const quotes = "> # a\nb\n".repeat(8000);
   const peer = await peerWith(`${quotes}\n- [ ] Fuel`);
   const page = await visit(peer, previewLink(DOC));
+  await comesToSay(page, "so it was done in pieces");
   await page.locator(".preview input").dispatchEvent("click");
   await expect.poll(async () => (await peer.text(DOC)).slice(quotes.length)).toBe("\n- [x] Fuel");
 });

@@ -85,7 +85,7 @@ impl Folder for OnDisk {
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         if !self.0.exists() {
-            platform::create_private_folder(&self.0)?;
+            platform::ensure_private_folder(&self.0)?;
         }
         Ok(Box::new(fs::File::options().read(true).write(true).create(true).truncate(true).open(self.0.join(name))?))
     }

@@ -43,5 +43,7 @@ export function guardGestures(): void {
   addEventListener("mousedown", (event) => isStray(event) && swallow(event), true);
   addEventListener("click", onClick, true);
   addEventListener("keydown", onKeyDown, true);
+  // Whoever types between two taps, say to correct what the first one sent, means both.
+  addEventListener("beforeinput", () => (lastClick = undefined), true);
   for (const type of ["focusin", "submit"]) addEventListener(type, () => (mayRepeat = false), true);
 }

@@ -1,5 +1,6 @@
 // What a browser sees that the peer does not know, and how a person leaves again.
 
+import { signal } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { Dialog } from "../parts/dialog";
 import { useAction, useTitle } from "../parts/hooks";
@@ -32,6 +33,9 @@ export function SignIn() {
   );
 }
 
+/** It outlasts the form, which gives way whenever the peer misses an answer. */
+const typed = signal("");
+
 export function Digits() {
   const action = useAction();
   const error = action.error ?? linkFailure.value;
@@ -40,12 +44,13 @@ export function Digits() {
       class="digits"
       onSubmit={(event) => {
         event.preventDefault();
-        const digits = String(new FormData(event.currentTarget).get("digits"));
-        void action.run(() => signInByCode(digits));
+        void action.run(() => signInByCode(typed.value).then(() => (typed.value = "")));
       }}
     >
       <input
         name="digits"
+        value={typed.value}
+        onInput={({ currentTarget }) => (typed.value = currentTarget.value)}
         aria-label="The eight digits"
         placeholder="0000 0000"
         inputMode="numeric"

@@ -51,7 +51,7 @@ impl Disk for Files {
         let open = || File::options().read(true).write(to_write).create(to_write).truncate(false).open(self.path(name));
         match open() {
             Err(error) if to_write && error.kind() == ErrorKind::NotFound => {
-                platform::create_private_folder(&self.0).and_then(|()| platform::sync_path(self.parent()))?;
+                platform::ensure_private_folder(&self.0)?;
                 open()
             }
             opened => opened,
@@ -86,5 +86,29 @@ impl Disk for Files {
     fn has_room(&self, bytes: u64) -> bool {
         let free = platform::free_bytes(&self.0).or_else(|| platform::free_bytes(self.parent()));
         free.is_none_or(|free| free >= bytes + KEPT_FOR_TEXT_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Barrier;
+
+    #[test]
+    fn first_files_that_come_at_once_are_all_stored() {
+        for _ in 0..50 {
+            let (home, start) = (tempfile::tempdir().unwrap(), Barrier::new(8));
+            let files = Files(home.path().join("attachments").into());
+            std::thread::scope(|scope| {
+                for name in 0..8 {
+                    let (files, start) = (&files, &start);
+                    scope.spawn(move || {
+                        start.wait();
+                        files.open(&name.to_string(), true).unwrap();
+                    });
+                }
+            });
+            assert_eq!(files.list().unwrap().len(), 8);
+        }
     }
 }

@@ -37,6 +37,12 @@ pub fn sync_path(path: &Path) -> io::Result<()> {
     open_to_sync(path)?.sync_all()
 }
 
+/// Leaves a private folder there, with a durable name. Other threads or processes may be making it too.
+pub fn ensure_private_folder(path: &Path) -> io::Result<()> {
+    create_private_folder(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })?;
+    sync_path(path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref()))
+}
+
 /// When a file was last written, renamed or given other permissions: seconds and nanoseconds since 1970.
 /// Tools that copy or restore files do not set it.
 pub type ChangeTime = (i64, i64);

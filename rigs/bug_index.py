@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Writes journal/bugs/README.md from the headers of the bugs' files.
+"""Writes journal/bugs/README.md, and the known issues in README.md, from the headers of the bugs' files.
 
-With --check it writes nothing, and fails if a header is malformed or names a test that does not exist.
+It fails if a header is malformed or names a test that does not exist. With --check it writes nothing, and also fails if
+either page is out of date.
 """
 
 import re
@@ -13,8 +14,18 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 INDEX = ROOT / "journal/bugs/README.md"
+README = ROOT / "README.md"
+KNOWN_ISSUES = re.compile(r"(?<=<!-- rigs/bug_index.py writes this list. -->\n).*(?=<!-- End of the list. -->)", re.S)
+KINDS = {
+    "lost": "Data can be lost",
+    "wrong": "An answer can be wrong",
+    "crash": "A peer can crash",
+    "hang": "Work can stall",
+    "security": "Access can be abused",
+    "promise": "Another promise is broken",
+}
 STATES = ["open", "partly mended", "cannot be mended", "mended"]
-CLASSES = ["lost", "wrong", "crash", "hang", "security", "promise"]
+CLASSES = list(KINDS)
 SOURCES = (".rs", ".py", ".ts", ".tsx", ".mjs", "Makefile")
 HEAD = """# Bugs
 
@@ -70,14 +81,32 @@ def missing_tests(bugs: list[Bug]) -> list[str]:
     return [f"{it.file} names `{it.test}`, which does not exist" for it in bugs if it.test and not exists(it.test)]
 
 
+def known_issues(bugs: list[Bug]) -> str:
+    """Each kind is folded, so that the README stays short on a screen."""
+
+    def line(bug: Bug) -> str:
+        return f"- [{bug.title}](journal/bugs/{bug.file}){'' if bug.state == 'open' else f' ({bug.state})'}\n"
+
+    groups = {kind: [it for it in bugs if it.kind == kind and it.state != "mended"] for kind in CLASSES}
+    return "".join(
+        f"<details><summary>{KINDS[kind]}: {len(group)}</summary>\n\n{''.join(map(line, group))}\n</details>\n"
+        for kind, group in groups.items()
+        if group
+    )
+
+
 def main() -> None:
     bugs = [read(it) for it in INDEX.parent.glob("*.md") if it != INDEX]
     bugs.sort(key=lambda it: (STATES.index(it.state), CLASSES.index(it.kind), it.file))
     counts = Counter(it.state for it in bugs)
     index = HEAD.format(*(counts[it] for it in STATES)) + "".join(it.row() for it in bugs)
     faults = missing_tests(bugs)
-    if "--check" not in sys.argv:
-        INDEX.write_text(index)
+    readme = KNOWN_ISSUES.sub(lambda _: known_issues(bugs), README.read_text())
+    for page, text in (INDEX, index), (README, readme):
+        if "--check" not in sys.argv:
+            page.write_text(text)
+        elif page.read_text() != text:
+            faults.append(f"{page.relative_to(ROOT)} is out of date: run rigs/bug_index.py")
     if faults:
         sys.exit("\n".join(faults))
 

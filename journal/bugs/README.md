@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-740 mended, 41 partly mended, 51 open, and 11 that no program can mend.
+742 mended, 41 partly mended, 51 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -542,6 +542,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [After a full disk, `mirror` took a logger's new file for a trashed document's](a-base-outlasted-its-removed-file.md) | hang | mended | `days_that_once_went_wrong_go_well` |
+| [A tablet's second try to sign in was taken for a double tap](a-corrected-sign-in-was-taken-for-a-double-tap.md) | hang | mended | `a quick second tap on Sign in counts if the digits were corrected in between` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
@@ -698,6 +699,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a first export had failed, a file of that name was refused for good](failed-first-export-blocked-a-file.md) | promise | mended | `no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch` |
 | [A leader that was run with `--clock-scale` removed a member long before the policy's time](fast-leader-removes-members-early.md) | promise | mended | `a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them` |
 | [`join --find-again` failed if `contacts.json` was missing](find-again-needed-contacts.md) | promise | mended | `a_member_with_no_contacts_is_given_some_of_its_own_fleet` |
+| [A peer's first attachments raced to make their folder](first-attachments-raced-for-their-folder.md) | promise | mended | `first_files_that_come_at_once_are_all_stored` |
 | [`export` and `mirror` failed where a folder cannot be synced](folder-that-cannot-be-synced.md) | promise | mended | `a_folder_that_cannot_be_synced_is_no_failure_but_a_failing_disk_is` |
 | [A member's edit follows a moved one, and is not reported](follower-of-a-moved-edit-is-quiet.md) | promise | mended | `so_is_it_of_what_it_typed_on_from_there` |
 | [A member's edit followed another peer's moved passage, with no report](follower-of-anothers-moved-passage-is-quiet.md) | promise | mended | `so_is_it_if_it_typed_inside_anothers_passage_that_has_moved` |

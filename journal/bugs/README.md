@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-742 mended, 41 partly mended, 51 open, and 11 that no program can mend.
+749 mended, 42 partly mended, 51 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -64,6 +64,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
+| [A file whose folder was arriving was said not to exist](python-download-denied-a-file-that-was-arriving.md) | wrong | partly mended | `a_download_keeps_its_target_private_and_waits_for_the_whole_list` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
@@ -114,6 +115,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [Under `mirror`, an older text passed for a choice between wordings](a-checkout-passed-for-a-choice-of-wording.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
+| [A stale save of a dated file passed for a rotation, and deleted a logger's lines](a-dated-file-passed-for-the-oldest-archive.md) | lost | mended | `a_stale_save_of_a_dated_file_keeps_a_loggers_lines` |
+| [Moving a mirrored file emptied its document](a-moved-file-emptied-its-document.md) | lost | mended | `a_file_that_is_moved_or_packed_by_hand_keeps_its_document` |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A parcel's edits never reached a shipmate that was asleep when it was unpacked](a-parcels-edits-missed-a-shipmate.md) | lost | mended | `a_shipmate_that_slept_while_a_parcel_was_unpacked_gets_its_edits` |
@@ -122,12 +125,15 @@ Tests that are expected to fail have "known issue" in their names.
 | [In about one crossing in 1,000, a choice took more than a rival wording](a-rare-choice-takes-more-than-a-rival.md) | lost | mended | `several_changes_by_both_leave_true_sides_and_no_undone_delete` |
 | [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
+| [A restored backup lacked attachments that were named like litter](a-restored-backup-lacked-attachments.md) | lost | mended | `a_backup_restores_attachments_that_are_named_like_litter` |
 | [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | mended | `what_a_revocation_unlists_is_told_and_brought_back` |
+| [A second `import --into` replaced the first one's pictures](a-second-card-replaced-the-first-ones-pictures.md) | lost | mended | `a_second_days_card_replaces_no_picture_of_the_first` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
 | [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
+| [`append` dropped its waiting lines when its terminal was closed](append-dropped-its-lines-at-a-hang-up.md) | lost | mended | `an_append_hands_its_lines_back_at_a_hang_up_unless_it_is_to_outlive_that` |
 | [A line that followed a save before its import went with that editor's next save](append-passed-for-part-of-a-save.md) | lost | mended | `a_line_that_follows_a_save_before_its_import_outlasts_that_editors_next_save` |
 | [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
 | [After a write-off, backspaces were done again though the text typed in their place was lost](backspaces-were-done-again-without-their-new-text.md) | lost | mended | `nor_are_backspaces_whose_new_text_was_typed_after_them` |
@@ -194,6 +200,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Another tab threw away what a paused tab typed after it woke](paused-tab-lost-its-typing.md) | lost | mended | `what a paused tab types after its draft was taken over is saved too` |
 | [Put back deleted a later warning, and was refused beside a changed word](put-back-deleted-later-work.md) | lost | mended | `a put back keeps a warning that was written later in its place` |
 | [Putting text back dropped all that a revoked laptop had ever written](put-back-dropped-a-revoked-authors-words.md) | lost | mended | `what_a_revoked_author_wrote_in_good_standing_comes_back_once` |
+| [Python's `upload` from a pipe saved only its end](python-upload-from-a-pipe-saved-only-its-end.md) | lost | mended | `an_upload_from_a_pipe_is_whole_after_a_retry` |
 | [A few random days in a mirrored folder still go wrong](rare-days-in-a-mirrored-folder.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [Read errors that passed made a peer replace its table and empty its logs](read-errors-destroyed-a-sound-disk.md) | lost | mended | `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were` |
 | [After a stop between two renames, a rebuilt table no longer said that it may be old](rebuilt-table-lost-its-doubt.md) | lost | mended | `a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys` |
@@ -270,6 +277,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
+| [The advice of `import` erased colleagues' work](advice-to-replace-erased-other-work.md) | wrong | mended | `the_advice_for_a_file_that_no_peer_has_concerns_only_that_file` |
 | [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [Deleting a document that is arriving answers `damaged`](arriving-document-is-called-damaged.md) | wrong | mended | `a_document_that_is_arriving_is_not_called_damaged_when_it_is_to_be_deleted` |

@@ -51,13 +51,13 @@ class Station:
         self.process.wait()
 
 
-def losing_the_first_answer(meanwhile):
-    """The first append is saved, but its caller hears nothing."""
+def losing_the_first_answer(meanwhile, verb="POST"):
+    """The first such request is saved, but its caller hears nothing."""
     ask, is_lost = Connection.ask, []
 
     def unlucky(self, method, path, body=None):
         reply = ask(self, method, path, body)
-        if method == "POST" and not is_lost:
+        if method == verb and not is_lost:
             is_lost.append(True)
             meanwhile()
             raise driftline.NoAnswer("lost")
@@ -98,6 +98,24 @@ class Client(unittest.TestCase):
         with mock.patch.object(Connection, "pieces", lambda *_: [b"cut short"]), self.assertRaises(driftline.NoAnswer):
             driftline.Peer(ada.folder, patience=0).download("casts/ice ø.bin", target)
         self.assertEqual(blake3(target.read_bytes()).hexdigest(), first.hash)
+
+    def test_an_upload_from_a_pipe_is_whole_after_a_retry(self):
+        ada, (pipe, end) = Station(self, "ada"), os.pipe()
+        self.addCleanup(os.close, pipe)
+        os.write(end, b"\0cast" * 1000)
+        os.close(end)
+        with losing_the_first_answer(lambda: None, "PUT"):
+            self.assertEqual(ada.peer.upload("cast.gz", f"/dev/fd/{pipe}").size, 5000)
+
+    def test_a_download_keeps_its_target_private_and_waits_for_the_whole_list(self):
+        ada = Station(self, "ada")
+        target = ada.folder.with_name("target")
+        target.touch(0o600)
+        ada.peer.upload("scan.pdf", __file__)
+        ask, answers = Connection.ask, [{"files": [], "complete": False}]
+        with mock.patch.object(Connection, "ask", lambda *words: answers.pop() if answers else ask(*words)):
+            ada.peer.download("scan.pdf", target)
+        self.assertEqual((target.read_bytes(), target.stat().st_mode & 0o777), (Path(__file__).read_bytes(), 0o600))
 
     def test_an_append_whose_answer_is_lost_with_the_peer_is_saved_once(self):
         ada = Station(self, "ada")

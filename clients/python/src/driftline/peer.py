@@ -18,7 +18,7 @@ from websockets.sync.client import ClientConnection, connect
 
 from .connection import Connection, usual_folder
 from .errors import Error, InDoubt, NoAnswer, Refused, may_pass
-from .files import File, save
+from .files import File, rereadable, save
 
 T = TypeVar("T")
 
@@ -113,11 +113,13 @@ class Peer:
         """Returns once the file `source` is on the peer's disk. Over other bytes, `replaces` must be their hash."""
         url = _file_path(path) + ("" if replaces is None else f"?replaces={quote(replaces)}")
 
-        def send(peer: Connection) -> File:
-            with open(source, "rb") as body:
+        with rereadable(source) as body:
+
+            def send(peer: Connection) -> File:
+                body.seek(0)
                 return File.of(peer.ask("PUT", url, body))
 
-        return self._patiently(send)
+            return self._patiently(send)
 
     def download(self, path: str, target: str | os.PathLike[str], fetch: bool = False) -> File:
         """Writes it to `target` once it has come. A metered site fetches it only with `fetch`."""
@@ -125,8 +127,11 @@ class Peer:
         def receive(peer: Connection) -> File:
             if fetch:
                 peer.ask("POST", f"{_file_path(path)}/fetch")
-            listed = (File.of(it) for it in peer.ask("GET", "/v1/files")["files"])
+            answer = peer.ask("GET", "/v1/files")
+            listed = (File.of(it) for it in answer["files"])
             file = next((it for it in listed if it.path == unicodedata.normalize("NFC", path)), None)
+            if file is None and not answer["complete"]:
+                raise NoAnswer(f"the list of files has not all come yet, and {path} is not in it so far")
             if file is None:
                 raise Refused({"code": "no-such-file", "status": 404, "detail": f"there is no file {path}"})
             if not file.here and file.state != "on-request":

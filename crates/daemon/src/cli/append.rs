@@ -7,7 +7,7 @@ use crate::client::{Client, NoPeer, document_path};
 use crate::files::decoding::Decoding;
 use crate::http::documents::{Append, Created, Document, Progress, Saved};
 use crate::http::status::Status;
-use crate::platform::stop_signal;
+use crate::platform::stop_signal_or_hang_up;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::folder::Folder;
 use driftline_node::problem::{Code, Problem};
@@ -42,7 +42,8 @@ pub async fn append(folder: &Folder, mut peer: Client, doc: &str, decoding: Deco
         Err(error) if !Problem::may_pass(&error) => return Err(error.context(format!("cannot append to {doc}"))),
         _ => {}
     }
-    let (signal, mut input) = (stop_signal()?.shared(), Input { reads: read_ahead(decoding), unsaved: String::new() });
+    let (signal, mut input) =
+        (stop_signal_or_hang_up()?.shared(), Input { reads: read_ahead(decoding), unsaved: String::new() });
     let too_late = signal.clone().then(|()| sleep(TIME_TO_STOP));
     let ending = tokio::select! {
         ending = input.save_all(folder, &mut peer, doc, signal) => ending,

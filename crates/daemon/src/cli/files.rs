@@ -71,7 +71,9 @@ impl Import {
             let imports = others.into_iter().map(async |(file, name)| {
                 let import = async {
                     let name = name?;
-                    destination.through_restarts(async || attached.import(&file, &name).await).await
+                    destination
+                        .through_restarts(async || attached.import(&file, &name, self.options.into.is_some()).await)
+                        .await
                 };
                 import.await.with_context(|| format!("cannot import {}", file.display()))
             });

@@ -1,5 +1,5 @@
-//! Log rotation. A file that is begun anew loses its old lines only if another file in the folder has all of them, or if it
-//! is itself the oldest archive of a log, and a newer one has taken its place.
+//! Log rotation. A file that is begun anew loses its old lines only once another document has all of them, or a packed
+//! archive under the log's name has. The oldest archive loses its lines when the whole series has moved up by one.
 
 use super::base::Base;
 use super::bases::{Bases, has_a_kept_name};
@@ -21,8 +21,20 @@ pub enum Rotation {
     Archived,
 }
 
+/// The file that shows a rotation: the archive that has the old lines, or the newer one that has taken the oldest's place.
+pub struct Proof {
+    pub rotation: Rotation,
+    pub other: PathBuf,
+    /// Unless it is, the old lines are in no other document, and its import may yet be refused.
+    pub is_imported: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it has been begun anew, and waits until {0:?} is imported, which has its old lines")]
+pub struct AwaitsItsArchive(pub PathBuf);
+
 /// None unless `file` has been begun anew with this `text`.
-pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> Option<Rotation> {
+pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> Option<Proof> {
     if base.text.ends_with('\n') && text.starts_with(&base.text) {
         // It has every old line, and a long log need not have them counted.
         return None;
@@ -40,40 +52,44 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
     let is_held_open = save.is_unfinished && save.stage != Some(Stage::Saved) && !text.is_empty();
     let is_a_log = is_a_log(base);
     let is_its_archive = |other: &Path| {
-        (is_an_archive_of(file, other) || is_a_log && (is_held_open || is_moved_to(other)))
+        (is_an_archive_of(file, other) || is_a_log && !is_packed(other) && (is_held_open || is_moved_to(other)))
             && is_recent(bases, other, file, save.former_stamp)
             && has(bases, other, base)
     };
-    // The other's base may have moved on already, but its versions remember the lines.
+    // Dated files that begin with one form pass for a series, so the log itself must have been begun anew too.
+    // Each newer file waits for the import of the next older, so its base is still that of before the rotation.
+    let base_of = |other: &Path| bases.get(other).ok().flatten();
+    let has_left = |other: &Path, its: &Base| !peek(&bases.root, other).is_ok_and(|bytes| its.is_start_of(&bytes));
+    let others = others(bases, &Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default(), file);
+    let is_the_log_begun_anew = || {
+        let mut logs = others.iter().filter(|it| it.file_name().and_then(|it| it.to_str()) == log_of(file));
+        logs.any(|log| base_of(log).is_some_and(|its| its.text.is_empty() || has_left(log, &its)))
+    };
     let has_taken_its_place = |other: &Path| {
         is_an_archive_of(other, file)
-            && !is_moved_to(file)
-            && bases
-                .get(other)
-                .ok()
-                .flatten()
-                .and_then(|it| it.all_versions())
-                .is_some_and(|it| it.has_had_most_of(text))
+            && base_of(other).is_some_and(|its| text.starts_with(&its.text) && has_left(other, &its))
+            && is_the_log_begun_anew()
     };
-    let walk = Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default();
-    let rotation = |other: &PathBuf| match is_its_archive(other) {
-        true => Some(if is_packed(other) { Rotation::OutOfSight } else { Rotation::Archived }),
-        false => has_taken_its_place(other).then_some(Rotation::OutOfSight),
+    let has_the_old_lines = |its: Base| old.is_subset(&its.text.lines().collect());
+    let proof = |other: &PathBuf| {
+        let (rotation, is_imported) = match is_its_archive(other) {
+            true if is_packed(other) => (Rotation::OutOfSight, true),
+            true => (Rotation::Archived, base_of(other).is_some_and(has_the_old_lines)),
+            false => has_taken_its_place(other).then_some((Rotation::OutOfSight, true))?,
+        };
+        Some(Proof { rotation, other: other.clone(), is_imported })
     };
-    others(bases, &walk, file).iter().filter_map(rotation).max()
+    others.iter().filter_map(proof).max_by_key(|it| (it.rotation, it.is_imported))
 }
 
-/// Gives a log that has been moved to its archive an empty file, or `mirror` would put the old one back. Returns whether
+/// Gives a log that has been moved to a name of its archives an empty file, or `mirror` would put the old one back. Returns whether
 /// it has.
 pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path, former: Option<Stamp>) -> io::Result<bool> {
     let Some(base) = bases.get(file)?.filter(|it| !it.text.is_empty() && !has_a_kept_name(file)) else {
         return Ok(false);
     };
-    let is_a_log = is_a_log(&base);
     let is_its_archive = |other: &PathBuf| {
-        (is_an_archive_of(file, other) || is_a_log && !bases.knows(other))
-            && is_recent(bases, other, file, former)
-            && has(bases, other, &base)
+        is_an_archive_of(file, other) && is_recent(bases, other, file, former) && has(bases, other, &base)
     };
     match others(bases, walk, file).into_iter().find(is_its_archive) {
         Some(archive) => bases.create_like(file, &archive).map(|_| true),

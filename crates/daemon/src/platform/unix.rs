@@ -20,7 +20,21 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()> + use<>> {
     either(SignalKind::interrupt(), SignalKind::terminate())
 }
 
-/// The same, but Ctrl-C is left to the editor.
+/// The same, or when its terminal is closed, unless `nohup` has it outlive that.
+#[allow(unsafe_code, reason = "the standard library lacks this call")]
+pub fn stop_signal_or_hang_up() -> io::Result<impl Future<Output = ()> + use<>> {
+    // SAFETY: ignoring a signal runs no code.
+    let was_ignored = unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) } == libc::SIG_IGN;
+    let (stop, mut hang_up) = (stop_signal()?, (!was_ignored).then(|| signal(SignalKind::hangup())).transpose()?);
+    Ok(async move {
+        tokio::select! {
+            () = stop => {}
+            Some(()) = async { hang_up.as_mut()?.recv().await } => {}
+        }
+    })
+}
+
+/// Like [`stop_signal`], but Ctrl-C is left to the editor.
 pub fn stop_signal_beside_an_editor() -> io::Result<impl Future<Output = ()> + use<>> {
     let _ = signal(SignalKind::interrupt())?;
     either(SignalKind::terminate(), SignalKind::hangup())

@@ -30,6 +30,8 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()> + use<>> {
     })
 }
 
+pub use stop_signal as stop_signal_or_hang_up;
+
 pub fn stop_signal_beside_an_editor() -> io::Result<impl Future<Output = ()> + use<>> {
     let (ignored, mut broken, mut closed, mut shut_down) = (ctrl_c()?, ctrl_break()?, ctrl_close()?, ctrl_shutdown()?);
     Ok(async move {

@@ -570,6 +570,29 @@ async fn an_append_that_is_stopped_saves_what_it_has_read_or_prints_it() {
 }
 
 #[tokio::test]
+async fn an_append_hands_its_lines_back_at_a_hang_up_unless_it_is_to_outlive_that() {
+    let [ada] = fleet(["ada"], "").await;
+    for (signal, saved) in [("--default-signal=HUP", "1\n"), ("--ignore-signal=HUP", "1\n1\n")] {
+        let (plain, mut command) = (ada.command("append log"), std::process::Command::new("env"));
+        command.arg(signal).arg(plain.get_program()).args(plain.get_args());
+        command.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let mut append = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut pipe = append.stdin.take().unwrap();
+        pipe.write_all(b"1\nhalf").unwrap();
+        ada.shows(saved).await;
+        kill_process(Pid::from_child(&append), Signal::HUP).unwrap();
+        if signal.contains("ignore") {
+            pipe.write_all(b" a line\n").unwrap();
+            ada.shows("1\n1\nhalf a line\n").await;
+            drop(pipe);
+            assert!(append.wait().unwrap().success());
+        } else {
+            assert!(String::from_utf8(append.wait_with_output().unwrap().stderr).unwrap().contains("saved:\nhalf\n"));
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_append_that_is_stopped_after_a_whole_line_saves_it_and_succeeds() {
     let [ada] = fleet(["ada"], "0\r").await;
     let mut append = ada.command("append log").stdin(Stdio::piped()).spawn().unwrap();

@@ -31,6 +31,7 @@ mod many_files;
 #[cfg(target_os = "linux")]
 mod mirror_at_rest;
 mod mirror_days;
+mod mirror_guesses;
 mod mirror_loads;
 mod mirror_logs;
 mod mistakes;

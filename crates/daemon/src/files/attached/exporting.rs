@@ -47,7 +47,7 @@ impl Attached<'_> {
         let draft = draft_of(file);
         let written = async {
             self.write_draft(attachment, &bases, &draft, file).await?;
-            self.records.set(file, name, &Vec::from_iter(old.iter().chain([hash]).map(String::as_str)))?;
+            self.records.write(file, name, &Vec::from_iter(old.iter().chain([hash]).map(String::as_str)), true)?;
             let aside = old.as_ref().map(|_| self.step_aside(file)).transpose()?;
             let placed = rename_to_new(self.root, &draft, file).and_then(|()| sync_folder(self.root, &folder_of(file)));
             if let Some(aside) = aside.as_ref().filter(|_| placed.is_err()) {

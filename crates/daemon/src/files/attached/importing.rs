@@ -3,19 +3,22 @@
 use super::{Attached, Attachment, Manner};
 use crate::attachments::{IfTaken, require_size, upload_shrunk};
 use crate::files::Outcome;
+use crate::files::import::WAIT_OR_REPLACE_ONE;
 use crate::platform::has_writer;
 use anyhow::{Context, Result, ensure};
 use driftline_node::problem::{Code, Problem};
 use std::path::Path;
 
 impl Attached<'_> {
-    /// `name` is what its path stands for. Its record knows better.
-    pub async fn import(&self, file: &Path, name: &str) -> Result<Outcome> {
+    /// `name` is what its path stands for. Its record knows better, unless the user `has_named_a_folder` with `--into` for
+    /// a file that no export has written: a camera's card has the same names each day.
+    pub async fn import(&self, file: &Path, name: &str, has_named_a_folder: bool) -> Result<Outcome> {
         ensure!(has_writer(self.root, file) != Some(true), "a program is still writing to it");
         let size = self.root.metadata(file)?.len();
         require_size(size)?;
         let hash = self.hash_of(file).await?.context("it is gone")?;
-        let record = self.records.get(file);
+        let record =
+            self.records.get(file).filter(|it| !has_named_a_folder || it.name == name || it.is_from_an_export());
         let name = record.as_ref().map_or(name, |it| &it.name);
         let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
         let there = self.listed.get(name);
@@ -45,10 +48,7 @@ impl Attached<'_> {
         if self.manner == Manner::Replace {
             replaces = there.map(|it| &it.hash);
         } else if bases.contains(&hash) {
-            ensure!(
-                self.known.contains(&hash),
-                "this peer does not have {name}; wait until it has caught up, or add it anew with `import --replace`"
-            );
+            ensure!(self.known.contains(&hash), "this peer does not have {name}; {WAIT_OR_REPLACE_ONE}");
             return Ok(Outcome::Unchanged);
         } else {
             ensure!(

@@ -162,7 +162,8 @@ impl Mirror {
         memory.imported.retain(|file, stamp| still.get(file) == Some(&Some(*stamp)) || restless.contains(file));
         for (file, stamp) in still.iter().filter_map(|(file, stamp)| Some((file, (*stamp)?))) {
             if memory.imported.get(file) != Some(&stamp) {
-                let import = async { attached.import(file, &name_of(file).context("its name is not UTF-8")?).await };
+                let import =
+                    async { attached.import(file, &name_of(file).context("its name is not UTF-8")?, false).await };
                 let outcome = import.await.with_context(|| format!("cannot import {}", file.display()));
                 memory.exported.entry(file.clone()).and_modify(|(_, hash)| hash.clear());
                 match outcome {

@@ -13,6 +13,7 @@ mod records;
 pub use kind::{Kind, Sorter};
 pub use mirror::Mirror;
 pub use originals::ORIGINALS;
+pub(super) use records::Records;
 
 use crate::client::Client;
 use crate::http::files::{File as Attachment, FileTrash, Files};
@@ -20,7 +21,6 @@ use crate::http::fleet::Fleet;
 use anyhow::Result;
 use cap_std::fs::Dir;
 use originals::Originals;
-use records::Records;
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! Which attachment each file of a folder was, when it was last exported or imported. They lie among the bases.
 
 use crate::files::bases::{BASES, key};
+use crate::files::names::{composed, document_of};
 use crate::files::stamp::PAUSE;
 use crate::platform::creating;
 use cap_std::fs::{Dir, OpenOptions};
@@ -20,6 +21,15 @@ pub struct Record {
     pub name: String,
     /// A file with one of these has no change of its user's. There are two while it is being replaced.
     pub hashes: Vec<String>,
+    /// Whether `export` has written the file for this attachment. Records of 0.10.0 do not say.
+    is_exported: Option<bool>,
+}
+
+impl Record {
+    /// Without a record of it, a file that is called what its attachment is counts as exported.
+    pub fn is_from_an_export(&self) -> bool {
+        self.is_exported.unwrap_or_else(|| document_of(&self.file).is_some_and(|it| composed(&it) == self.name))
+    }
 }
 
 pub struct Records {
@@ -68,12 +78,22 @@ impl Records {
     }
 
     pub fn set(&self, file: &Path, name: &str, hashes: &[&str]) -> io::Result<()> {
-        let Some((dir, _)) = &self.dir else { return Ok(()) };
-        if self.get(file).is_some_and(|it| it.name == name && it.hashes == hashes) {
-            return Ok(());
+        match self.get(file).filter(|it| it.name == name) {
+            Some(old) if old.hashes == hashes => Ok(()),
+            old => self.write(file, name, hashes, old.is_some_and(|it| it.is_from_an_export())),
         }
+    }
+
+    pub fn write(&self, file: &Path, name: &str, hashes: &[&str], is_exported: bool) -> io::Result<()> {
+        let Some((dir, _)) = &self.dir else { return Ok(()) };
         let hashes = hashes.iter().map(ToString::to_string).collect();
-        let record = Record { file: file.into(), fleet: self.fleet.clone(), name: name.into(), hashes };
+        let record = Record {
+            file: file.into(),
+            fleet: self.fleet.clone(),
+            name: name.into(),
+            hashes,
+            is_exported: Some(is_exported),
+        };
         let _or_it_is_not_there = dir.remove_file("draft");
         dir.open_with("draft", &creating(false))?.write_all(&serde_json::to_vec(&record)?)?;
         dir.rename("draft", dir, key(file, KIND))

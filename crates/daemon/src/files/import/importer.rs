@@ -9,7 +9,7 @@ use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, Idle, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
 use crate::files::replaced::Report;
-use crate::files::rotation;
+use crate::files::rotation::{self, AwaitsItsArchive};
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
@@ -177,7 +177,7 @@ impl Importer<'_> {
         base.is_mirrored |= self.options.is_mirror;
         let held = match compare(self.destination.peer, &base.document(self.name), Some(&base)).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
-                bail!("this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace")
+                bail!("this peer does not have {name} yet; {}", warnings::WAIT_OR_REPLACE_ONE)
             }
             held => held?,
         };
@@ -247,8 +247,9 @@ impl Importer<'_> {
                 contents.versions = Some(versions.after_append(&contents.text));
             }
             Some(versions) => {
-                if let Some(rotation) = rotation {
-                    known = Known::Rotated(rotation);
+                if let Some(proof) = &rotation {
+                    ensure!(proof.is_imported, AwaitsItsArchive(proof.other.clone()));
+                    known = Known::Rotated(proof.rotation);
                 } else if known == Known::Nothing
                     && (base.text.is_empty() || may_be_appended)
                     && contents.text.starts_with(&base.text)
@@ -280,6 +281,9 @@ impl Importer<'_> {
         contents.doubts.may_be_in_already = self.bases.is_some_and(|bases| bases.is_a_copy(self.file));
         self.require_edits(&held)?;
         self.require_writable()?;
+        if let Some(proof) = rotation.filter(|_| matches!(known, Known::Rotated(_))) {
+            note(&format!("{name} begins anew, since it has been rotated together with {}", proof.other.display()));
+        }
         warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
         for replaced in replaced {
             self.with_bases(|bases| {

@@ -15,6 +15,7 @@ pub use destination::Destination;
 pub use importer::Importer;
 pub use source::Source;
 pub use walk::Walk;
+pub use warnings::WAIT_OR_REPLACE_ONE;
 
 use crate::files::Manner;
 use crate::files::decoding::Decoding;
@@ -24,7 +25,7 @@ use clap::Args;
 pub struct Options {
     /// Put files that have no document yet in this folder of documents
     #[arg(long, value_name = "FOLDER")]
-    into: Option<String>,
+    pub into: Option<String>,
     /// Make each document equal its file, whatever others have changed in it
     #[arg(long)]
     // Off, since it drops colleagues' work. Use it to restore a backup. There is no gain to measure. See

@@ -1,6 +1,7 @@
 //! Finding the files in a folder. Hidden files, links, litter, peers' folders and other exports are left out.
 
 use super::litter::is_litter;
+use crate::files::attached::Records;
 use crate::files::bases::{BASES, Bases};
 use crate::files::names::ODDMENTS;
 use crate::files::rotation::is_a_packed_log;
@@ -45,8 +46,8 @@ impl Walk {
     }
 
     fn enter(&mut self, root: &Dir, folder: &Path, bases: Option<&Bases>) -> io::Result<()> {
-        // A document may be called anything, so a file that has a base is no litter.
-        let has_base = |file: &Path| bases.is_some_and(|bases| bases.knows(file));
+        // A document or an attachment may be called anything, so a file that was one is no litter.
+        let has_base = |file: &Path| bases.is_some_and(|bases| bases.knows(file) || Records::exists(root, file));
         self.folders.push(folder.into());
         if self.folders.len().is_multiple_of(FOLDERS_AT_ONCE) {
             make_room_for_notices();

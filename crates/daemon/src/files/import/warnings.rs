@@ -114,3 +114,7 @@ fn some_of(all: impl ExactSizeIterator<Item = String>) -> String {
     let more = if all.len() > MAX_NAMED { " and more" } else { "" };
     Vec::from_iter(all.take(MAX_NAMED)).join(", ") + more
 }
+
+/// `--replace` on the whole folder would undo colleagues' work in every other document.
+pub const WAIT_OR_REPLACE_ONE: &str =
+    "wait until it has caught up, or import this one file by itself with --replace, and not its folder";

@@ -14,7 +14,7 @@ use super::decoding::Decoding;
 use super::export::{Exporter, Purpose};
 use super::import::{Destination, Importer, Options, Source, Walk};
 use super::names::document_of;
-use super::rotation::begin_anew_if_moved;
+use super::rotation::{AwaitsItsArchive, begin_anew_if_moved};
 use super::stamp::{PAUSE, Stamp};
 use super::versions::Reads;
 use super::writes::{Stage, Writes, peek};
@@ -330,7 +330,8 @@ impl Watch {
         let destination = &Destination::take_turn(&self.folder, peer).await?;
         let (options, bases) = (&self.options, &Bases::open(&self.root)?);
         let writes = &RefCell::new(&mut self.writes);
-        let import = async |(path, file, tripwire): (&PathBuf, &mut File, Option<Tripwire>)| {
+        let import = async |(path, file, tripwire): &mut (&PathBuf, &mut File, Option<Tripwire>), may_wait: bool| {
+            let path = *path;
             let (mut is_whole, old_base) = (false, bases.stamp_of(path));
             let import = async {
                 let name = &document_of(&bases.spelling(path)).context("its name is not UTF-8")?;
@@ -339,7 +340,11 @@ impl Watch {
                 };
                 Importer { options, destination, bases: Some(bases), file: path, name }.import(&save).await.map(Some)
             };
-            if let Some(outcome) = import.await.with_context(|| format!("cannot import {}", path.display())).transpose()
+            let outcome = import.await;
+            if may_wait && outcome.as_ref().is_err_and(|error| error.is::<AwaitsItsArchive>()) {
+                return false;
+            }
+            if let Some(outcome) = outcome.with_context(|| format!("cannot import {}", path.display())).transpose()
                 && file.tell(outcome)
             {
                 if bases.stamp_of(path) != old_base {
@@ -349,11 +354,19 @@ impl Watch {
                 file.former_stamp = file.stamp;
                 // A file that is begun anew is not from that editor.
                 file.has_missed_a_save &= file.was_gone;
-                (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire, false);
+                (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire.take(), false);
                 file.unfinished_since.take_if(|_| is_whole || file.restless > 0);
             }
+            true
         };
-        stream::iter(saves).for_each_concurrent(FILES_AT_ONCE, import).await;
+        // A rotated log follows its archive, and that the next older one. Once none gets on, each says what it waits for.
+        let mut count_before = usize::MAX;
+        while !saves.is_empty() {
+            let may_wait = saves.len() < std::mem::replace(&mut count_before, saves.len());
+            let unless_done = async |mut save| (!import(&mut save, may_wait).await).then_some(save);
+            let waiting: Vec<_> = stream::iter(saves).map(unless_done).buffer_unordered(FILES_AT_ONCE).collect().await;
+            saves = waiting.into_iter().flatten().collect();
+        }
         Ok(())
     }
 

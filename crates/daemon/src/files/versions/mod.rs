@@ -145,12 +145,6 @@ impl Versions {
         self.saves.last() == Some(&self.last)
     }
 
-    /// Whether over half the lines of this `text` have been in some version.
-    pub fn has_had_most_of(&self, text: &str) -> bool {
-        let (lines, known) = (hashes(&Lines::of([text])[0]), self.counts());
-        2 * lines.iter().filter(|it| known.contains_key(it)).count() > lines.len()
-    }
-
     /// Whether an earlier version had a line of this `text`, which has gone since.
     pub fn has_lost_any_of(&self, text: &str) -> bool {
         let lines = HashSet::<_>::from_iter(hashes(&Lines::of([text])[0]));

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-749 mended, 42 partly mended, 51 open, and 11 that no program can mend.
+753 mended, 42 partly mended, 51 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -266,6 +266,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
+| [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
@@ -611,6 +612,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [A write-off waited for good for a laptop that had nothing to pass on](write-off-waited-for-a-document-that-nobody-had.md) | hang | mended | `rigs/lab/histories/lost-cut-while-shipmates-join-a-folder.txt` |
+| [A removed person's download went on](a-removed-persons-download-went-on.md) | security | mended | `a_download_ends_when_its_reader_is_removed` |
+| ["Add a person" with a known name made a reader a writer](adding-a-known-name-made-a-reader-a-writer.md) | security | mended | `adding a name that is there already changes nobody's rights` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
 | [Damage could leave an order obeyed, and its secret in the files](damage-undid-half-an-erasure.md) | security | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
@@ -778,6 +781,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A folder that was once mirrored made conflicts of plain imports for ever](once-mirrored-folder-stayed-so.md) | promise | mended | `a_folder_that_is_no_longer_mirrored_is_a_plain_export` |
 | [A laptop that was removed long ago was stranded by a shipmate's return](once-removed-member-is-stranded.md) | promise | mended | `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` |
 | [One peer kept its markers after cleanup](one-peer-keeps-its-markers.md) | promise | mended | `a_view_that_is_built_thin_just_before_a_purge_ends_with_no_markers` |
+| [One flipped bit lost an order, all people, or the certificate](orders-people-and-the-certificate-had-no-spare.md) | promise | mended | `orders_people_and_the_certificate_outlive_a_flipped_bit` |
 | [With a flipped bit in `format`, another version's data was changed](other-format-changed-past-a-flipped-bit.md) | promise | mended | `another_versions_data_is_left_alone_though_its_format_file_is_damaged` |
 | [A crew waits two minutes for each claim that replaces an outdated one](outdated-claim-waits-its-turn.md) | promise | mended | `no_delete_ashore_outdates_a_claim` |
 | [The page refused text that was dropped from elsewhere after a drag](page-refused-drops-after-a-drag.md) | promise | mended | `text from elsewhere is dropped though the end of such a drag was never announced` |

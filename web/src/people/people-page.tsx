@@ -6,7 +6,7 @@ import { CopyButton } from "../parts/copy-button";
 import { Dialog } from "../parts/dialog";
 import { useAction, useTitle } from "../parts/hooks";
 import { Sentence } from "../parts/sentence";
-import { ask, isOnTheLaptop, pageAddress } from "../peer/api";
+import { ask, isOnTheLaptop, pageAddress, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
 import type { Device, Lan, Pairing, Person } from "../peer/types";
 import { NoAnswer } from "../status/no-answer";
@@ -16,6 +16,9 @@ const pair = (name: string, read_only?: boolean) =>
   ask<Pairing>("POST", "/people", { name, read_only, address: isOnTheLaptop() ? undefined : pageAddress() }).finally(
     pollAgain,
   );
+
+/** As the peer compares names. */
+const folded = (name: string) => name.trim().normalize().toLowerCase();
 
 export function PeoplePage() {
   const people = usePolled<Person[]>("/people", 1500);
@@ -28,7 +31,16 @@ export function PeoplePage() {
   if (!people || !lan) return <NoAnswer />;
   const devicesOf = (name: string) => people.find((it) => it.name === name)?.devices.map(({ id }) => id) ?? [];
   const show = (next: Pairing) => (setAdding(false), setPairing({ ...next, known: devicesOf(next.name) }));
-  const add = (form: FormData) => pair(String(form.get("name")), form.get("rights") === "read").then(show);
+  async function add(form: FormData) {
+    const [name, role] = [String(form.get("name")), form.get("rights")];
+    const known = (await ask<Person[]>("GET", "/people")).find((it) => folded(it.name) === folded(name));
+    if (known && known.role !== role) {
+      const [may, flag] = known.role === "read" ? ["only read", "--write"] : ["read and write", "--read-only"];
+      const advice = `Give another name, or change that with \`driftline people add NAME ${flag}\`.`;
+      throw new Problem("name-taken", `${known.name} is here already, and may ${may}. ${advice}`);
+    }
+    show(await pair(name, role === "read"));
+  }
   return (
     <div class="page people">
       <div class="heading">

@@ -5,7 +5,7 @@ import { useState } from "preact/hooks";
 import { Dialog } from "../parts/dialog";
 import { useAction, useTitle } from "../parts/hooks";
 import { Sentence } from "../parts/sentence";
-import { ask, isOnTheLaptop, linkFailure, signInByCode } from "../peer/api";
+import { ask, isOnTheLaptop, linkFailure, Problem, signInByCode } from "../peer/api";
 import { forgetPass } from "../peer/tokens";
 import { thisTab } from "../sync/this-tab";
 import "./people.css";
@@ -74,7 +74,10 @@ export function Digits() {
 export function SignOut({ person, laptop }: { person: string; laptop: string }) {
   const [isAsking, setAsking] = useState(false);
   async function run() {
-    await ask("POST", "/sign-out");
+    // Whoever has been removed is signed out already.
+    await ask("POST", "/sign-out").catch((error) => {
+      if (!(error instanceof Problem && error.code === "unauthorized")) throw error;
+    });
     forgetPass();
     location.reload();
   }

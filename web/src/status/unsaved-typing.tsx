@@ -6,6 +6,7 @@ import { useState } from "preact/hooks";
 import { number, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Some } from "../parts/some";
+import { contact } from "../peer/status";
 import { docLink } from "../route";
 import type { Typing } from "../sync/hunks";
 import { thisTab } from "../sync/this-tab";
@@ -22,6 +23,7 @@ const REASONS = {
   "taken-back-in-part":
     "This is only the end of what you typed. You deleted some, but another tab may have saved all. Look in the document.",
   "other-peer": "It was typed before Driftline was set up anew at this address.",
+  "other-person": "Someone else typed it, and was signed out. Look in the document for any part that was saved.",
 };
 
 function why(reason: Reason): string {
@@ -43,7 +45,9 @@ export function UnsavedTyping() {
         {waitingCount > 0 &&
           waiting().map(({ name, refusal, replica }) => (
             <Entry doc={name.value} typing={replica.hunks()}>
-              It will be saved as soon as Driftline can{refusal.value && `: ${refusal.value.detail}`}.
+              {contact.value === "signed-out"
+                ? "You are signed out, so it is not saved. It will be only if you sign in again."
+                : `It will be saved as soon as Driftline can${refusal.value ? `: ${refusal.value.detail}` : ""}.`}
             </Entry>
           ))}
         <Some of={entries.toReversed()} first={20}>

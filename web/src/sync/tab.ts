@@ -33,6 +33,8 @@ export interface Browser {
   now(): number;
   /** The key of the peer that serves the page, once it has answered. */
   peerKey(): string | undefined;
+  /** Who is signed in, by then. Null for the laptop's owner. */
+  person?(): string | null | undefined;
   noteSaved(): void;
 }
 
@@ -41,6 +43,8 @@ interface StoredDraft extends Draft {
   /** A draft from before identities has none. Its document is the first that had that name. */
   identity?: string;
   peerKey: string | undefined;
+  /** Who typed it. A draft of 0.10.0 does not say, and goes on for whoever is signed in. */
+  person?: string | null;
 }
 
 /** That another tab has gone on with a draft. */
@@ -109,11 +113,13 @@ export class Tab {
       for (const key of this.keysElsewhere().filter((key) => tabOf(key) === name)) {
         const draft = this.drafts.get(key);
         if (!draft) continue;
-        if (draft.peerKey === peerKey) {
+        const isAnothers = draft.person !== undefined && !isSame(draft.person, this.browser.person?.());
+        if (draft.peerKey === peerKey && !isAnothers) {
           this.start(key, draft.doc, new Replica(draft), draft.identity ?? `${draft.doc}\u001f0`).leave();
         } else {
           this.drafts.remove(key);
-          this.unsaved.add(draft.doc, this.browser.now(), "other-peer", draft.hunks);
+          const reason = draft.peerKey !== peerKey ? "other-peer" : "other-person";
+          this.unsaved.add(draft.doc, this.browser.now(), reason, draft.hunks);
         }
       }
     }
@@ -126,7 +132,7 @@ export class Tab {
 
   private start(key: string, doc: string, replica: Replica, identity?: string): Session {
     const { browser } = this;
-    const peerKey = browser.peerKey();
+    const [peerKey, person] = [browser.peerKey(), browser.person?.()];
     const found = this.drafts.json(key);
     this.known.set(key, found);
     let needsMark = found !== null && !browser.locks.areSure;
@@ -143,7 +149,7 @@ export class Tab {
       },
       sentElsewhere: () => sentElsewhere,
       keep: () => {
-        this.keep(key, { doc: session.name.peek(), identity: session.identity, peerKey }, replica);
+        this.keep(key, { doc: session.name.peek(), identity: session.identity, peerKey, person }, replica);
         // Once it has placed the draft it goes on with it, even if there was no room to write that anew.
         if (!needsMark || (this.known.get(key) === found && replica.idAfterDraft)) return;
         needsMark = false;
@@ -228,6 +234,9 @@ export class Tab {
     this.isOverflowing.value = this.overflowing.size > 0;
   }
 }
+
+/** The peer ignores case in a person's name. */
+const isSame = (one: string | null, other?: string | null) => one?.toLowerCase() === other?.toLowerCase();
 
 function tabOf(key: string): string {
   return key.split(".")[0];

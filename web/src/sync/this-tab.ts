@@ -19,6 +19,7 @@ export const thisTab = new Tab({
   openSocket,
   now: () => Date.now(),
   peerKey: () => status.peek()?.key,
+  person: () => status.peek()?.person,
   noteSaved,
 });
 

@@ -17,6 +17,8 @@ export type Reason =
   | "taken-back-in-part"
   /** It was typed for a peer that was served from this address before. */
   | "other-peer"
+  /** Whoever typed it has been signed out, and someone else is signed in. */
+  | "other-person"
   | { refused: string };
 
 export interface Unsaved {

@@ -4,10 +4,12 @@
 //! [`Role::for_live`], which does not compile if one is left out.
 
 use super::App;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::middleware::{self, Next};
 use driftline_node::live::LiveRequest;
 use driftline_node::problem::{Code, Problem};
+use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tokio_util::sync::CancellationToken;
@@ -96,7 +98,7 @@ impl Routes {
             tokio::select! {
                 biased;
                 () = caller.ended.cancelled() => Err(Code::Busy.because("your rights have changed meanwhile; ask again")),
-                response = next.run(request) => Ok(response),
+                response = next.run(request) => Ok(response.map(|body| cut_short_by(caller.ended.clone(), body))),
             }
         });
         Routes(self.0.routes((schemas, paths, handlers.route_layer(check))))
@@ -106,6 +108,18 @@ impl Routes {
     pub fn finish(self) -> (axum::Router<App>, utoipa::openapi::OpenApi) {
         self.0.routes(utoipa_axum::routes!(super::sign_in::sign_in)).split_for_parts()
     }
+}
+
+/// A download can last for hours, and must end with its caller's rights. A body that is ready goes as it is.
+fn cut_short_by(ended: CancellationToken, body: Body) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    let unless_ended = move |piece| match ended.is_cancelled() {
+        true => Err(axum::Error::new("the caller's rights have ended")),
+        false => piece,
+    };
+    Body::from_stream(body.into_data_stream().map(unless_ended))
 }
 
 pub(super) fn operations(paths: &mut Paths) -> impl Iterator<Item = &mut Operation> {

@@ -295,3 +295,21 @@ async fn a_name_outlasts_a_rename_and_is_not_won_by_repeating_anothers_id() {
     let text = ada.read("menu").await.unwrap().text;
     assert_eq!(runs, [("ada".into(), 1), ("cook on ada".into(), text.len() - 1)], "{text}");
 }
+
+#[tokio::test]
+async fn a_download_ends_when_its_reader_is_removed() {
+    const BYTES: usize = 48 << 20;
+    let [ada] = fleet(["ada"], "").await;
+    std::fs::write(ada.path("survey.bin"), vec![0; BYTES]).unwrap();
+    ada.says("attach log survey.bin");
+    let (token, mut stream) = (device(&ada, "cadet").await.token, TcpStream::connect(ada.settings.http).unwrap());
+    let head = format!("host: localhost\r\nauthorization: Bearer {token}\r\nconnection: close");
+    write!(stream, "GET /v1/files/survey.bin HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    let mut status = [0; 12];
+    stream.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+    ada.says("people remove cadet");
+    let mut rest = Vec::new();
+    let _or_it_was_reset = stream.read_to_end(&mut rest);
+    assert!(rest.len() < BYTES / 2, "{} bytes came", rest.len());
+}

@@ -334,7 +334,7 @@ impl Folder {
 
     /// Keeps the operator's undecided orders, durably.
     pub fn save_orders(&self, json: &str) -> Result<()> {
-        self.write(ORDERS, json)
+        self.write_with_spare(ORDERS, json)
     }
 
     /// What [`Folder::save_previews`] last wrote, if anything.
@@ -354,7 +354,7 @@ impl Folder {
 
     /// Keeps who may sign in, durably.
     pub fn save_people(&self, json: &str) -> Result<()> {
-        self.write(PEOPLE, json)
+        self.write_with_spare(PEOPLE, json)
     }
 
     /// What [`Folder::save_lan`] last wrote, if anything.
@@ -364,7 +364,7 @@ impl Folder {
 
     /// Keeps how the page is served to the site, durably.
     pub fn save_lan(&self, json: &str) -> Result<()> {
-        self.write(LAN, json)
+        self.write_with_spare(LAN, json)
     }
 
     fn read_if_there(&self, file: &str) -> Result<Option<String>> {

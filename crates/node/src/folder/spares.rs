@@ -3,7 +3,7 @@
 //! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is empty, is no longer
 //! text, or has changed although nobody has written to it.
 
-use super::{CONTACTS, Contacts, Folder, KEY, LINK_RULES, SETTINGS, Settings, TOKEN};
+use super::{CONTACTS, Contacts, Folder, KEY, LAN, LINK_RULES, ORDERS, PEOPLE, SETTINGS, Settings, TOKEN};
 use crate::bill::Files;
 use crate::platform::{ChangeTime, change_time_at};
 use anyhow::Result;
@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, ErrorKind};
 
-const FILES: [&str; 5] = [KEY, SETTINGS, TOKEN, CONTACTS, LINK_RULES];
+const FILES: [&str; 8] = [KEY, SETTINGS, TOKEN, CONTACTS, LINK_RULES, ORDERS, PEOPLE, LAN];
 /// People have no reason to write to these.
-const NOT_EDITED: [&str; 3] = [KEY, CONTACTS, LINK_RULES];
+const NOT_EDITED: [&str; 6] = [KEY, CONTACTS, LINK_RULES, ORDERS, PEOPLE, LAN];
 /// Another key differs in about 60 of its 64 digits.
 const MOST_DAMAGED_DIGITS: usize = 16;
 
@@ -133,7 +133,8 @@ impl Folder {
             SETTINGS => self.settings().is_ok(),
             TOKEN => self.token().is_ok(),
             LINK_RULES => self.read(name).is_ok_and(|text| Files::are_rules(&text)),
-            _ => self.contacts().is_ok(),
+            CONTACTS => self.contacts().is_ok(),
+            _ => self.read(name).is_ok_and(|text| serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok()),
         }
     }
 
@@ -194,6 +195,20 @@ mod tests {
         fs::remove_file(folder.path.join(KEY)).unwrap();
         folder.restore_from_spares().unwrap();
         assert_eq!(folder.secret().unwrap().key(), key);
+    }
+
+    #[test]
+    fn orders_people_and_the_certificate_outlive_a_flipped_bit() {
+        let (_home, folder) = started();
+        [Folder::save_orders, Folder::save_people, Folder::save_lan]
+            .iter()
+            .for_each(|save| save(&folder, "[1]").unwrap());
+        [ORDERS, PEOPLE, LAN].iter().for_each(|name| fs::write(folder.path.join(name), "Z1]").unwrap());
+        assert_eq!(folder.damaged_files().len(), 3);
+        folder.restore_from_spares().unwrap();
+        for read in [Folder::orders, Folder::people, Folder::lan] {
+            assert_eq!(read(&folder).unwrap().unwrap(), "[1]");
+        }
     }
 
     #[test]

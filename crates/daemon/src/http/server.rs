@@ -22,8 +22,10 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
+use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tower_http::timeout::TimeoutBody;
 
 /// Accepting fails when the process is out of files, and that takes a moment to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
@@ -39,7 +41,7 @@ pub struct Limits {
     /// WebSockets count too.
     connections: usize,
     stranger: Duration,
-    /// From one answer to the end of the next request's headers.
+    /// From one answer to the end of the next request's headers. A client may stall as long in a body, or in reading.
     headers: Duration,
 }
 
@@ -139,7 +141,7 @@ async fn converse(stream: TcpStream, door: Door, router: Router, permit: Permit,
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(Ends { client, server });
         request.extensions_mut().insert(permit.clone());
-        router.call(request)
+        router.call(request.map(|body| TimeoutBody::new(limits.headers, body)))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.headers);
@@ -149,14 +151,19 @@ async fn converse(stream: TcpStream, door: Door, router: Router, permit: Permit,
             std::future::pending().await
         }
     };
+    let impatient = |stream| {
+        let mut stream = TimeoutStream::new(stream);
+        stream.set_write_timeout(Some(limits.headers));
+        Box::pin(stream)
+    };
     let conversation = async {
         let Some(tls) = &door.tls else {
-            return drop(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await);
+            return drop(http.serve_connection(TokioIo::new(impatient(stream)), service).with_upgrades().await);
         };
         let mut first = [0];
         if stream.peek(&mut first).await.is_ok() && first != [TLS_HANDSHAKE] {
             drop(http.keep_alive(false).serve_connection(TokioIo::new(stream), service_fn(to_https)).await)
-        } else if let Ok(stream) = Box::pin(tls.accept(stream)).await {
+        } else if let Ok(stream) = Box::pin(tls.accept(impatient(stream))).await {
             drop(Box::pin(http.serve_connection(TokioIo::new(stream), service).with_upgrades()).await)
         }
     };
@@ -199,6 +206,11 @@ mod tests {
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
         let router = Router::new().route("/owner", get(async |Extension(permit): Extension<Permit>| permit.vouch()));
+        let echo = async |Extension(permit): Extension<Permit>, body: axum::body::Body| {
+            permit.vouch();
+            axum::body::to_bytes(body, 100).await.map(|it| it.repeat(32 << 20)).unwrap_or_default()
+        };
+        let router = router.route("/echo", get(echo));
         std::thread::spawn(move || runtime.block_on(serve(listener, router, limits)));
         address
     }
@@ -235,6 +247,21 @@ mod tests {
     fn headers_that_never_end_close_the_connection() {
         let address = start(Limits { connections: 8, stranger: NEVER, headers: SOON });
         assert!(is_closed(send(address, &[OWNER, b"GET /owner HTTP/1.1\r\nhost: "].concat())));
+    }
+
+    #[test]
+    fn a_client_that_stalls_in_a_body_or_stops_reading_loses_its_place() {
+        let address = start(Limits { connections: 1, stranger: NEVER, headers: SOON });
+        assert!(is_closed(send(address, b"GET /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\nx")));
+
+        let address = start(Limits { connections: 1, stranger: NEVER, headers: SOON });
+        let mut stalled = send(address, b"GET /echo HTTP/1.1\r\ncontent-length: 1\r\n\r\nx");
+        assert_eq!(status(&mut stalled), "200");
+        let is_free = |_| {
+            std::thread::sleep(SOON);
+            status(&mut send(address, b"")) != "503"
+        };
+        assert!((0..600).any(is_free));
     }
 
     #[tokio::test]

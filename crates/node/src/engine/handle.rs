@@ -1,7 +1,8 @@
 //! How clients' tasks reach the engine.
 
 use super::NodeView;
-use super::subscribers::{Outbox, SubscriberId};
+use super::outbox::Outbox;
+use super::subscribers::SubscriberId;
 use crate::bill::Order;
 use crate::ids::{Ids, RevisionTag};
 use crate::live::{FromPeer, LiveRequest};

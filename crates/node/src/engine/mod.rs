@@ -13,6 +13,7 @@ mod features;
 mod handle;
 mod history;
 mod inviting;
+mod outbox;
 mod pacing;
 mod rationing;
 mod respite;
@@ -27,7 +28,8 @@ pub use clock::system_wall;
 pub use features::{BackgroundNews, Spending};
 pub use handle::Handle;
 pub use history::Sample;
-pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
+pub use outbox::{Inbox, Messages, Outbox, Share};
+pub use subscribers::SubscriberId;
 pub use wire::bind;
 
 use crate::bill::{self, Bill, Silence};

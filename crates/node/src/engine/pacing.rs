@@ -193,7 +193,7 @@ impl Pacing {
 
 #[cfg(test)]
 mod tests {
-    use super::super::subscribers::{Outbox, Subscribers};
+    use super::super::{Outbox, subscribers::Subscribers};
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);

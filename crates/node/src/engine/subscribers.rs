@@ -1,5 +1,6 @@
 //! Who follows what over a live socket. A subscriber gets every change of what it watches, in order, or is cut off.
 
+use super::outbox::{self, Outbox};
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
@@ -13,11 +14,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-const MAX_LAG_BYTES: usize = 64 << 20;
-/// What a waiting message takes besides its text.
-const MESSAGE_OVERHEAD_BYTES: usize = 96;
 const MAX_AWAITS: usize = 100_000;
 const STATE_PERIOD: Duration = Duration::from_millis(500);
 /// Going through the awaited edits may take one part in this many of the time.
@@ -30,48 +27,6 @@ const ALL_AWAITS_SLACK: Duration = Duration::from_millis(150);
 /// Names one client's subscription to one engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SubscriberId(u64);
-
-/// Messages on their way to a client. Each holds its share of the allowed lag until it is dropped.
-pub struct Outbox {
-    sender: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
-    room: Arc<Semaphore>,
-    _held: oneshot::Sender<()>,
-}
-
-/// Each is a [`FromPeer`] in JSON, with its share of the allowed lag.
-pub type Messages = mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>;
-
-/// The client's end of an outbox.
-pub struct Inbox {
-    /// In the order sent.
-    pub messages: Messages,
-    /// Ends when the engine lets go of the subscriber, however much is still to be sent.
-    pub dismissal: oneshot::Receiver<()>,
-}
-
-impl Outbox {
-    /// Both ends.
-    pub fn new() -> (Outbox, Inbox) {
-        let ((sender, messages), (_held, dismissal)) = (mpsc::unbounded_channel(), oneshot::channel());
-        (Outbox { sender, room: Arc::new(Semaphore::new(MAX_LAG_BYTES)), _held }, Inbox { messages, dismissal })
-    }
-
-    /// After one message that did not fit, none is ever taken again.
-    pub fn push(&self, text: Bytes) {
-        match self
-            .room
-            .clone()
-            .try_acquire_many_owned((text.len() + MESSAGE_OVERHEAD_BYTES).min(MAX_LAG_BYTES / 2) as u32)
-        {
-            Ok(share) => drop(self.sender.send((text, share))),
-            Err(_) => self.room.close(),
-        }
-    }
-
-    fn is_closed(&self) -> bool {
-        self.room.is_closed() || self.sender.is_closed()
-    }
-}
 
 struct Subscriber {
     outbox: Outbox,
@@ -176,8 +131,14 @@ impl Subscribers {
         gone.into_values().flat_map(|it| it.watches.into_values()).map(Watch::unwatch).collect()
     }
 
+    /// Closes one socket, in the same way.
+    pub fn dismiss(&mut self, id: SubscriberId) -> Vec<Request> {
+        self.all.remove(&id).into_iter().flat_map(|it| it.watches.into_values()).map(Watch::unwatch).collect()
+    }
+
     /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
     pub fn sweep(&mut self) -> Vec<Request> {
+        outbox::close_the_slowest(self.all.values().map(|it| &it.outbox));
         let gone = self.all.extract_if(|_, subscriber| subscriber.outbox.is_closed());
         gone.flat_map(|(_, it)| it.watches.into_values()).map(Watch::unwatch).collect()
     }
@@ -268,21 +229,23 @@ impl Subscribers {
     /// `change` makes the message, from what a watcher calls the document and whether it wants the ids of the characters.
     pub fn tell_watchers(&self, identity: &str, change: impl Fn(Arc<str>, bool) -> FromPeer) {
         // Nearly all watchers use one name, so it is enough to keep the last message of each form.
-        let mut encoded = [None, None];
+        let mut encoded: [Option<(_, _, Vec<_>)>; 2] = [None, None];
+        let send = |(_, text, outboxes): (_, Bytes, Vec<&Outbox>)| outbox::push_to_all(&outboxes, text);
         for subscriber in self.all.values() {
             for (doc, runs) in subscriber.by_identity.get(identity).into_iter().flatten() {
                 let last = &mut encoded[usize::from(*runs)];
-                last.take_if(|(of, _)| *of != doc);
-                let (_, text) = last.get_or_insert_with(|| (doc, encode(&change(doc.clone(), *runs))));
-                subscriber.outbox.push(text.clone());
+                last.take_if(|(of, ..)| *of != doc).into_iter().for_each(send);
+                let (.., outboxes) = last.get_or_insert_with(|| (doc, encode(&change(doc.clone(), *runs)), Vec::new()));
+                outboxes.push(&subscriber.outbox);
             }
         }
+        encoded.into_iter().flatten().for_each(send);
     }
 
     /// Closes the sockets that watch a document which is given up. Their clients get its successor when they come back.
     pub fn dismiss_watchers(&self, identity: &str) {
         let watchers = self.all.values().filter(|subscriber| subscriber.by_identity.contains_key(identity));
-        watchers.for_each(|subscriber| subscriber.outbox.room.close());
+        watchers.for_each(|subscriber| subscriber.outbox.close());
     }
 
     /// Tells subscribers what was found for them, as far as it is `durable`. Call it after each [`Subscribers::review`].

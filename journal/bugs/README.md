@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-753 mended, 42 partly mended, 51 open, and 11 that no program can mend.
+760 mended, 42 partly mended, 51 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -147,6 +147,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
 | [Choosing a side deleted a line that was added after the conflict arose](choosing-a-side-deleted-a-later-line.md) | lost | mended | `a_line_that_is_added_within_a_conflict_outlasts_either_choice` |
 | [`git clean` took a logger's kept file, and its later lines were lost](cleaned-kept-file-lost-a-logger.md) | lost | mended | `a_logger_goes_on_though_its_kept_file_is_cleaned_away` |
+| [Cleanup destroyed the history of a wipe on every peer](cleanup-dropped-the-history-of-a-wipe.md) | lost | mended | `copies_that_come_faster_than_they_are_played_wait_on_disk_and_none_is_dropped` |
 | [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
 | [Damage to a returning peer took a saved edit, and no loss named it](damage-in-a-return-names-no-loss.md) | lost | mended | `a_hole_in_a_journal_is_a_loss_though_the_preview_beneath_it_is_damaged_too` |
 | [A power cut and one damaged bit or sector lost saved edits, with no report](damage-passed-for-a-torn-write.md) | lost | mended | `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` |
@@ -162,6 +163,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An emptying took the whole of a document that a removed ship was using](emptying-took-a-removed-ships-manual.md) | lost | mended | `a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited` |
 | [Emptying a document by name took an edit that came after the operator had looked](emptying-took-an-edit-that-had-just-come.md) | lost | mended | `emptying_by_name_is_refused_for_an_edit_that_came_after_the_list` |
 | [Emptying a name from the trash also took an older document of that name, with a ship's edit](emptying-took-an-edited-namesake.md) | lost | mended | `emptying_by_name_spares_an_edited_namesake` |
+| [An erasure discarded a revoked laptop's voyage](erasure-dropped-revoked-edits.md) | lost | mended | `an_erasure_of_the_documents_history_leaves_what_can_be_brought_back` |
 | [An old erasure ran again, and a new one missed a stranded secret](erasure-ran-again.md) | lost | mended | `a_kill_does_not_repeat_an_erasure_and_a_wipe_just_after_one_can_be_undone` |
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
@@ -254,6 +256,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A typed wording vanished after a rename, and an untouched one came back and took the keys](wording-was-tied-to-a-name.md) | lost | mended | `a wording that is being typed outlasts a rename of its document` |
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
+| [A wrong clock ended the week in which a thief's wipe can be undone](wrong-clock-deleted-withheld-versions.md) | lost | mended | `withheld_versions_go_after_a_week_of_the_fleets_age_whatever_the_clock_says` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
@@ -547,8 +550,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
 | [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
 | [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |
+| [The history of a small document killed a small laptop at each start](history-killed-each-start.md) | crash | mended | `a_table_that_is_written_anew_is_recorded_shelved_and_read_a_few_megabytes_at_a_time` |
+| [A colleague's large document killed a small laptop at each start](large-document-killed-each-start.md) | crash | mended | `a_long_text_is_kept_in_slices_and_leads_a_reader_past_a_gap` |
 | [One WebSocket message took a gigabyte](one-message-took-a-gigabyte.md) | crash | mended | `a_message_takes_little_more_memory_than_its_size` |
 | [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
+| [Clients that never read filled the memory, and kept their places for good](stalled-clients-kept-their-queues.md) | crash | mended | `sockets_that_never_read_share_one_bound_and_one_that_reads_stays` |
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [After a full disk, `mirror` took a logger's new file for a trashed document's](a-base-outlasted-its-removed-file.md) | hang | mended | `days_that_once_went_wrong_go_well` |
 | [A tablet's second try to sign in was taken for a double tap](a-corrected-sign-in-was-taken-for-a-double-tap.md) | hang | mended | `a quick second tap on Sign in counts if the digits were corrected in between` |
@@ -588,6 +594,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Newcomers were locked out of text that they held](newcomers-were-locked-out.md) | hang | mended | `two_newcomers_that_are_cut_off_together_go_on_with_what_has_come` |
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
+| [One paste spent the disk's reserve, and a full disk refused what would free it](one-paste-spent-the-reserve.md) | hang | mended | `a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
 | [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |

@@ -47,6 +47,18 @@ pub fn trim() {
     }
 }
 
+/// Whether the system would give so many more bytes just now. They are neither touched nor counted.
+pub fn can_have(bytes: u64) -> bool {
+    let Some(layout) = usize::try_from(bytes.max(1)).ok().and_then(|it| Layout::array::<u8>(it).ok()) else {
+        return false;
+    };
+    // SAFETY: the layout is not empty, and the block is freed with the same one.
+    unsafe {
+        let block = std::hint::black_box(System.alloc(layout));
+        (!block.is_null()).then(|| System.dealloc(block, layout)).is_some()
+    }
+}
+
 fn count(block: *mut u8, old_size: usize, new_size: usize) -> *mut u8 {
     if !block.is_null() {
         let growth = new_size.wrapping_sub(old_size);

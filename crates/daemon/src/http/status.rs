@@ -266,6 +266,7 @@ impl Status {
             disk_bytes: health.disk_bytes,
         };
         let own = SoleCopy::of(&node.peer).map(sole_copy_warning);
+        let problems = Vec::from_iter(problems.into_iter().chain(node.chronicle.trouble()));
         let warnings = warnings(&status, whereabouts, &problems).into_iter().chain(own).chain(usage::warning(node));
         Status { warnings: warnings.chain(super::revoked::warning(node)).collect(), ..status }
     }

@@ -204,6 +204,26 @@ async fn a_peer_that_fills_its_volume_with_markers_recovers_by_itself() {
     ada.reaches("its markers are gone", |status| status.markers == 0).await;
 }
 
+/// The volume has room for one paste and the reserve.
+#[tokio::test]
+async fn a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "one").await;
+    ada.stop();
+    if !start_on_a_small_volume(&mut ada).await {
+        return;
+    }
+    until("it takes edits", async || ada.append("second", "!").await.ok()).await;
+    let (rng, mut text) = (&mut SmallRng::seed_from_u64(1), "one!".to_string());
+    let paste = Alphanumeric.sample_string(rng, 6 << 20);
+    ada.append("fits", &paste).await.unwrap();
+    text += &paste;
+    until("it has left", async || bo.read("log").await.ok().filter(|it| it.text == text)).await;
+    assert_eq!(code(ada.append("too much", &Alphanumeric.sample_string(rng, 8 << 20)).await), Code::DiskFull);
+    ada.append("last", "!").await.unwrap();
+    text += "!";
+    until("that has left too", async || bo.read("log").await.ok().filter(|it| it.text == text)).await;
+}
+
 #[tokio::test]
 async fn an_empty_disk_answers_nothing_until_it_has_found_its_fleet() {
     let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;

@@ -71,7 +71,7 @@ async fn a_thiefs_wipe_is_undone_though_it_has_erased_the_history_and_emptied_th
 }
 
 #[tokio::test]
-async fn another_operator_forgets_a_secret_at_her_own_word_or_after_a_week_and_keeps_the_versions_since() {
+async fn another_operator_forgets_a_secret_at_her_own_word_and_not_by_her_clock_and_keeps_the_versions_since() {
     let [mut ada, bo, _cy] = two_operators("hunter2 swordfish Day 1.\n").await;
     let history = ada.folder.history();
     edit(&bo, "log", 0, 8, "").await;
@@ -87,10 +87,12 @@ async fn another_operator_forgets_a_secret_at_her_own_word_or_after_a_week_and_k
     tells(&ada, &[": Day 1.\n", "ada: Day 1.\nDay 2.\n"]).await;
     ada.stop();
     ada.start_with(|command| _ = command.arg("--adjustable-clock")).await;
-    ada.client().put::<Value>("/v1/clock", &json!({ "offset_seconds": 7 * 86_400 })).await.unwrap();
-    until("no file has it", async || (!has(&history, "swordfish")).then_some(())).await;
+    ada.client().put::<Value>("/v1/clock", &json!({ "offset_seconds": 30 * 86_400 })).await.unwrap();
     ada.shows("Day 1.\nDay 2.\n").await;
     assert_eq!(story(&ada).await, [": Day 1.\n", "ada: Day 1.\nDay 2.\n"]);
+    // A clean stop carries out every erasure that is due.
+    ada.stop();
+    assert!(has(&history, "swordfish"));
 }
 
 /// Long enough to be no chance, and with no repetition that packing would hide.

@@ -3,7 +3,7 @@
 use super::progress::Times;
 use super::record::{Chapter, Moment, Progress, Stamp, Step, Told, Writer};
 use super::stamping::Typing;
-use driftline_protocol::chronicle::{self, Arrival, Checksum, Recording, Shown, is_within};
+use driftline_protocol::chronicle::{self, Arrival, Player, Recording, Shown, is_within};
 use driftline_text::Id;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -47,10 +47,20 @@ fn through_last(all: impl Iterator<Item = bool>) -> usize {
 pub struct Dated {
     pub chapter: Chapter,
     pub told: Told,
-    /// The text that it leads to.
-    pub text: String,
+    /// At the text that it leads to.
+    pub player: Player,
     /// It does not begin where the last one ended.
     pub follows_a_gap: bool,
+    /// The copy lacks changes that have been stamped. This is the time of the first.
+    pub missed_ms: Option<u64>,
+}
+
+/// Takes a long telling in several chapters, so that it is never in memory whole. The last is the one that is [`Dated`].
+pub struct Openings<'a> {
+    /// A chapter ends with the first moment that takes it beyond this, and beyond an eighth of the text, whose checksum that costs.
+    pub bytes: usize,
+    /// With a player at its end, and whether the first [follows a gap](Dated::follows_a_gap).
+    pub take: &'a mut dyn FnMut(Chapter, &Player, bool),
 }
 
 /// How much of what is shown a chapter has.
@@ -63,7 +73,14 @@ pub enum Extent {
     AfterTheErased,
 }
 
-pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent, times: Times) -> Dated {
+pub fn date(
+    progress: &Progress,
+    stamps: &[Stamp],
+    shown: Shown,
+    extent: Extent,
+    times: Times,
+    openings: Openings,
+) -> Dated {
     let (Shown { mut copy, next, reach, erasure, .. }, erases) = (shown, extent == Extent::AfterTheErased);
     let (matches, is_newer_base) = (Matches::of(stamps, &copy), copy.level > progress.told.level);
     let is_untold_base = is_newer_base && copy.level > progress.excused && times.started >= progress.told_ms;
@@ -100,7 +117,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
     let (mut player, lists) = copy.begin();
     let mut lists = lists.map(Iterator::peekable);
     lists.iter_mut().zip(known).for_each(|(list, count)| list.take(count).for_each(|change| player.skip(&change)));
-    let before = Checksum::of(&player.text());
+    let before = player.checksum();
     let follows_a_gap = match progress.end {
         // A word may have come and gone in a gap, so equal texts do not prove that there was none.
         Some(end) => end != before || is_untold_base,
@@ -129,7 +146,12 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
         serial => serial,
     };
     let chapter = Chapter { earlier, before, since_ms, told_ms: times.now, ..Chapter::default() };
-    let mut draft = Draft { chapter, moment: Moment::at_serial(earlier), end: 0, sure_ms: progress.told_ms };
+    let mut draft = Draft { chapter, moment: Moment::at_serial(earlier), end: 0, sure_ms: progress.told_ms, bytes: 0 };
+    let mut end_a_long_chapter = |draft: &mut Draft, player: &Player| {
+        if let Some(chapter) = draft.end_beyond(openings.bytes.max(player.bytes() as usize / 8), player) {
+            (openings.take)(chapter, player, follows_a_gap);
+        }
+    };
     let (mut next_stamp, mut left, mut is_past_the_start) = (0, Some(0), progress.end.is_some());
     let pass = |draft: &mut Draft, lost: &[Stamp], until: u64| {
         for Stamp { change, moment, .. } in lost.iter().filter(|it| it.count.is_some()) {
@@ -187,6 +209,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
             (draft.moment, left) = (moment.beginning_a_version(unstamped.begins_version(arrival, None)), Some(0));
         }
         if left_out == [0, 0] {
+            end_a_long_chapter(&mut draft, &player);
             player.play(&change, |step| draft.add(step));
             continue;
         }
@@ -194,7 +217,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
         left_out[list] = left_out[list].saturating_sub(1);
         if left_out == [0, 0] {
             let Draft { chapter, moment, .. } = &mut draft;
-            (chapter.before, chapter.moments) = (Checksum::of(&player.text()), Vec::new());
+            (chapter.before, chapter.moments) = (player.checksum(), Vec::new());
             (chapter.earlier, chapter.since_ms) = (moment.serial.max(earlier), moment.at_ms().max(since_ms));
         }
     }
@@ -203,10 +226,12 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, extent: Extent,
     }
     if let Some(next) = next.filter(|_| extent != Extent::Erased) {
         draft.begin(progress.next_moment(times).beginning_a_version(true));
+        end_a_long_chapter(&mut draft, &player);
         player.turn_to(next.finish(), |step| draft.add(step));
     }
-    let text = player.text();
-    Dated { chapter: Chapter { after: Checksum::of(&text), ..draft.chapter }, told, text, follows_a_gap }
+    let is_missed = |(at, it): &(usize, &Stamp)| it.change.is_some() && matches.next_from(*at) != Some(*at);
+    let missed_ms = stamps.iter().enumerate().find(is_missed).map(|(_, it)| it.moment.earliest_ms());
+    Dated { chapter: Chapter { after: player.checksum(), ..draft.chapter }, told, player, follows_a_gap, missed_ms }
 }
 
 struct Draft {
@@ -217,9 +242,27 @@ struct Draft {
     end: usize,
     /// The last time at which the text is known.
     sure_ms: u64,
+    /// About what its steps take in memory.
+    bytes: usize,
 }
 
 impl Draft {
+    /// The chapter so far, if it has more than `bytes`, and the next step begins a later moment.
+    fn end_beyond(&mut self, bytes: usize, player: &Player) -> Option<Chapter> {
+        let &(last, _) =
+            self.chapter.moments.last().filter(|(last, _)| self.bytes > bytes && last.serial < self.moment.serial)?;
+        let (earlier, after) = (self.chapter.latest(), player.checksum());
+        let next = Chapter {
+            earlier,
+            before: after,
+            since_ms: last.at_ms(),
+            told_ms: self.chapter.told_ms,
+            ..Chapter::default()
+        };
+        self.bytes = 0;
+        Some(Chapter { after, told_ms: last.at_ms(), ..std::mem::replace(&mut self.chapter, next) })
+    }
+
     fn begin(&mut self, moment: Moment) {
         (self.moment, self.sure_ms) = (moment.following(self.moment.serial), moment.at_ms());
     }
@@ -231,6 +274,7 @@ impl Draft {
         } else if moments.last().is_none_or(|(last, _)| *last != self.moment) {
             moments.push((self.moment, Vec::with_capacity(1)));
         }
+        self.bytes += deleted.len() + inserted.len();
         let (_, steps) = moments.last_mut().expect("there is one");
         let writer = ids.map_or(Writer::Unknown, Writer::Ids);
         if let Some(last) = steps.last_mut()
@@ -239,6 +283,7 @@ impl Draft {
         {
             last.writer = both;
         } else {
+            self.bytes += size_of::<Step>();
             steps.push(Step { writer, position, deleted: deleted.into(), inserted: inserted.into() });
         }
         self.end = position + inserted.chars().count();

@@ -55,6 +55,21 @@ pub fn end(file: &dyn File) -> io::Result<u64> {
     Ok(file.read(len - last_page.len() as u64, last_page).map_or(len.next_multiple_of(PAGE_BYTES as u64), |()| len))
 }
 
+/// The length of the longest frame before any damage, without reading their contents.
+pub fn longest(file: &dyn File) -> io::Result<u64> {
+    let (len, mut header, mut offset, mut longest) = (file.bytes()?, [0; HEADER_BYTES], 0, 0);
+    let mut reader = BufReader::with_capacity(64 << 10, Forgiving { file, at: 0, len });
+    while reader.read_exact(&mut header).is_ok() && header[..4] == MAGIC && offset + whole_len(&header) <= len {
+        (offset, longest) = (offset + whole_len(&header), longest.max(whole_len(&header)));
+        reader.seek_relative((whole_len(&header) - HEADER_BYTES as u64) as i64)?;
+    }
+    Ok(longest)
+}
+
+fn whole_len(header: &[u8]) -> u64 {
+    HEADER_BYTES as u64 + u64::from(u32::from_le_bytes([8, 9, 10, 11].map(|at| header[at])))
+}
+
 /// Visits the sound frames within the first `len` bytes.
 pub fn scan(file: &dyn File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
     let (mut reader, mut offset, mut frame) =
@@ -62,8 +77,9 @@ pub fn scan(file: &dyn File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8
     while offset + HEADER_BYTES as u64 <= len {
         frame.resize(HEADER_BYTES, 0);
         reader.read_exact(&mut frame)?;
-        let whole = HEADER_BYTES as u64 + u64::from(u32::from_le_bytes([8, 9, 10, 11].map(|at| frame[at])));
+        let whole = whole_len(&frame);
         if frame[..4] == MAGIC && offset + whole <= len {
+            frame.reserve_exact(whole as usize - HEADER_BYTES);
             frame.resize(whole as usize, 0);
             reader.read_exact(&mut frame[HEADER_BYTES..])?;
             if let Some((key, contents)) = parse(&frame) {

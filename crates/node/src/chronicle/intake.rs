@@ -1,8 +1,9 @@
 //! The one file to which every record is appended, until there are enough to be worth [shelving](super::shelves).
 
 use super::frames::{self, Place};
-use super::record::{DocKey, Progress, Record, Stamp};
+use super::record::{DocKey, PIECE_BYTES, Progress, Record, Stamp};
 use super::stamp_rows::StampRow;
+use super::stash::locked;
 use super::timeline::{Timeline, era_of};
 use crate::files::{File, Folder};
 use crate::random;
@@ -11,6 +12,7 @@ use driftline_protocol::codec::{pack, unpack};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 
 const NAME: &str = "intake";
 const DRAFT: &str = "intake.new";
@@ -26,7 +28,7 @@ const USUAL_STAMP_BYTES: usize = 16;
 pub struct Intake {
     folder: Rc<dyn Folder>,
     /// None until it could be opened or made.
-    file: Option<Box<dyn File>>,
+    file: Option<Shared>,
     has_durable_name: bool,
     written: u64,
     /// The frames that follow those in the file.
@@ -34,7 +36,9 @@ pub struct Intake {
     /// The stamps that follow those, to share a frame for each document, and how many they are.
     rows: FxHashMap<DocKey, Vec<Stamp>>,
     stamps_in_rows: usize,
+    /// Of the records that readers and shelves need, since each document's last erasure.
     places: FxHashMap<DocKey, Vec<Place>>,
+    erased: FxHashSet<DocKey>,
     /// Differs each time that it is begun anew. A crash can have one batch shelved twice, and this shows it.
     /// Its top bit is set, so that the length of the head does not depend on chance.
     pub batch: u64,
@@ -65,9 +69,9 @@ impl Intake {
         recall: impl FnOnce(&mut Timeline) -> io::Result<()>,
         mut visit: impl FnMut(DocKey, &Record),
     ) -> io::Result<Intake> {
-        let mut intake = Intake { file: folder.open(NAME)?, ..Intake::empty(folder, 0) };
+        let mut intake = Intake { file: folder.open(NAME)?.map(Shared::new), ..Intake::empty(folder, 0) };
         let (mut has_head, mut has_timeline, mut sound_bytes) = (false, false, 0);
-        if let Some(file) = intake.file.as_deref() {
+        if let Some(file) = &intake.file.clone() {
             intake.written = frames::end(file)?;
             intake.new_bytes = intake.written;
             let scanned = frames::scan(file, file.bytes()?, |key, place, contents| {
@@ -86,9 +90,7 @@ impl Intake {
                 } else if let Some(record) = decode(contents) {
                     record.parts().iter().flat_map(Record::times).for_each(|time| intake.timeline.witness(time));
                     record.parts().iter().for_each(|it| visit(key, it));
-                    if is_read_back(&record) {
-                        intake.places.entry(key).or_default().push(place);
-                    }
+                    intake.note_place(key, &record, place);
                     intake.new_bytes -= if matches!(record, Record::Progress(_)) { place.len.into() } else { 0 };
                 }
             });
@@ -113,6 +115,16 @@ impl Intake {
         Ok(intake)
     }
 
+    /// What [`Intake::open`] would take in memory, if that is much. Builds up to format 12 wrote a telling of any length as one frame.
+    pub fn memory_to_open(folder: &dyn Folder) -> io::Result<u64> {
+        Ok(2 * folder.open(NAME)?.map_or(Ok(0), |file| frames::longest(&*file))?)
+    }
+
+    /// The same for going through its records.
+    pub fn memory_to_read(&self) -> u64 {
+        2 * self.places.values().flatten().map(|place| u64::from(place.len)).max().unwrap_or(0)
+    }
+
     fn empty(folder: Rc<dyn Folder>, begun_ms: u64) -> Intake {
         let (batch, (file, written, unwritten, places, new_bytes)) =
             (u64::from_le_bytes(random()) | 1 << 63, Default::default());
@@ -125,6 +137,7 @@ impl Intake {
             rows: FxHashMap::default(),
             stamps_in_rows: 0,
             places,
+            erased: FxHashSet::default(),
             batch,
             begun_ms,
             damaged_ms: 0,
@@ -186,10 +199,23 @@ impl Intake {
         let start = self.unwritten.len();
         frames::push_with(&mut self.unwritten, key, |out| pack_onto(out, record));
         let place = Place { offset: self.written + start as u64, len: (self.unwritten.len() - start) as u32 };
+        self.note_place(key, record, place);
+        self.new_bytes += u64::from(place.len);
+    }
+
+    fn note_place(&mut self, key: DocKey, record: &Record, place: Place) {
+        if record.parts().iter().any(|it| matches!(it, Record::Erased(..) | Record::Expired(..))) {
+            self.places.remove(&key);
+            self.erased.insert(key);
+        }
         if is_read_back(record) {
             self.places.entry(key).or_default().push(place);
         }
-        self.new_bytes += u64::from(place.len);
+    }
+
+    /// Whether all that the shelves have of the document is to be forgotten.
+    pub fn has_erased(&self, key: DocKey) -> bool {
+        self.erased.contains(&key)
     }
 
     /// Roughly.
@@ -211,27 +237,19 @@ impl Intake {
             }
         };
         if !keys.is_empty() {
-            let _logged_at_the_start = self.file.as_deref().map(|file| frames::scan(file, self.written, &mut visit));
+            let _logged_at_the_start = self.file.as_ref().map(|file| frames::scan(file, self.written, &mut visit));
         }
         records.into_iter().map(|(key, records)| (key, Progress::of(records)))
     }
 
-    /// Those that readers and shelves need, oldest first.
-    pub fn records(&self, key: DocKey) -> Vec<Record> {
-        let decode = |frame: &[u8]| decode(frames::parse(frame)?.1);
-        let read = |&place: &Place| match place.offset.checked_sub(self.written) {
-            Some(start) => decode(&self.unwritten[start as usize..][..place.len as usize]),
-            None => decode(&frames::read(self.file.as_deref()?, place).ok()?),
+    /// Those that readers and shelves need, as they are now.
+    pub fn records(&self, key: DocKey) -> Records {
+        let frame = |&place: &Place| match place.offset.checked_sub(self.written) {
+            Some(start) => Frame::Unwritten(self.unwritten[start as usize..][..place.len as usize].into()),
+            None => Frame::Written(place),
         };
-        let mut all = Vec::new();
-        for record in self.places.get(&key).into_iter().flatten().filter_map(read) {
-            match record {
-                Record::Expired(_, kept) => all.extend([Record::Erased(0, Index(0))].into_iter().chain(kept)),
-                Record::Together(records) => all.extend(records),
-                other => all.push(other),
-            }
-        }
-        all
+        let frames = self.places.get(&key).into_iter().flatten().map(frame).collect();
+        Records { file: self.file.clone(), frames, is_erased: self.has_erased(key) }
     }
 
     /// After a failure, the next call writes the same bytes to the same place.
@@ -240,11 +258,11 @@ impl Intake {
         let file = match &mut self.file {
             Some(file) => file,
             None if self.folder.open(NAME)?.is_some() => return Err(io::ErrorKind::AlreadyExists.into()),
-            None => self.file.insert(self.folder.create(NAME)?),
+            None => self.file.insert(Shared::new(self.folder.create(NAME)?)),
         };
         if let Err(error) = file.write(self.written, &self.unwritten) {
             // It may have been opened while the volume was read-only.
-            self.file = self.folder.open(NAME)?.or(self.file.take());
+            self.file = self.folder.open(NAME)?.map(Shared::new).or(self.file.take());
             return Err(error);
         }
         self.written += self.unwritten.drain(..).len() as u64;
@@ -266,7 +284,7 @@ impl Intake {
     /// The next [`Intake::sync`] makes it durable.
     pub fn begin_anew(&mut self, documents: &FxHashMap<DocKey, Box<Progress>>) -> io::Result<()> {
         let mut next = Intake {
-            file: Some(self.folder.create(DRAFT)?),
+            file: Some(Shared::new(self.folder.create(DRAFT)?)),
             damaged_ms: self.damaged_ms,
             complete_ms: self.complete_ms,
             timeline: self.timeline.clone(),
@@ -281,12 +299,80 @@ impl Intake {
     }
 }
 
+/// One document's part of the intake. It has one frame in memory at a time.
+#[derive(Default)]
+pub struct Records {
+    file: Option<Shared>,
+    frames: Vec<Frame>,
+    is_erased: bool,
+}
+
+enum Frame {
+    Written(Place),
+    Unwritten(Vec<u8>),
+}
+
+impl Records {
+    /// Oldest first, without the [`Record::Erased`] that they may follow.
+    pub fn since_the_erasure(&self) -> impl DoubleEndedIterator<Item = Record> {
+        let decode = |frame: &[u8]| decode(frames::parse(frame)?.1);
+        let records = self.frames.iter().filter_map(move |frame| match frame {
+            Frame::Written(place) => decode(&frames::read(self.file.as_ref()?, *place).ok()?),
+            Frame::Unwritten(bytes) => decode(bytes),
+        });
+        let parts = records.flat_map(|record| match record {
+            Record::Expired(_, parts) | Record::Together(parts) => parts,
+            other => vec![other],
+        });
+        parts.filter(|it| !matches!(it, Record::Erased(..)))
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = Record> {
+        self.since_the_erasure().rev().chain(self.is_erased.then_some(Record::Erased(0, Index(0))))
+    }
+}
+
+/// The intake's file, which readers on other threads keep for as long as they like.
+#[derive(Clone)]
+struct Shared(Arc<Mutex<Box<dyn File>>>);
+
+impl Shared {
+    fn new(file: Box<dyn File>) -> Shared {
+        Shared(Arc::new(Mutex::new(file)))
+    }
+}
+
+impl File for Shared {
+    fn bytes(&self) -> io::Result<u64> {
+        locked(&self.0).bytes()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        locked(&self.0).read(offset, out)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        locked(&self.0).write(offset, bytes)
+    }
+
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        locked(&self.0).truncate(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        locked(&self.0).sync()
+    }
+}
+
 /// The others are most of the records, and only add up to a document's progress.
 fn is_read_back(record: &Record) -> bool {
     record.parts().iter().any(|part| {
         matches!(
             part,
             Record::Chapter(..)
+                | Record::Opening(_)
+                | Record::Text(..)
+                | Record::Missed(_)
                 | Record::Spilled(_)
                 | Record::OldChapter(..)
                 | Record::Undone(_)
@@ -299,6 +385,10 @@ fn is_read_back(record: &Record) -> bool {
 /// The first chapter of a document has its whole text, so a cleanup brings as many bytes as there are in the bases.
 fn pack_onto(out: &mut Vec<u8>, record: &Record) {
     let start = out.len();
+    // One moment may have a whole document, and to double the room for that would take as much again.
+    if matches!(record, Record::Chapter(it, _) | Record::Opening(it) if it.bytes() > 2 * PIECE_BYTES as u64) {
+        out.reserve_exact(record.bytes() + USUAL_WRITE_BYTES);
+    }
     encode_onto(out, record);
     if let Some(packed) = pack(&out[start..]) {
         out.splice(start.., packed);

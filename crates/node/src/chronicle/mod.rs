@@ -1,8 +1,8 @@
 //! The documents' history: who wrote or deleted what, and when. `docs/history.md` is its manual.
 //!
 //! The peer [tells](driftline_protocol::chronicle) what it shows. A thread of its own dates that, and
-//! writes it to files beside the peer's data. The peer never waits for that thread or reads those files, so a slow disk, a
-//! full one or damage can cost some history, and never a save.
+//! writes it to files beside the peer's data. Cleanup waits for that thread, and saves never do. A full disk
+//! or damage can cost some history, which is then warned of and listed as a gap.
 //!
 //! A *chapter* has both what was deleted and what was inserted, so it can be played either way. A reader begins with the
 //! present text and goes back. Only where a chapter is missing does it need one of the full texts that are kept now and then.
@@ -10,6 +10,7 @@
 //! | File | Has |
 //! |---|---|
 //! | `record`, `stamp_rows`, `frames` | What is written, and how it is told from damage |
+//! | `stash`, `headroom` | Where copies wait for the thread, and whether there is memory for large work |
 //! | `progress` | What stays in memory about one document |
 //! | `timeline` | A time that never goes back, and what the clock showed |
 //! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
@@ -25,6 +26,7 @@ mod dating;
 mod difference;
 mod format_9;
 mod frames;
+mod headroom;
 mod intake;
 #[cfg(test)]
 pub(crate) mod oracle;
@@ -36,6 +38,7 @@ mod recorder;
 mod shelves;
 mod stamp_rows;
 mod stamping;
+mod stash;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -49,22 +52,25 @@ pub use typists::{Typist, Typists};
 pub use weave::{Deed, Kind, Point};
 
 use crate::files::OnDisk;
+use crate::folder::Folder;
 use crate::platform::uptime;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
-use driftline_protocol::chronicle::{LARGE_DELETE, Note, Sink};
+use driftline_protocol::chronicle::{Backlog, Gauge, LARGE_DELETE, Need, Note, Piece, Sink, Work};
+use headroom::Headroom;
+use intake::Intake;
 use recorder::Recorder;
+use stash::{Stash, locked};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use timeline::Reading;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
-/// If the thread is this far behind, chapters and times are dropped.
+/// If the thread is this far behind, the times of changes are dropped. The [`Stash`] bounds the copies.
 const MOST_QUEUED_BYTES: usize = 32 << 20;
 /// Under load, notes gather for this long or up to this size, so that they share a write.
 const LINGER: Duration = Duration::from_secs(2);
@@ -73,6 +79,11 @@ const MOST_LINGERING_BYTES: usize = 1 << 20;
 const READING_PACE: Duration = Duration::from_secs(10);
 /// Room for more than these is given back once a burst is over.
 const USUAL_JOBS: usize = 1024;
+/// How long `status` says that versions were lost.
+const LOSS_WARNED_FOR: Duration = Duration::from_secs(86_400);
+const LOSS: &str =
+    "history could not keep up or be written, and lacks some versions; each gap is listed as a version by `unknown`";
+const FAILURE: &str = "the history cannot be written or read for now, as when less than 64 MiB of the disk is free; edits are saved all the same";
 
 enum Job {
     Note(Note),
@@ -93,10 +104,31 @@ struct Queue {
     is_closed: bool,
     /// A note has been dropped since the thread's last turn.
     has_dropped: bool,
+    /// When that or a chapter was last lost.
+    lost: Option<Instant>,
+    /// The thread is in a turn, or opening its files.
+    is_working: bool,
+    /// Since when its files could not be opened or written.
+    failing: Option<Instant>,
     wall_offset_seconds: i64,
 }
 
 impl Queue {
+    fn note_loss(&mut self) {
+        if self.lost.replace(Instant::now()).is_none_or(|before| before.elapsed() > READING_PACE) {
+            tracing::warn!("{LOSS}");
+        }
+    }
+
+    fn set_failing(&mut self, is_failing: bool) {
+        self.failing = is_failing.then(|| self.failing.unwrap_or_else(Instant::now));
+    }
+
+    fn drop_a_note(&mut self) {
+        self.has_dropped = true;
+        self.note_loss();
+    }
+
     fn oldest(&self) -> Reading {
         self.jobs.first().map_or_else(|| self.now(), |(at, _)| *at)
     }
@@ -113,7 +145,18 @@ impl Queue {
 
 /// The way to a peer's history.
 #[derive(Clone, Default)]
-pub struct Chronicle(Arc<(Mutex<Queue>, Condvar)>);
+pub struct Chronicle(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+    stash: Stash,
+    headroom: Headroom,
+    clock_scale: f64,
+    /// Notified when a copy has been played.
+    engine: Arc<Notify>,
+}
 
 /// The thread that keeps it. Dropping this waits until all is written.
 pub(crate) struct Keeper {
@@ -122,23 +165,29 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    /// Whatever is wrong with `folder` costs only history.
-    pub fn start(folder: PathBuf, cap_bytes: u64) -> std::io::Result<Keeper> {
-        let chronicle = Chronicle::default();
-        let theirs = chronicle.clone();
+    /// Whatever is wrong with its files costs only history.
+    pub fn start(folder: &Folder, cap_bytes: u64, clock_scale: f64) -> std::io::Result<Keeper> {
+        let (stash, headroom) =
+            (Stash::new(folder.path().into()), Headroom::open(folder.path(), clock_scale, Instant::now()));
+        let chronicle = Chronicle(Arc::new(Shared { stash, headroom, clock_scale, ..Shared::default() }));
+        let (theirs, folder) = (chronicle.clone(), folder.history());
         let keep = move || {
             let mut has_warned = false;
             loop {
-                let work = || {
-                    let started = theirs.queue().oldest();
-                    Recorder::open(Rc::new(OnDisk(folder.clone())), Box::new(Instant::now), cap_bytes, started)
-                        .map(|recorder| theirs.work(recorder))
-                };
-                if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(work))
-                    && !std::mem::replace(&mut has_warned, true)
-                {
-                    tracing::warn!(%error, "the history cannot be written or read for now; edits are saved all the same");
+                theirs.queue().is_working = true;
+                match catch_unwind(AssertUnwindSafe(|| {
+                    theirs.open(OnDisk(folder.clone()), cap_bytes).map(|it| theirs.work(it))
+                })) {
+                    Ok(Ok(())) => {}
+                    Ok(Err(error)) => {
+                        theirs.queue().set_failing(true);
+                        if !std::mem::replace(&mut has_warned, true) {
+                            tracing::warn!(%error, "{FAILURE}");
+                        }
+                    }
+                    Err(_) => theirs.queue().drop_a_note(),
                 }
+                theirs.queue().is_working = false;
                 theirs.queue().jobs.retain(|(_, job)| matches!(job, Job::Note(_)));
                 if theirs.queue().is_closed {
                     break;
@@ -153,25 +202,73 @@ impl Keeper {
 impl Drop for Keeper {
     fn drop(&mut self) {
         self.chronicle.queue().is_closed = true;
-        self.chronicle.0.1.notify_one();
+        self.chronicle.0.has_work.notify_one();
         let _ = self.thread.take().map(JoinHandle::join);
+        self.chronicle.0.headroom.close(Instant::now());
+    }
+}
+
+impl Sink for Chronicle {
+    fn take(&mut self, note: Note) {
+        let (bytes, is_urgent) = match &note {
+            // People go back to the time before a large delete, so a kill should not blur that time.
+            Note::Arrived(_, arrival) => (size_of::<Job>(), arrival.deleted > LARGE_DELETE),
+            Note::Aged(_) => (size_of::<Job>(), false),
+            Note::Shown(it) if it.next.iter().chain([&it.copy]).any(|copy| copy.is_incomplete) => {
+                return self.queue().drop_a_note();
+            }
+            _ => (0, true),
+        };
+        self.push(Job::Note(note), bytes, is_urgent)
+    }
+
+    fn stash(&mut self, bytes: Vec<u8>, need: Need) -> Option<Arc<dyn Piece>> {
+        self.0.stash.keep(bytes, need)
+    }
+
+    fn gauge(&self) -> Option<Gauge> {
+        let this = self.clone();
+        Some(Arc::new(move || {
+            let failing = this.queue().failing.map(|since| since.elapsed().mul_f64(this.0.clock_scale));
+            Backlog { failing, ..this.0.stash.backlog() }
+        }))
+    }
+
+    fn admits(&mut self, work: Work, least: u64, most: u64) -> bool {
+        self.0.headroom.admits(work, least, most, Instant::now())
     }
 }
 
 impl Chronicle {
-    pub(crate) fn sink(&self) -> Sink {
-        let chronicle = self.clone();
-        Box::new(move |note| {
-            let (bytes, is_urgent) = match &note {
-                // People go back to the time before a large delete, so a kill should not blur that time.
-                Note::Arrived(_, arrival) => (size_of::<Job>(), arrival.deleted > LARGE_DELETE),
-                Note::Shown(it) => (it.copy.bytes() + it.next.as_ref().map_or(0, |next| next.bytes()), true),
-                _ => (0, true),
-            };
-            // An erasure is told only once in a run.
-            let must_stay = matches!(&note, Note::Shown(it) if it.is_for_an_erasure);
-            chronicle.push(Job::Note(note), if must_stay { 0 } else { bytes }, is_urgent)
-        })
+    /// The engine must take a turn when this is notified.
+    pub(crate) fn waker(&self) -> Arc<Notify> {
+        self.0.engine.clone()
+    }
+
+    /// Between two polls of the peer.
+    pub(crate) fn review(&self) {
+        let queue = self.queue();
+        if !queue.is_working && (!queue.is_urgent || queue.failing.is_some()) {
+            drop(queue);
+            self.0.headroom.note_calm(Instant::now());
+        }
+    }
+
+    /// What its user should know, as a clause.
+    pub fn trouble(&self) -> Option<String> {
+        let (headroom, queue) = (self.0.headroom.trouble(Instant::now()), self.queue());
+        let has_lost = queue.lost.is_some_and(|at| at.elapsed() < LOSS_WARNED_FOR);
+        headroom.or(queue.failing.map(|_| FAILURE).or(has_lost.then_some(LOSS)).map(String::from))
+    }
+
+    fn open(&self, folder: OnDisk, cap_bytes: u64) -> std::io::Result<Recorder> {
+        let (bytes, started) = (Intake::memory_to_open(&folder)?, self.queue().oldest());
+        if !self.0.headroom.admits(Work::Tidying, bytes, bytes, Instant::now()) {
+            return Err(std::io::ErrorKind::OutOfMemory.into());
+        }
+        let mut recorder = Recorder::open(Rc::new(folder), Box::new(Instant::now), cap_bytes, started)?;
+        recorder.headroom = self.0.headroom.clone();
+        Ok(recorder)
     }
 
     pub(crate) fn set_wall_offset(&self, seconds: i64) {
@@ -205,15 +302,14 @@ impl Chronicle {
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
-        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+        locked(&self.0.queue)
     }
 
     /// A job of no `bytes` is never dropped.
     fn push(&self, job: Job, bytes: usize, is_urgent: bool) {
         let mut queue = self.queue();
         if bytes > 0 && queue.bytes > MOST_QUEUED_BYTES {
-            queue.has_dropped = true;
-            return;
+            return queue.drop_a_note();
         }
         let is_urgent = is_urgent || queue.bytes + bytes > MOST_LINGERING_BYTES;
         let (now, wakes) = (queue.now(), std::mem::take(&mut queue.is_asleep) || is_urgent && !queue.is_urgent);
@@ -221,7 +317,7 @@ impl Chronicle {
         (queue.bytes, queue.is_urgent) = (queue.bytes + bytes, queue.is_urgent || is_urgent);
         drop(queue);
         if wakes {
-            self.0.1.notify_one();
+            self.0.has_work.notify_one();
         }
     }
 
@@ -229,16 +325,21 @@ impl Chronicle {
         let (mut lingers_until, mut jobs) = (Instant::now(), Vec::new());
         loop {
             let (mut queue, next_reading) = (self.queue(), Instant::now() + READING_PACE);
+            queue.is_working = false;
+            queue.set_failing(recorder.is_failing());
+            if recorder.take_loss() {
+                queue.note_loss();
+            }
             while !queue.is_urgent && !queue.is_closed {
                 queue.is_asleep = queue.jobs.is_empty() && lingers_until <= Instant::now();
                 let due = recorder.deadline().into_iter().chain((!queue.is_asleep).then_some(lingers_until));
                 queue = match due.fold(next_reading, Instant::min).saturating_duration_since(Instant::now()) {
                     Duration::ZERO => break,
-                    wait => self.0.1.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0,
+                    wait => self.0.has_work.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0,
                 };
             }
             std::mem::swap(&mut jobs, &mut queue.jobs);
-            (queue.bytes, queue.is_urgent, queue.is_asleep) = (0, false, false);
+            (queue.bytes, queue.is_urgent, queue.is_asleep, queue.is_working) = (0, false, false, true);
             let (is_closed, has_dropped, now) = (queue.is_closed, std::mem::take(&mut queue.has_dropped), queue.now());
             drop(queue);
             let times = Vec::from_iter(jobs.iter().map(|(at, _)| recorder.time_of(*at)));
@@ -247,6 +348,7 @@ impl Chronicle {
                 recorder.note_loss(now_ms);
             }
             for (now_ms, (_, job)) in times.into_iter().zip(jobs.drain(..)) {
+                let has_a_copy = matches!(job, Job::Note(Note::Shown(_)) | Job::Read(..));
                 match job {
                     Job::Note(note) => recorder.take(now_ms, note),
                     Job::WereTrashed(docs, time, answer) => {
@@ -265,6 +367,10 @@ impl Chronicle {
                         recorder.write(false);
                         let _nobody_waits = answer.send(before);
                     }
+                }
+                if has_a_copy {
+                    self.0.stash.note_progress();
+                    self.0.engine.notify_one();
                 }
             }
             jobs.shrink_to(USUAL_JOBS);

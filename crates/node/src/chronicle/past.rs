@@ -2,6 +2,7 @@
 
 use super::backwards::{Leg, legs};
 use super::difference::Difference;
+use super::intake::Records;
 use super::record::{Chapter, Moment, Record, Withheld};
 use super::shelves::Shelf;
 use super::timeline::{Timeline, on_the_clock};
@@ -11,7 +12,9 @@ use crate::problem::{Code, Problem};
 use driftline_protocol::api::Revision;
 use driftline_protocol::chronicle::LARGE_DELETE;
 use driftline_protocol::identity::PeerId;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::{fmt, str::FromStr};
 
@@ -126,8 +129,8 @@ pub struct Past {
     /// For its reader to fill in.
     pub typists: Arc<Typists>,
     pub(super) newest: Chapter,
-    /// Those in the intake, oldest first.
-    pub(super) records: Vec<Record>,
+    /// Those in the intake.
+    pub(super) records: Records,
     pub(super) shelf: Option<Shelf>,
     pub(super) timeline: Timeline,
     pub(super) withheld: Vec<Withheld>,
@@ -144,8 +147,13 @@ impl Past {
     }
 
     fn legs(&mut self) -> impl Iterator<Item = Leg> {
+        self.legs_past(|_| {})
+    }
+
+    /// `visit` sees each record that is read.
+    fn legs_past(&mut self, visit: impl FnMut(&Record)) -> impl Iterator<Item = Leg> {
         let shelved = self.shelf.iter_mut().flat_map(Shelf::records);
-        legs(self.newest.clone(), self.records.iter().rev().cloned().chain(shelved), &self.admitted)
+        legs(self.newest.clone(), self.records.newest_first().chain(shelved).inspect(visit), &self.admitted)
     }
 
     /// Newest first. It reads only as far back as it is asked.
@@ -158,10 +166,12 @@ impl Past {
     }
 
     fn versions_on_the_timeline(&mut self) -> impl Iterator<Item = Version> {
-        let typists = self.typists.clone();
+        let (typists, missed_ms) = (self.typists.clone(), Rc::new(Cell::new(None)));
+        let found = missed_ms.clone();
+        let legs =
+            self.legs_past(move |it| found.set(if let Record::Missed(at_ms) = it { Some(*at_ms) } else { None }));
         // Moments wait here until no leg can have a later one.
-        let (mut legs, mut waiting, mut earlier) =
-            (self.legs().fuse().peekable(), BTreeMap::<u64, Draft>::new(), u64::MAX);
+        let (mut legs, mut waiting, mut earlier) = (legs.fuse().peekable(), BTreeMap::<u64, Draft>::new(), u64::MAX);
         let (mut open, mut origin, mut begins_empty, mut is_read) = (None::<Draft>, None, false, false);
         std::iter::from_fn(move || {
             loop {
@@ -177,14 +187,14 @@ impl Past {
                 } else if is_read {
                     // The text with which the history begins is listed too, unless it is empty and something follows.
                     let Some(Draft { version, first, .. }) = open.take() else {
-                        return origin.take().map(|(serial, at_ms)| Version {
-                            at_ms,
-                            began_ms: at_ms,
-                            ..Draft::of(Moment::at_serial(serial)).version
-                        });
+                        let (serial, at_ms) = origin.take()?;
+                        let mut draft = Draft::of(Moment::at_serial(serial));
+                        missed_ms.get().inspect(|_| draft.add(None, None, 0, 0));
+                        let began_ms = missed_ms.get().map_or(at_ms, |it| it.min(at_ms));
+                        return Some(Version { at_ms, began_ms, ..draft.version });
                     };
                     origin = origin
-                        .filter(|_| !begins_empty)
+                        .filter(|_| !begins_empty || missed_ms.get().is_some())
                         .map(|(serial, at): (u64, u64)| (serial.min(first.serial - 1), at));
                     return Some(version);
                 } else if let Some(mut leg) = legs.next() {
@@ -194,6 +204,20 @@ impl Past {
                         let older =
                             chapter.moments.extract_if(.., |(it, _)| (it.earliest_ms(), it.at_ms()) == (0, since_ms));
                         *gap = older.last().map_or(*gap, |(last, _)| gap.following(last.serial - 1));
+                    }
+                    if let (Leg::Chapter(later), Some(Leg::Chapter(before))) = (&leg, legs.peek())
+                        && later.earlier > before.latest()
+                        && later.since_ms > before.told_ms
+                    {
+                        // A missing chapter has ended with the text that it began with.
+                        let from = before.told_ms.min(later.earlier);
+                        let moment = Moment {
+                            serial: later.earlier,
+                            lead_ms: later.earlier - from,
+                            span_ms: later.since_ms - from,
+                            begins_version: true,
+                        };
+                        waiting.entry(moment.serial).or_insert(Draft::of(moment)).add(None, None, 0, 0);
                     }
                     earlier = leg.earlier();
                     origin = Some((

@@ -1,7 +1,8 @@
 //! Following one document's records.
 
 use super::format_9::without_undone;
-use super::record::{Chapter, Moment, Progress, Record};
+use super::record::{Chapter, Moment, Progress, Record, Withheld};
+use driftline_protocol::chronicle::Checksum;
 use rustc_hash::FxHashSet;
 
 /// A full text is kept once the chapters since the last one are so many times its size.
@@ -40,7 +41,8 @@ impl Progress {
     pub fn records(&self) -> impl Iterator<Item = Record> {
         let excused = (self.excused > self.told.level).then_some(Record::MayBeCompacted(self.excused));
         let withheld = self.withheld.iter().cloned().map(Record::Withheld);
-        std::iter::once(Record::Progress(Box::new(self.clone()))).chain(excused).chain(withheld)
+        let ages = self.ages.iter().map(|&(at_ms, age)| Record::Aged(at_ms, age));
+        std::iter::once(Record::Progress(Box::new(self.clone()))).chain(excused).chain(withheld).chain(ages)
     }
 
     pub fn apply(&mut self, record: &Record) {
@@ -58,11 +60,17 @@ impl Progress {
                 // Its first version must not have the id of one that is gone.
                 self.recorded = self.recorded.following(self.recorded.serial);
                 (self.end, self.erasures, self.has_begun, self.bytes_since_text) = (None, vec![*order], false, None);
-                self.withheld.clear();
+                (self.withheld, self.ages) = Default::default();
             }
             Record::Together(all) => all.iter().for_each(|it| self.apply(it)),
             Record::Withheld(it) => self.withheld.push(it.clone()),
-            Record::Expired(at_ms, _) => self.withheld.retain(|it| it.at_ms > *at_ms),
+            Record::Aged(at_ms, age) => self.ages.push((*at_ms, *age)),
+            Record::Expired(at_ms, _) => {
+                self.withheld.retain(|it| it.at_ms > *at_ms);
+                self.ages.retain(|(until_ms, _)| until_ms > at_ms);
+            }
+            Record::Opening(chapter) => self.count(chapter),
+            Record::Text(..) => self.bytes_since_text = Some(0),
             Record::Seen(serial) => (self.seen, self.last_serial) = (Some(*serial), self.last_serial.max(*serial)),
             Record::Progress(progress) => self.clone_from(progress),
             Record::Stamp(stamp) => {
@@ -85,7 +93,7 @@ impl Progress {
             Record::Compacted(from, to) if *from <= self.told.level => self.told.level = self.told.level.max(*to),
             // A chapter before it is lost.
             Record::Compacted(..) => {}
-            Record::Stamps(_) => {}
+            Record::Stamps(_) | Record::Missed(_) => {}
             Record::MayBeCompacted(level) => self.excused = *level,
         }
         self.last_serial = self.last_serial.max(self.recorded.serial);
@@ -96,11 +104,20 @@ impl Progress {
             Moment { span_ms: chapter.since_ms, lead_ms: chapter.earlier, ..Moment::at_serial(chapter.earlier) };
         let all = chapter.moments.iter().map(|(moment, _)| *moment).chain([start, self.recorded]);
         self.recorded = all.max_by_key(|moment| moment.serial).unwrap_or_default();
+        self.count(chapter);
+        (self.end, self.told_ms) = (Some(chapter.after), chapter.told_ms);
+    }
+
+    fn count(&mut self, chapter: &Chapter) {
         self.bytes_since_text = match chapter.text.is_some() || chapter.after.bytes == 0 {
             true => Some(0),
             false => self.bytes_with(chapter),
         };
-        (self.end, self.told_ms) = (Some(chapter.after), chapter.told_ms);
+    }
+
+    /// The fleet's age when these chapters were withheld, or a later one. None until the ledger has moved since.
+    pub fn age_of(&self, withheld: &Withheld) -> Option<u64> {
+        self.ages.iter().find(|(until_ms, _)| *until_ms >= withheld.at_ms).map(|&(_, age)| age)
     }
 
     fn bytes_with(&self, chapter: &Chapter) -> Option<u64> {
@@ -112,9 +129,10 @@ impl Progress {
     }
 
     /// Whether this next chapter should have its full text. The first with any step does, or a gap would take them all.
-    pub fn wants_text(&self, chapter: &Chapter) -> bool {
+    /// `end` is that of the chapter before.
+    pub fn wants_text(&self, chapter: &Chapter, end: Option<Checksum>) -> bool {
         let most = CHAPTERS_PER_TEXT * chapter.after.bytes.max(LEAST_BYTES_PER_TEXT);
-        self.end.is_some_and(|end| end != chapter.before)
+        end.is_some_and(|end| end != chapter.before)
             || chapter.bytes() > 0 && self.bytes_with(chapter).is_none_or(|bytes| bytes > most)
     }
 

@@ -11,6 +11,9 @@ use driftline_protocol::identity::PeerId;
 use driftline_text::{Id, Span};
 use serde::{Deserialize, Serialize};
 
+/// History is written and read in pieces of about this size, so that its memory does not follow its length.
+pub const PIECE_BYTES: usize = 1 << 20;
+
 /// Stands for a document's identity.
 pub type DocKey = u64;
 
@@ -127,7 +130,7 @@ pub struct Chapter {
     /// The orders that this history has obeyed. Every chapter has them, so no damage can have one obeyed twice.
     pub erasures: Vec<u64>,
     pub moments: Vec<(Moment, Vec<Step>)>,
-    /// The text that it led to, now and then.
+    /// The text that it led to, now and then. A long one is stored after it, as [`Record::Text`].
     pub text: Option<String>,
 }
 
@@ -176,6 +179,9 @@ pub struct Progress {
     /// Oldest first.
     #[serde(skip)]
     pub withheld: Vec<Withheld>,
+    /// What [`Record::Aged`] has said of those, oldest first.
+    #[serde(skip)]
+    pub ages: Vec<(u64, u64)>,
 }
 
 /// Chapters that an erasure has hidden, and that stay for a while in case a thief has ordered it.
@@ -237,6 +243,15 @@ pub enum Record {
     Together(Vec<Record>),
     /// Only the intake's file has these. Each is read as its stamps, `Together`.
     Stamps(StampRow),
+    /// A chapter that is not the last of its telling. The document's progress moves on only with that one, so a crash between
+    /// them has all told again.
+    Opening(Chapter),
+    /// The next slice of the text to which the last chapter led, with the [`Chapter::erasures`] of that.
+    Text(Vec<u64>, String),
+    /// What was withheld up to this time was so before the fleet had this age, in seconds.
+    Aged(u64, u64),
+    /// The document has had versions from this time on that no chapter has, and its first chapter follows.
+    Missed(u64),
 }
 
 impl Record {
@@ -245,11 +260,16 @@ impl Record {
         if let Record::Together(all) = self { all } else { std::slice::from_ref(self) }
     }
 
+    /// What it takes when encoded.
+    pub fn bytes(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).expect("it has no maps")
+    }
+
     /// Some at which the peer has run.
     pub fn times(&self) -> Vec<u64> {
         match self {
             Record::Stamp(Stamp { moment, .. }) | Record::Filed(moment, _) => vec![moment.at_ms()],
-            Record::Chapter(it, _) => {
+            Record::Chapter(it, _) | Record::Opening(it) => {
                 it.moments.iter().map(|it| it.0.at_ms()).chain([it.since_ms, it.told_ms]).collect()
             }
             Record::Progress(it) => {
@@ -270,7 +290,9 @@ pub fn back_to_an_erasure(
     // The chapters on the two sides of an erasure name different orders. That shows it even if damage has taken its record.
     let mut orders = None;
     newest_first.take_while(move |record| match record {
-        Record::Chapter(Chapter { erasures, .. }, _) => {
+        Record::Chapter(Chapter { erasures, .. }, _)
+        | Record::Opening(Chapter { erasures, .. })
+        | Record::Text(erasures, _) => {
             orders.get_or_insert_with(|| erasures.clone()) == erasures
                 || admitted.iter().any(|it| it.erasures == *erasures)
         }
@@ -282,14 +304,24 @@ pub fn back_to_an_erasure(
 /// The chapters among those.
 pub fn chapters(newest_first: impl Iterator<Item = Record>, admitted: &[Withheld]) -> impl Iterator<Item = Chapter> {
     let kept = format_9::without_undone(back_to_an_erasure(newest_first, admitted));
-    let (mut later, mut start) = (u64::MAX, None);
+    let (mut later, mut start, mut slices) = (u64::MAX, None, Vec::new());
     kept.filter_map(move |record| match record {
-        // It could not be read when the later ones were written, so those tell its changes again.
-        Record::Chapter(chapter, _) if chapter.latest() > later => None,
-        Record::Chapter(it, _) if start == Some((it.since_ms, it.before)) && it.after != it.before => None,
-        Record::Chapter(chapter, _) => {
-            (later, start) = (chapter.earlier, Some((chapter.since_ms, chapter.before)));
-            Some(chapter)
+        Record::Text(_, slice) => {
+            slices.push(slice);
+            None
+        }
+        Record::Chapter(mut it, _) | Record::Opening(mut it) => {
+            let slices = std::mem::take(&mut slices);
+            // It could not be read when the later ones were written, so those tell its changes again.
+            if it.latest() > later || start == Some((it.since_ms, it.before)) && it.after != it.before {
+                return None;
+            }
+            if it.text.is_none() && !slices.is_empty() {
+                it.text =
+                    Some(String::from_iter(slices.into_iter().rev())).filter(|text| Checksum::of(text) == it.after);
+            }
+            (later, start) = (it.earlier, Some((it.since_ms, it.before)));
+            Some(it)
         }
         Record::OldChapter(chapter, _) => Some(chapter.into()),
         _ => None,

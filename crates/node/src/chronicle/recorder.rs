@@ -1,11 +1,13 @@
 //! What the history's thread does: it turns the peer's notes into records, and decides when to write, sync and shelve them.
 
-use super::dating::{Dated, Extent, date};
-use super::intake::Intake;
+use super::dating::{Dated, Extent, Openings, date};
+use super::headroom::Headroom;
+use super::intake::{Intake, Records};
 use super::past::{Past, VersionId};
 use super::progress::Times;
 use super::record::{
-    Chapter, DocKey, Found, Moment, Progress, Record, Stamp, Told, Withheld, back_to_an_erasure, chapters, key_of,
+    Chapter, DocKey, Found, Moment, PIECE_BYTES, Progress, Record, Stamp, Told, Withheld, back_to_an_erasure, chapters,
+    key_of,
 };
 use super::shelves::{Shelf, Shelves};
 use super::stamping::Typing;
@@ -14,7 +16,7 @@ use crate::files::Folder;
 use crate::random;
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;
-use driftline_protocol::chronicle::{Arrival, Held, Note, Shown, is_within};
+use driftline_protocol::chronicle::{Arrival, Held, Note, Player, Shown, Work, is_within};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::io;
@@ -36,8 +38,8 @@ const MOST_UNWRITTEN_BYTES: usize = 4 << 20;
 const MOST_STAMPS: usize = 32_000;
 /// Stamps that come within this time share a sync.
 const STAMPS_WAIT: Duration = Duration::from_secs(3);
-/// For so long, an operator can undo the erasure of another who turns out to be a thief.
-const WITHHELD_MS: u64 = 7 * 86_400_000;
+/// For so long, by the fleet's age, an operator can undo the erasure of another who turns out to be a thief.
+const WITHHELD_SECONDS: u64 = 7 * 86_400;
 /// Between two tries after a failure.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -46,6 +48,15 @@ pub type Clock = Box<dyn Fn() -> Instant>;
 
 pub struct Recorder {
     clock: Clock,
+    pub headroom: Headroom,
+    /// The size of a chapter or a text beyond which it is cut up. Only tests change it.
+    pub piece_bytes: usize,
+    /// The fleet's, in seconds. Zero until the ledger has moved in this run.
+    age: u64,
+    /// The documents that have withheld chapters whose age is yet to be noted.
+    unaged: Vec<DocKey>,
+    /// Versions have been lost since [`Recorder::take_loss`].
+    has_lost: bool,
     intake: Intake,
     shelves: Shelves,
     /// Boxed, since up to half of a table is empty.
@@ -93,6 +104,11 @@ impl Recorder {
         })?;
         documents.extend(intake.progress_of(&undone).map(|(key, it)| (key, Box::new(it))));
         let mut recorder = Recorder {
+            headroom: Headroom::default(),
+            piece_bytes: PIECE_BYTES,
+            age: 0,
+            unaged: Vec::new(),
+            has_lost: false,
             awaited: FxHashMap::default(),
             typing: FxHashMap::default(),
             open_stamps: FxHashMap::default(),
@@ -118,6 +134,8 @@ impl Recorder {
         if recorder.intake.may_lack_records {
             recorder.make_up_for_damage()?;
         }
+        let is_unaged = |it: &Progress| it.withheld.last().is_some_and(|last| it.age_of(last).is_none());
+        recorder.unaged.extend(recorder.documents.iter().filter(|(_, it)| is_unaged(it)).map(|(key, _)| key));
         Ok(recorder)
     }
 
@@ -178,6 +196,11 @@ impl Recorder {
             Note::Opened { docs, may_be_old } => self.begin(now_ms, docs, may_be_old),
             Note::Arrived(doc, arrival) => self.stamp(now_ms, key_of(&doc), arrival),
             Note::Shown(shown) => {
+                // Room may have come back since the last try, and this copy will not come again.
+                if self.is_blocked() && self.shelves.folder.has_room(self.intake.unwritten_bytes() as u64) {
+                    let written = self.intake.write();
+                    self.note_outcome(written);
+                }
                 // A compaction is durable only with the store's next flush, but another copy is at once.
                 if shown.next.is_some() {
                     self.next_sync = Some((self.clock)());
@@ -195,6 +218,7 @@ impl Recorder {
             Note::Filed(docs) => {
                 docs.into_iter().for_each(|(doc, is_trashed)| self.file(key_of(&doc), is_trashed, now))
             }
+            Note::Aged(age) => self.note_age(age.as_secs()),
             Note::Flushed => self.next_sync = Some((self.clock)()),
             Note::Dropped(doc) => self.erase_if(key_of(&doc), |_| true),
             Note::OrderedElsewhere(doc, orders) => {
@@ -205,7 +229,10 @@ impl Recorder {
         if self.is_blocked() {
             self.note_loss(now_ms);
         }
-        if self.retry.is_none() && self.intake.unwritten_bytes() > WRITE_BYTES {
+        if self.retry.is_none()
+            && (self.intake.unwritten_bytes() > WRITE_BYTES
+                || self.intake.new_bytes > self.most_intake_bytes().max(WRITE_BYTES as u64))
+        {
             self.write(false);
         }
     }
@@ -229,6 +256,25 @@ impl Recorder {
     pub fn note_loss(&mut self, at_ms: u64) {
         self.started_ms = self.started_ms.max(at_ms);
         self.intake.damaged_ms = self.intake.damaged_ms.max(at_ms);
+    }
+
+    /// Whether a chapter could not be written since the last call.
+    pub fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost)
+    }
+
+    /// Whether the last write has failed, or found no room.
+    pub fn is_failing(&self) -> bool {
+        self.retry.is_some()
+    }
+
+    fn note_age(&mut self, age: u64) {
+        self.age = age;
+        for key in std::mem::take(&mut self.unaged) {
+            if let Some(at_ms) = self.progress(key).withheld.iter().map(|it| it.at_ms).max() {
+                self.record(key, Record::Aged(at_ms, age));
+            }
+        }
     }
 
     fn begin(&mut self, now_ms: u64, docs: Vec<Held>, may_be_old: bool) {
@@ -373,12 +419,24 @@ impl Recorder {
 
     /// Forgets what has been withheld for long enough, and keeps the chapters since.
     fn expire_withheld(&mut self) {
-        let is_over = |it: &&Withheld| self.intake.timeline.passed_since(it.at_ms) >= WITHHELD_MS;
-        let counts = self.documents.iter().map(|(&key, it)| (key, it.withheld.iter().take_while(is_over).count()));
+        // One whose time is zero stands for an erasure that damage may have left unfinished.
+        let is_over = |progress: &Progress, it: &Withheld| {
+            it.at_ms == 0 || progress.age_of(it).is_some_and(|then| self.age >= then + WITHHELD_SECONDS)
+        };
+        let count = |progress: &Progress| progress.withheld.iter().take_while(|it| is_over(progress, it)).count();
+        let counts = self.documents.iter().map(|(&key, it)| (key, count(it)));
         for (key, count) in Vec::from_iter(counts.filter(|(_, count)| *count > 0)) {
-            let Ok(shelf) = self.shelves.open(key, self.intake.batch) else { continue };
+            let Ok(mut shelf) = self.shelves.open(key, self.intake.batch) else { continue };
             let (over, later) = self.documents[&key].withheld.split_at(count);
-            let kept = self.read_back_with(shelf, key, |records| Vec::from_iter(back_to_an_erasure(records, later)));
+            // They become one record, which is encoded beside itself.
+            let bytes = self.read_back_with(&mut shelf, key, |it| {
+                back_to_an_erasure(it, later).map(|it| it.bytes() as u64).sum::<u64>()
+            });
+            if !self.headroom.admits(Work::Tidying, 3 * bytes, 3 * bytes, (self.clock)()) {
+                continue;
+            }
+            let kept =
+                self.read_back_with(&mut shelf, key, |records| Vec::from_iter(back_to_an_erasure(records, later)));
             self.record(key, Record::Expired(over[count - 1].at_ms, kept.into_iter().rev().collect()));
             self.owes_erasure = true;
             if self.intake.unwritten_bytes() > MOST_UNWRITTEN_BYTES {
@@ -389,23 +447,25 @@ impl Recorder {
 
     /// Hands `read` the document's records, newest first.
     fn read_back<T>(&self, key: DocKey, read: impl FnOnce(&mut dyn Iterator<Item = Record>) -> T) -> T {
-        self.read_back_with(self.shelves.open(key, self.intake.batch).unwrap_or(None), key, read)
+        self.read_back_with(&mut self.shelves.open(key, self.intake.batch).unwrap_or(None), key, read)
     }
 
     fn read_back_with<T>(
         &self,
-        mut shelf: Option<Shelf>,
+        shelf: &mut Option<Shelf>,
         key: DocKey,
         read: impl FnOnce(&mut dyn Iterator<Item = Record>) -> T,
     ) -> T {
-        read(&mut self.intake.records(key).into_iter().rev().chain(shelf.iter_mut().flat_map(Shelf::records)))
+        read(&mut self.intake.records(key).newest_first().chain(shelf.iter_mut().flat_map(Shelf::records)))
     }
 
     fn all_stamps(&self, key: DocKey) -> Vec<Stamp> {
         let mut rows = vec![self.documents[&key].stamps.clone()];
         if self.documents[&key].has_spilled {
             let spilled = |record| if let Record::Spilled(stamps) = record { Some(stamps) } else { None };
-            self.read_back(key, |records| rows.extend(records.map_while(spilled)));
+            // A crash can leave the first chapters of a telling, which have used up no stamp.
+            let may_be_left = |it: &Record| matches!(it, Record::Opening(_) | Record::Text(..) | Record::Missed(_));
+            self.read_back(key, |records| rows.extend(records.filter(|it| !may_be_left(it)).map_while(spilled)));
         }
         rows.into_iter().rev().flatten().collect()
     }
@@ -419,10 +479,10 @@ impl Recorder {
         }
     }
 
-    fn recover_progress_from(&mut self, shelf: Option<Shelf>, key: DocKey) {
+    fn recover_progress_from(&mut self, mut shelf: Option<Shelf>, key: DocKey) {
         let ends = |it: &Record| matches!(it, Record::Chapter(..) | Record::Erased(..));
         if let Some(newest @ Record::Chapter(..)) =
-            self.read_back_with(shelf, key, |mut records| (&mut records).find(ends))
+            self.read_back_with(&mut shelf, key, |mut records| (&mut records).find(ends))
         {
             let before = self.progress(key).clone();
             let mut progress = before.clone();
@@ -433,8 +493,8 @@ impl Recorder {
         }
     }
 
-    /// Adds to the document's chain what it lacks of this. Returns the present text, and an empty chapter that has it.
-    fn take_shown(&mut self, now_ms: u64, shown: Shown) -> (String, Chapter) {
+    /// Adds to the document's chain what it lacks of this. Returns a player at the present text, and an empty chapter that has that.
+    fn take_shown(&mut self, now_ms: u64, shown: Shown) -> (Player, Chapter) {
         let (key, times) = (key_of(&shown.doc), self.times(now_ms));
         self.close_stamp(key);
         self.recover_progress(key, &shown);
@@ -445,59 +505,114 @@ impl Recorder {
         if !has_all(&obeyed, &due) {
             obeyed = self.read_back(key, |records| chapters(records, &[]).next()).map_or(obeyed, |it| it.erasures);
         }
-        let (erases, stamps, progress) = (!has_all(&obeyed, &due), self.all_stamps(key), &self.documents[&key]);
-        let authors = shown.erasure.revocable_authors(&obeyed).filter(|_| erases);
-        let withheld = authors.map(|authors| (authors, date(progress, &stamps, shown.clone(), Extent::Erased, times)));
-        let extent = if erases { Extent::AfterTheErased } else { Extent::All };
-        let Dated { mut chapter, told, text, follows_a_gap } = date(progress, &stamps, shown, extent, times);
+        let (erases, stamps, progress) = (!has_all(&obeyed, &due), self.all_stamps(key), self.progress(key).clone());
+        let may_be_erased = may_predate_orders && obeyed.iter().any(|it| *it != 0 && !due.contains(it));
+        let (authors, bytes) = (shown.erasure.revocable_authors(&obeyed).filter(|_| erases), self.piece_bytes);
+        let (mut end, mut has_openings) = (progress.end, false);
+        let mut open = |chapter: Chapter, player: &Player, follows_a_gap: bool| {
+            has_openings = true;
+            if !(follows_a_gap && may_be_erased || self.is_blocked()) {
+                let wants_text = self.progress(key).wants_text(&chapter, end);
+                end = Some(chapter.after);
+                let chapter = Chapter { erasures: obeyed.clone(), ..chapter };
+                self.record_chapter(key, chapter, wants_text.then_some(player), Record::Opening);
+            }
+        };
+        let withheld = authors.map(|authors| {
+            let openings = Openings { bytes, take: &mut open };
+            let Dated { mut chapter, told, player, .. } =
+                date(&progress, &stamps, shown.clone(), Extent::Erased, times, openings);
+            chapter.text = Some(player.text());
+            (authors, chapter, told)
+        });
+        // Nothing may be written between an erasure and the chapter that follows it.
+        let (extent, bytes) = if erases { (Extent::AfterTheErased, usize::MAX) } else { (Extent::All, bytes) };
+        let Dated { mut chapter, told, player, follows_a_gap, missed_ms } =
+            date(&progress, &stamps, shown, extent, times, Openings { bytes, take: &mut open });
         let is_news = follows_a_gap
             || is_replaced
+            || has_openings
             || told.level > progress.told.level
             || progress.end.is_none()
             || chapter.moments.len() + stamps.len() > 0;
-        let may_be_erased =
-            follows_a_gap && may_predate_orders && obeyed.iter().any(|it| *it != 0 && !due.contains(it));
         let since_ms = chapter.moments.last().map_or(chapter.since_ms, |(moment, _)| moment.at_ms());
         let (earlier, after) = (chapter.latest(), chapter.after);
-        if let Some((authors, mut erased)) = withheld {
-            (erased.chapter.erasures, erased.chapter.text) = (obeyed.clone(), Some(erased.text));
-            (chapter.erasures, chapter.text) = (due, Some(text.clone()));
-            chapter.earlier = chapter.earlier.max(erased.chapter.latest());
-            let records = vec![
-                Record::Chapter(erased.chapter, erased.told),
-                Record::Withheld(Withheld { at_ms: now_ms, authors, erasures: obeyed }),
-                Record::Chapter(chapter, told),
-            ];
-            self.record(key, Record::Together(records));
-        } else if erases || is_news && !may_be_erased && !self.is_blocked() {
-            chapter.erasures = if erases { due } else { obeyed };
-            let since = if erases { &Progress::default() } else { &*self.documents[&key] };
-            chapter.text = since.wants_text(&chapter).then(|| text.clone());
-            let record = Record::Chapter(chapter, told);
+        if let Some((authors, mut erased, erased_told)) = withheld {
+            // A reader comes to that text by the next chapter anyway.
+            erased.text.take_if(|text| text.len() > self.piece_bytes && erased.after == chapter.before);
+            (erased.erasures, chapter.erasures) = (obeyed.clone(), due);
+            chapter.earlier = chapter.earlier.max(erased.latest());
+            let withheld = Record::Withheld(Withheld { at_ms: now_ms, authors, erasures: obeyed });
+            self.record_chapter(key, chapter, Some(&player), |chapter| {
+                Record::Together(vec![Record::Chapter(erased, erased_told), withheld, Record::Chapter(chapter, told)])
+            });
+            self.unaged.push(key);
+        } else if erases {
+            chapter.erasures = due;
+            let wants_text = Progress::default().wants_text(&chapter, None);
+            self.owes_erasure = true;
             // Damage that took only the first would leave the order obeyed, and the secret in the files.
-            self.record(key, if erases { Record::Together(vec![Record::Erased(0, Index(0)), record]) } else { record });
-            self.owes_erasure |= erases;
+            self.record_chapter(key, chapter, wants_text.then_some(&player), |chapter| {
+                Record::Together(vec![Record::Erased(0, Index(0)), Record::Chapter(chapter, told)])
+            });
+        } else if is_news && !(follows_a_gap && may_be_erased) && !self.is_blocked() {
+            if let Some(at_ms) = missed_ms.filter(|_| follows_a_gap && progress.end.is_none() && obeyed.is_empty()) {
+                self.record(key, Record::Missed(at_ms));
+            }
+            chapter.erasures = obeyed;
+            let wants_text = self.progress(key).wants_text(&chapter, end);
+            self.record_chapter(key, chapter, wants_text.then_some(&player), |chapter| Record::Chapter(chapter, told));
         } else if is_news {
+            self.has_lost |= self.is_blocked();
             self.note_unknown(key, Moment::at_serial(now_ms));
         }
-        (text, Chapter { earlier, before: after, after, since_ms, told_ms: now_ms, ..Chapter::default() })
+        (player, Chapter { earlier, before: after, after, since_ms, told_ms: now_ms, ..Chapter::default() })
+    }
+
+    /// Records a chapter, with the `text` at its end if that is to be kept.
+    fn record_chapter(
+        &mut self,
+        key: DocKey,
+        mut chapter: Chapter,
+        text: Option<&Player>,
+        wrap: impl FnOnce(Chapter) -> Record,
+    ) {
+        let (long, erasures) = (text.filter(|it| it.bytes() > self.piece_bytes as u64), chapter.erasures.clone());
+        chapter.text = text.filter(|_| long.is_none()).map(Player::text);
+        self.record(key, wrap(chapter));
+        self.write_if_much_waits();
+        for slice in long.into_iter().flat_map(Player::slices) {
+            if !self.is_blocked() {
+                self.record(key, Record::Text(erasures.clone(), slice));
+                self.write_if_much_waits();
+            }
+        }
+    }
+
+    /// It neither shelves nor erases, so it may come in the middle of a note.
+    fn write_if_much_waits(&mut self) {
+        if self.retry.is_none() && self.intake.unwritten_bytes() > WRITE_BYTES {
+            let has_room = self.shelves.folder.has_room(self.intake.unwritten_bytes() as u64);
+            let written = if has_room { self.intake.write() } else { Err(io::ErrorKind::StorageFull.into()) };
+            self.note_outcome(written);
+        }
     }
 
     /// What it lists is recorded and synced first, so an id names the same text for ever.
     pub fn read(&mut self, now_ms: u64, Recent { shown, revision }: Recent) -> Past {
         let (key, waiting) = (key_of(&shown.doc), shown.erasure.waiting.clone());
-        let (text, newest) = self.take_shown(now_ms, shown);
+        let (player, newest) = self.take_shown(now_ms, shown);
         self.next_sync = self.next_sync.map(|_| (self.clock)());
         let progress = self.progress(key);
         let (seen, is_being_erased) =
             (progress.seen.map(VersionId), waiting.iter().any(|it| !progress.erasures.contains(it)));
         let (records, shelf) = match is_being_erased {
-            true => (Vec::new(), None),
+            true => (Records::default(), None),
             false => (self.intake.records(key), self.shelves.open_to_read(key, self.intake.batch)),
         };
         let (timeline, withheld) = (self.intake.timeline.clone(), self.progress(key).withheld.clone());
         Past {
-            text,
+            text: player.text(),
             revision,
             seen,
             is_being_erased,
@@ -527,6 +642,10 @@ impl Recorder {
         self.retry.or(owed.into_iter().flatten().min())
     }
 
+    fn most_intake_bytes(&self) -> u64 {
+        (MOST_BATCHES * self.batch_bytes).min(self.cap_bytes / 8)
+    }
+
     /// None until the intake has a batch.
     fn shelving_at(&self) -> Option<Instant> {
         (self.intake.new_bytes > self.batch_bytes).then_some(self.calm_at)
@@ -548,7 +667,12 @@ impl Recorder {
         if self.retry.is_some_and(|retry| (self.clock)() < retry) && !is_last {
             return;
         }
-        match (self.try_to_write(is_last), self.retry.take()) {
+        let written = self.try_to_write(is_last);
+        self.note_outcome(written);
+    }
+
+    fn note_outcome(&mut self, written: io::Result<()>) {
+        match (written, self.retry.take()) {
             (Err(error), was_failing) => {
                 if was_failing.is_none() {
                     tracing::warn!(%error, "the history cannot be written for now; edits are saved all the same");
@@ -561,7 +685,7 @@ impl Recorder {
     }
 
     fn try_to_write(&mut self, is_last: bool) -> io::Result<()> {
-        let (now, most_bytes) = ((self.clock)(), (MOST_BATCHES * self.batch_bytes).min(self.cap_bytes / 8));
+        let (now, most_bytes) = ((self.clock)(), self.most_intake_bytes());
         // An erasure may use the reserve, since it frees more than it takes.
         let fits = || self.shelves.folder.free_bytes().is_none_or(|free| free > 2 * self.intake.new_bytes);
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
@@ -575,7 +699,16 @@ impl Recorder {
             }
             self.intake.write()?;
         }
-        if must_erase || self.intake.new_bytes > most_bytes || self.shelving_at().is_some_and(|due| now >= due) {
+        let is_due =
+            must_erase || self.intake.new_bytes > most_bytes || self.shelving_at().is_some_and(|due| now >= due);
+        let may_shelve = is_due && {
+            let bytes = self.intake.memory_to_read();
+            self.headroom.admits(Work::Tidying, bytes, bytes, now)
+        };
+        if is_due && !may_shelve {
+            (self.calm_at, self.next_erasure) = (now + CALM, now + PAUSE);
+        }
+        if may_shelve {
             // After a power cut, the shelves must have nothing that the intake knows nothing of.
             self.intake.sync()?;
             self.shelves.take(&mut self.intake, |intake| intake.begin_anew(&self.documents))?;

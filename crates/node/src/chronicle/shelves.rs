@@ -1,20 +1,23 @@
-//! The files that keep chapters for good. Each document belongs to one *shelf*, where it has a compressed frame for each
+//! The files that keep chapters for good. Each document belongs to one *shelf*, where it has compressed frames for each
 //! batch that the intake has had. So a reader goes through one small file, and a batch takes a few dozen syncs, not thousands.
 
 use super::frames::{self, Place};
 use super::intake::{Intake, encode};
-use super::record::{DocKey, Record};
+use super::record::{DocKey, PIECE_BYTES, Record};
 use super::timeline::Timeline;
 use crate::files::{File, Folder};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, BufWriter, Write};
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
+use zstd::zstd_safe::CCtx;
 
 const SHELVES: u64 = 64;
 const DRAFT: &str = "shelf.new";
+/// A frame begins with a *tag*: its batch, with these low bits flipped by its number among the document's frames of that batch.
+const NUMBER_BITS: u32 = 16;
 
 pub fn name_of(key: DocKey) -> String {
     format!("shelf-{:02}", key % SHELVES)
@@ -26,7 +29,7 @@ pub struct Shelves {
     indexes: RefCell<FxHashMap<(u64, u64), Index>>,
 }
 
-/// The sound frames of one shelf, each with its batch: by key, and then oldest first. It is made when it is first needed.
+/// The sound frames of one shelf, each with its tag: by key, and then oldest first. It is made when it is first needed.
 type Index = Arc<OnceLock<Vec<(DocKey, u64, Place)>>>;
 
 impl Shelves {
@@ -51,31 +54,34 @@ impl Shelves {
     fn add(&self, intake: &Intake, written: &mut Vec<(Box<dyn File>, u64)>) -> io::Result<()> {
         let mut keys = Vec::from_iter(intake.keys());
         keys.sort_unstable_by_key(|key| key % SHELVES);
-        let mut compressor = zstd::bulk::Compressor::new(zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        let mut context = CCtx::create();
         for keys in keys.chunk_by(|a, b| a % SHELVES == b % SHELVES) {
-            let (name, mut erased, mut added) = (name_of(keys[0]), FxHashSet::default(), Vec::new());
+            let (name, mut added, mut end) = (name_of(keys[0]), Vec::new(), None);
+            if keys.iter().any(|&key| intake.has_erased(key)) {
+                rewrite(&*self.folder, &name, |key, _| !intake.has_erased(key))?;
+            }
+            let mut append = |added: &mut Vec<u8>| {
+                if end.is_none() {
+                    let file = self.folder.open(&name)?.map_or_else(|| self.folder.create(&name), Ok)?;
+                    let len = *end.insert(frames::end(&*file)?);
+                    written.push((file, len));
+                }
+                let (at, added) = (end.as_mut().expect("it was just set"), std::mem::take(added));
+                let file = &written.last().expect("it was just opened").0;
+                file.write(*at, &added).map(|()| *at += added.len() as u64)
+            };
             for &key in keys {
-                let mut kept = Vec::new();
-                for record in intake.records(key) {
-                    match record {
-                        Record::Erased(..) => (_, kept) = (erased.insert(key), Vec::new()),
-                        _ => kept.push(record),
+                for (number, (piece, bytes)) in (0..).zip(in_pieces(intake.records(key).since_the_erasure())) {
+                    let (tag, mut packed) = (intake.batch ^ number, Ok(()));
+                    frames::push_with(&mut added, key, |out| packed = compress(&mut context, tag, &piece, bytes, out));
+                    packed?;
+                    if added.len() >= PIECE_BYTES {
+                        append(&mut added)?;
                     }
                 }
-                if !kept.is_empty() {
-                    let contents = [&intake.batch.to_le_bytes()[..], &compressor.compress(&encode(&kept))?].concat();
-                    frames::push(&mut added, key, &contents);
-                }
-            }
-            if !erased.is_empty() {
-                rewrite(&*self.folder, &name, |key, _| !erased.contains(&key))?;
             }
             if !added.is_empty() {
-                let file = self.folder.open(&name)?.map_or_else(|| self.folder.create(&name), Ok)?;
-                let len = frames::end(&*file)?;
-                let done = file.write(len, &added);
-                written.push((file, len));
-                done?;
+                append(&mut added)?;
             }
         }
         // Most file systems commit them all at the first of these.
@@ -150,6 +156,55 @@ impl Shelves {
     }
 }
 
+/// Each with what it takes when encoded. Records that are added later leave the earlier pieces as they were, so a second try
+/// to shelve a batch replaces frame for frame.
+fn in_pieces(mut records: impl Iterator<Item = Record>) -> impl Iterator<Item = (Vec<Record>, usize)> {
+    std::iter::from_fn(move || {
+        let (mut piece, mut bytes) = (Vec::new(), 0);
+        while bytes < PIECE_BYTES
+            && let Some(record) = records.next()
+        {
+            bytes += record.bytes();
+            piece.push(record);
+        }
+        (!piece.is_empty()).then_some((piece, bytes))
+    })
+}
+
+/// Appends the contents of a frame. The records' encoding, which takes `bytes`, is never in memory whole.
+fn compress(
+    context: &mut CCtx<'static>,
+    tag: u64,
+    records: &[Record],
+    bytes: usize,
+    out: &mut Vec<u8>,
+) -> io::Result<()> {
+    out.extend(tag.to_le_bytes());
+    let (count, mut encoder) = (encode(&records.len()), zstd::Encoder::with_context(out, context));
+    encoder.set_pledged_src_size(Some((count.len() + bytes) as u64))?;
+    let mut writer = BufWriter::new(encoder);
+    postcard::serialize_with_flavor(records, Writing(&mut writer)).map_err(|_| io::ErrorKind::OutOfMemory)?;
+    writer.into_inner()?.finish().map(drop)
+}
+
+struct Writing<W>(W);
+
+impl<W: Write> postcard::ser_flavors::Flavor for Writing<W> {
+    type Output = ();
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.write_all(bytes).map_err(|_| postcard::Error::SerializeBufferFull)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// The largest size to which all can be cut, so that together they take no more than `room`.
 fn fair_share(mut sizes: Vec<u64>, mut room: u64) -> u64 {
     sizes.sort_unstable();
@@ -197,28 +252,29 @@ impl Shelf {
     /// Those that can be read, newest first. Nothing is read until the first is asked for.
     pub fn records(&mut self) -> impl Iterator<Item = Record> {
         std::iter::once(&*self).flat_map(|shelf| {
-            let unpacked = shelf.places().into_iter().rev().filter_map(|(_, place)| unpack(&*shelf.file, place));
+            let unpacked = shelf.places().into_iter().rev().filter_map(|place| unpack(&*shelf.file, place));
             unpacked.flat_map(|it| it.into_iter().rev())
         })
     }
 
-    /// Each with its batch, oldest first.
-    fn places(&self) -> Vec<(u64, Place)> {
+    /// Oldest first.
+    fn places(&self) -> Vec<Place> {
         let index = self.index.get_or_init(|| {
             let mut all = Vec::new();
             let _the_rest_is_lost = frames::scan(&*self.file, self.len, |key, place, contents| {
-                all.extend(contents.first_chunk().map(|batch| (key, u64::from_le_bytes(*batch), place)));
+                all.extend(contents.first_chunk().map(|tag| (key, u64::from_le_bytes(*tag), place)));
             });
             all.sort_by_key(|&(key, ..)| key);
             all
         });
         let own = index[index.partition_point(|it| it.0 < self.key)..].iter().take_while(|it| it.0 == self.key);
-        let mut found = Vec::<(u64, Place)>::new();
-        for &(_, batch, place) in own.filter(|it| it.1 != self.batch) {
-            // A crash can leave a batch twice: when it is shelved, or while frames are moved in place.
-            match found.iter_mut().rfind(|(earlier, _)| *earlier == batch) {
-                Some((_, earlier)) => *earlier = place,
-                None => found.push((batch, place)),
+        let (mut found, mut by_tag) = (Vec::new(), FxHashMap::default());
+        for &(_, tag, place) in own.filter(|it| (it.1 ^ self.batch) >> NUMBER_BITS != 0) {
+            // A crash can leave a frame twice: when it is shelved, or while frames are moved in place.
+            let at = *by_tag.entry(tag).or_insert(found.len());
+            match found.get_mut(at) {
+                Some(earlier) => *earlier = place,
+                None => found.push(place),
             }
         }
         found

@@ -1,5 +1,7 @@
 //! The recorder and its readers on real files, against a list of every text.
 
+mod strain;
+
 use super::frames::scan;
 use super::intake::Intake;
 use super::record::{Chapter, Record};
@@ -10,8 +12,7 @@ use crate::files::OnDisk;
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
 use driftline_protocol::change::{Change, Index};
-use driftline_protocol::chronicle::{Arrival, Erasure, Held, LARGE_DELETE, Note, Recording, Shown};
-use driftline_protocol::codec::write_change;
+use driftline_protocol::chronicle::{Arrival, Erasure, Held, LARGE_DELETE, Note, Recording, Shown, Sink};
 use driftline_protocol::identity::PeerId;
 use driftline_text::{Document, Id, Splice};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -95,8 +96,7 @@ impl Desk {
     }
 
     fn shown(&self) -> Shown {
-        let mut copy = Recording { start: self.base.0.clone(), level: self.base.1, ..Recording::default() };
-        self.journal.iter().for_each(|change| write_change(&mut copy.lists[0], change));
+        let copy = Recording::of(&self.base.0, &self.journal, self.base.1);
         let (reach, erasure) = (Index(self.base.1.0 + 1), self.erasure.clone());
         Shown {
             doc: "log".into(),
@@ -501,7 +501,7 @@ fn only_a_large_delete_is_written_without_waiting_for_other_notes() {
     let (chronicle, change) = (Chronicle::default(), Id { stream: PeerId(1).stream(1), counter: 0 });
     for (deleted, is_urgent) in [(0, false), (2, false), (LARGE_DELETE, false), (LARGE_DELETE + 1, true)] {
         let arrival = Arrival { change, deleted, oldest_target: None, is_key: false, is_restore: false };
-        chronicle.sink()(Note::Arrived("log".into(), arrival));
+        chronicle.clone().take(Note::Arrived("log".into(), arrival));
         assert_eq!(chronicle.queue().is_urgent, is_urgent, "{deleted} characters");
     }
 }
@@ -512,16 +512,16 @@ fn a_cleanup_is_written_as_it_comes_and_shelved_once_it_is_over() {
     let (folder, its_clock) = (Rc::new(OnDisk(home.path().into())), clock.clone());
     let started = Reading { wall_ms: 1_800_000_000_000, uptime_ms: 0 };
     let mut recorder = Recorder::open(folder, Box::new(move || its_clock.get()), 1 << 30, started).unwrap();
-    let mut copy = Recording::default();
+    let mut copy = Document::new();
     // Too large to be packed.
-    copy.start.insert(Id { stream: PeerId(1).stream(1), counter: 0 }, 0, &"ice ".repeat(1 << 17)).unwrap();
+    copy.insert(Id { stream: PeerId(1).stream(1), counter: 0 }, 0, &"ice ".repeat(1 << 17)).unwrap();
     let mut next = copy.clone();
-    next.start.insert(Id { stream: PeerId(2).stream(1), counter: 0 }, 0, "thin ").unwrap();
+    next.insert(Id { stream: PeerId(2).stream(1), counter: 0 }, 0, "thin ").unwrap();
     for doc in 0..40 {
         let shown = Shown {
             doc: doc.to_string().into(),
-            copy: copy.clone(),
-            next: Some(next.clone()),
+            copy: Recording::of(&copy, &[], Index(0)),
+            next: Some(Recording::of(&next, &[], Index(0))),
             reach: Index(0),
             erasure: Erasure::default(),
             may_predate_orders: false,
@@ -549,5 +549,7 @@ fn the_intake_keeps_a_whole_text_in_under_half_its_bytes() {
     intake.push(7, &Record::Chapter(Chapter { text: Some(text.clone()), ..Chapter::default() }, Default::default()));
     intake.write().unwrap();
     assert!(fs::metadata(home.path().join("intake")).unwrap().len() < text.len() as u64 / 2);
-    assert!(matches!(&open().records(7)[..], [Record::Chapter(it, _)] if it.text == Some(text)));
+    assert!(
+        matches!(&Vec::from_iter(open().records(7).newest_first())[..], [Record::Chapter(it, _)] if it.text == Some(text))
+    );
 }

@@ -60,12 +60,6 @@ impl Timeline {
         self.0.last().map_or(0, |it| it.until)
     }
 
-    /// By the clock, or for how long that has been seen to run, if that is more.
-    pub fn passed_since(&self, time: u64) -> u64 {
-        let seen = self.0.iter().map(|it| it.until.saturating_sub(it.from.max(time))).sum();
-        on_the_clock(self.latest()).saturating_sub(on_the_clock(time)).max(seen)
-    }
-
     /// The clock shows `wall_ms`, which becomes the [latest](Timeline::latest). At a start, nobody knows how much time has
     /// `passed`. Returns whether the clock has jumped.
     pub fn advance(&mut self, wall_ms: u64, passed: Option<u64>) -> bool {

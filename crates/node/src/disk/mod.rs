@@ -39,8 +39,8 @@ pub(crate) use format::{FORMAT_FILE, write as write_format};
 pub(crate) use lock::{FileLock, is_in_use};
 pub(crate) use log::format_7;
 pub(crate) use logs::{create_logs, log_files};
+pub use room::{Intake, has_room, is_short_of_room, make_room, shortfall};
 pub(crate) use room::{LAST_KEPT_BYTES, room};
-pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 pub use synced::SyncedEnds;
 

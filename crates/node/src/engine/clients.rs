@@ -50,10 +50,16 @@ pub enum Waiter {
 impl Clients {
     pub fn request(&mut self, supervisor: &mut Supervisor, now: Time, request: Request, waiter: Waiter) {
         let id = self.next_id();
+        let editor = if let Waiter::Editor { subscriber, .. } = waiter { Some(subscriber) } else { None };
         self.waiting.insert(id, waiter);
         self.have_asked = true;
         if let Err(problem) = supervisor.handle_request(now, id, request) {
             self.reply(supervisor, now, id, Err(problem));
+            // The disk has no room for this edit alone, and the socket's next one may rest on it.
+            if let Some(editor) = editor.filter(|_| supervisor.takes_edits()) {
+                let watches = self.subscribers.dismiss(editor);
+                self.unwatch(supervisor, now, watches);
+            }
         }
     }
 

@@ -234,7 +234,7 @@ impl Engine {
             folders: settings.selection(),
             ..Config::new(profile)
         };
-        let keeper = Keeper::start(folder.history(), u64::from(settings.history_mib) << 20)?;
+        let keeper = Keeper::start(folder, u64::from(settings.history_mib) << 20, clock_scale)?;
         let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
         let engine = Engine {
             folder: folder.clone(),

@@ -6,24 +6,26 @@
 use super::clock::Clock;
 use super::rationing::Rationing;
 use crate::chronicle::Chronicle;
-use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk, SyncedEnds};
+use crate::disk::{self, BadPages, FileDisk, Intake, Patience, ScratchDisk, SyncedEnds};
 use crate::folder::Folder;
 use crate::observation_log::Writer;
 use crate::problem::{Code, Problem};
 use crate::{random, upgrade};
 use anyhow::Result;
-use driftline_protocol::api::{Output, Request, RequestId, RevertSign};
+use driftline_protocol::api::{Output, Passage, Request, RequestId, RevertSign};
 use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError, Mark, Urgency};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
-use driftline_text::Span;
+use driftline_text::{Span, Splice};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LAST_BACKOFF: Duration = Duration::from_secs(30);
+/// What is kept for cleanup has room for so much of edits in one turn.
+const SLIGHT_BYTES: u64 = 64 << 10;
 
 pub struct Supervisor {
     folder: Folder,
@@ -38,9 +40,13 @@ pub struct Supervisor {
     synced_ends: Option<SyncedEnds>,
     /// It takes no edits, and keeps the last of the disk for syncing and cleanup.
     is_short_of_room: bool,
+    /// The text of the requests since the last poll, which the volume does not show yet.
+    taken_bytes: u64,
+    /// The last request was too large for the room that is left.
+    refused: Option<Intake>,
     rationing: Rationing,
     patience: Patience,
-    /// Notified when a sync has ended.
+    /// Notified when a sync has ended, or history has played a copy.
     pub synced: Arc<Notify>,
     /// The answers that a peer had earned before it was dropped. They go before anyone hears of that.
     pub last_outputs: Vec<Output>,
@@ -71,6 +77,7 @@ impl Supervisor {
             folder,
             config,
             observation,
+            synced: chronicle.waker(),
             chronicle,
             mode,
             backoff,
@@ -78,9 +85,10 @@ impl Supervisor {
             failures: 0,
             synced_ends: None,
             is_short_of_room: false,
+            taken_bytes: 0,
+            refused: None,
             rationing: Rationing::default(),
             patience: Patience::default(),
-            synced: Arc::default(),
             last_outputs: Vec::new(),
         };
         match supervisor.open_for_real(clock) {
@@ -104,7 +112,7 @@ impl Supervisor {
             _ => false,
         };
         if needs_room(&request) && !only_opens {
-            self.require_room()?;
+            self.require_room(&request)?;
         }
         self.config.is_bringing_home &= !matches!(request, Request::EndBringingHome);
         if let Request::ChooseFolders(chosen) = &request {
@@ -128,6 +136,8 @@ impl Supervisor {
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
         match &mut self.mode {
             Mode::Working(peer) => {
+                self.chronicle.review();
+                self.taken_bytes = 0;
                 self.rationing.review(peer.space(), &self.folder, clock.now())?;
                 peer.poll_by(|| clock.now(), clock.wall(), out)
             }
@@ -192,7 +202,8 @@ impl Supervisor {
     pub fn trouble(&mut self) -> Option<String> {
         let why = "the disk is full, but for what cleanup needs; others' edits come only once the council has them";
         let spent = self.rationing.is_spent().then(|| Code::DiskFull.because(why));
-        self.working().err().or(spent).or(self.lack_of_room()).map(|problem| problem.detail)
+        let problem = self.working().err().or(spent).or(self.lack_of_room());
+        problem.or_else(|| self.review_refusal()).map(|problem| problem.detail)
     }
 
     /// Drops the peer. An error from here is one that no retry will cure.
@@ -281,13 +292,43 @@ impl Supervisor {
         }
     }
 
-    fn require_room(&mut self) -> Result<(), Problem> {
+    fn require_room(&mut self, request: &Request) -> Result<(), Problem> {
         if !self.is_short_of_room && disk::is_short_of_room(&self.folder.data()) {
             self.working()?.space().want_flush();
             self.is_short_of_room = true;
         }
         self.working()?;
-        self.lack_of_room().map_or(Ok(()), Err)
+        let bytes = self.taken_bytes + bytes_of(request);
+        let was_refusing = self.refused.is_some();
+        self.refused = match (request, self.lack_of_room()) {
+            (Request::Unpack(_), _) => Some(Intake::Parcel(bytes)),
+            (_, Some(problem)) => return Err(problem),
+            (_, None) => (bytes > SLIGHT_BYTES).then_some(Intake::Edits(bytes)),
+        };
+        if let Some(problem) = self.review_refusal() {
+            if !was_refusing {
+                self.working()?.space().want_flush();
+            }
+            return Err(problem);
+        }
+        self.taken_bytes = bytes;
+        Ok(())
+    }
+
+    fn review_refusal(&mut self) -> Option<Problem> {
+        let lacking = disk::shortfall(&self.folder.data(), self.refused?);
+        self.refused = self.refused.filter(|_| lacking.is_some());
+        let mib = lacking?.div_ceil(1 << 20);
+        Some(
+            Code::DiskFull.because(format!(
+                "the disk is too full to take a large edit or parcel and go on syncing; free {mib} MiB"
+            )),
+        )
+    }
+
+    /// Whether it takes edits, as far as they are not too large.
+    pub fn takes_edits(&mut self) -> bool {
+        !self.is_short_of_room && self.working().is_ok()
     }
 
     fn lack_of_room(&self) -> Option<Problem> {
@@ -322,7 +363,7 @@ impl Supervisor {
         self.synced_ends = Some(disk.synced_ends());
         let mut peer = self.open_on(disk, clock)?;
         (self.patience, self.rationing) = (Patience::default(), Rationing::default());
-        driftline_protocol::keep_history(&mut peer, self.chronicle.sink());
+        driftline_protocol::keep_history(&mut peer, Box::new(self.chronicle.clone()));
         if let Some(writer) = self.observation.clone() {
             peer.observe_with(Box::new(move |observation| writer.observe(observation)));
         }
@@ -334,7 +375,22 @@ impl Supervisor {
     }
 }
 
-/// Whether a nearly full disk refuses it. What frees space is let through.
+/// Of the text that it would store.
+fn bytes_of(request: &Request) -> u64 {
+    use Request::*;
+    let inserted = |patches: &[Splice]| patches.iter().map(|it| it.inserted.len()).sum::<usize>();
+    let quoted = |passages: &[Passage]| passages.iter().map(|it| it.was.len() + it.text.len()).sum::<usize>();
+    (match request {
+        InRun { request, .. } => return bytes_of(request),
+        Edit { patches, .. } | Restore { patches, .. } => inserted(patches),
+        Undo { patches, passages, .. } | LateEdit { patches, passages, .. } => inserted(patches).max(quoted(passages)),
+        Append { text, .. } | AppendLines { text, .. } | Settle { text: Some(text), .. } => text.len(),
+        Unpack(parcel) => parcel.len(),
+        _ => 0,
+    }) as u64
+}
+
+/// Whether a nearly full disk may refuse it. What frees space is let through.
 pub fn needs_room(request: &Request) -> bool {
     use Request::*;
     match request {
@@ -352,13 +408,30 @@ pub fn needs_room(request: &Request) -> bool {
         | DecideRevoked { .. }
         | Reopen { .. }
         | Settle { .. } => true,
-        // An operator's may be the way to free space.
-        RewriteTables { needs_operator, .. } => !needs_operator,
-        FileWithTables { rewrites, .. } => rewrites.iter().flatten().any(|it| !it.names.is_empty()),
+        // An operator's may be the way to free space, and so may one that replaces a line, as a move to the trash does.
+        RewriteTables { needs_operator, rewrites } => !needs_operator && rewrites.iter().all(|it| it.remove.is_empty()),
         // A pack may be the only way to get the edits off a full disk.
         Pack { .. } => false,
         // A filing is a short line, and the way to empty the trash.
-        File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) | EndBringingHome => false,
+        File { .. }
+        | FileWithTables { .. }
+        | EraseHistory { .. }
+        | Dismiss { .. }
+        | ChooseFolders(_)
+        | EndBringingHome => false,
         Read { .. } | Recall { .. } | Watch { .. } | ReadAndWatch { .. } | Unwatch { .. } | AskForFolders => false,
     }
+}
+
+#[test]
+fn a_full_disk_lets_an_attachment_or_its_folder_go_to_the_trash_and_takes_no_new_one() {
+    use driftline_protocol::api::{Filing, Rewrite, Table};
+    let rewrites = |remove: &[&str]| {
+        let (table, remove) = (Table { name: "files", folder: None }, remove.iter().map(|&it| it.into()).collect());
+        vec![Rewrite { table, remove, add: vec!["a line".into()], names: vec!["ice/radar.bin".into()] }]
+    };
+    let change = |remove| Request::RewriteTables { rewrites: rewrites(remove), needs_operator: false };
+    let filing = Filing::TrashFolder { folder: "ice".into() };
+    let folder = Request::FileWithTables { id: None, filing, rewrites: Some(rewrites(&["its line"])) };
+    assert_eq!([change(&[]), change(&["its line"]), folder].each_ref().map(needs_room), [true, false, false]);
 }

@@ -3,6 +3,7 @@
 use super::net_change::{Form, NetChange};
 use super::segments;
 use crate::change::{DocId, Index, highest_clock};
+use crate::chronicle::{Gauge, Work};
 use crate::documents::{
     Documents, Fetch, Staged, ThinCopy, do_without_base, drop_written_off, erase_if_unwritten, preview, put_base,
     put_preview, put_segments,
@@ -36,6 +37,8 @@ pub struct Installing {
     purged: Checkpoint,
     form: Form,
     contents: Contents,
+    /// History gets both copies, and must not fall far behind.
+    history: Option<Gauge>,
 }
 
 enum Contents {
@@ -45,6 +48,19 @@ enum Contents {
 }
 
 impl Installing {
+    /// Whether the driver has the memory for it. That is two to four times the document's text, beside the bytes that have come.
+    pub fn fits_in_memory(env: &mut Env, documents: &Documents, doc: DocId, change: &NetChange) -> bool {
+        let bytes = match change.form {
+            Form::Delta | Form::PreviewDelta => {
+                documents.catalog[doc].base.live_bytes
+                    + Document::unpacked_bytes(&change.bytes).min(env.thresholds.limits.unpacked_delta_bytes)
+            }
+            Form::Image | Form::PreviewImage => change.bytes.len() as u64,
+            Form::Segments | Form::Missing | Form::Remnant | Form::Absent => 0,
+        };
+        env.chronicler.admits(Work::Install, 2 * bytes, 4 * bytes)
+    }
+
     /// None if there is nothing more to do.
     pub fn begin(
         env: &mut Env,
@@ -56,10 +72,11 @@ impl Installing {
             return do_without(env, documents, doc, &at).map(|()| None);
         }
         let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
-        let meta = &documents.catalog[doc];
+        let (meta, history) = (&documents.catalog[doc], env.chronicler.gauge());
         let old = match form {
             Form::Segments => {
-                return Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Segments(bytes) }));
+                let contents = Contents::Segments(bytes);
+                return Ok(Some(Installing { doc, since, at, purged, form, contents, history }));
             }
             Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant | Form::Absent => None,
             _ if since.index > Index(0) && purged_here.index > since.index.max(purged.index) => return Err(Unfit),
@@ -88,17 +105,18 @@ impl Installing {
         } else {
             Pending::done(decode())
         };
-        Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Snapshot(decoded) }))
+        Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Snapshot(decoded), history }))
     }
 
-    /// Whether [`Installing::finish`] would not have to wait.
+    /// Whether [`Installing::finish`] would not have to wait, and history has room for it.
     pub fn is_decoded(&self) -> bool {
         !matches!(&self.contents, Contents::Snapshot(decoded) if !decoded.is_done())
+            && !self.history.as_ref().is_some_and(|gauge| gauge().holds_up_installs())
     }
 
     /// None if the document has become as new meanwhile.
     pub fn finish(self, env: &mut Env, documents: &mut Documents) -> Result<Option<Decoded>, Unfit> {
-        let Installing { doc, since, at, purged, form, contents } = self;
+        let Installing { doc, since, at, purged, form, contents, .. } = self;
         let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
         let most_clock = highest_clock(documents.progress.read());
         let decoded = match contents {

@@ -2,169 +2,28 @@
 //!
 //! History is what a peer's user was shown, in that order. The driver hears of each change as it is shown, and so can date it.
 //! Before a compaction or a new copy makes the peer forget those changes, it gets them as a [`Shown`], and plays them on a
-//! thread of its own. Nothing in the protocol reads any of this, and a driver may lose any note.
+//! thread of its own. Nothing in the protocol reads any of this. Work that makes many copies waits while the driver is [behind](Backlog).
 
+mod notes;
 mod replay;
+mod sink;
 
-pub use replay::{Player, Recording, Step};
+pub use notes::{Arrival, Erasure, Held, LARGE_DELETE, Note, Shown, is_within};
+pub use replay::{Checksum, Piece, Player, Recording, Step};
+pub use sink::{Backlog, Gauge, Need, Sink, Work};
 
-use crate::change::{Change, DocId, Index};
-use crate::identity::PeerId;
+use crate::change::{Change, DocId};
 use crate::naming::{Identity, is_hidden};
-use driftline_text::Id;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// A delete of more characters than this is never taken for a typist's correction.
-pub const LARGE_DELETE: u64 = 200;
-
-/// Documents are named by their identities. Hidden ones have no history.
-pub enum Note {
-    /// The peer has been opened.
-    Opened {
-        /// All that it has.
-        docs: Vec<Held>,
-        /// The disk may be a backup, which lacks what this peer has shown since.
-        may_be_old: bool,
-    },
-    /// A change has been added to the visible copy of this document just now.
-    Arrived(Arc<str>, Arrival),
-    /// The visible copy is about to be compacted or replaced, or its history is to be erased.
-    Shown(Box<Shown>),
-    /// Changes that have all been told are about to be compacted, which can raise the first [`Recording::level`] to the second.
-    Compacted(Arc<str>, Index, Index),
-    /// Until now this document could not be read.
-    Unreadable(Arc<str>),
-    /// These documents have gone into the trash on this peer, or come out if false, all at one time.
-    Filed(Vec<(Arc<str>, bool)>),
-    /// The store has begun a flush. A crash no longer undoes the compactions so far, so their history should be durable too.
-    Flushed,
-    /// The document has left the disk with its folder, and its history goes too. Each start tells it again.
-    Dropped(Arc<str>),
-    /// These orders to erase are about a document outside the folders that are held. Its history may have outlasted a lost disk.
-    OrderedElsewhere(Arc<str>, Vec<u64>),
-}
-
-/// A document as a start finds it.
-pub struct Held {
-    /// Which one.
-    pub doc: Arc<str>,
-    /// See [`Recording::level`].
-    pub level: Index,
-    /// The last id of each stream among its changes.
-    pub tips: Vec<Id>,
-    /// It is in the trash.
-    pub is_trashed: bool,
-}
-
-/// What decides whether a change begins a version.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrival {
-    /// The first of its ids.
-    pub change: Id,
-    /// How many characters it deletes.
-    pub deleted: u64,
-    /// The lowest of their ids, if all are of one stream.
-    pub oldest_target: Option<Id>,
-    /// It types or deletes one character, and follows the change before it in the same list.
-    pub is_key: bool,
-    /// It brings back an earlier text.
-    pub is_restore: bool,
-}
-
-impl Arrival {
-    /// As far as the change itself says.
-    pub fn of(change: &Change) -> Arrival {
-        let (ids, deleted) = (change.span(), change.targets().fold(0, |sum, ids| ids.len.saturating_add(sum)));
-        let oldest = change.targets().map(|ids| ids.start).min_by_key(|id| id.counter);
-        Arrival {
-            change: ids.start,
-            deleted,
-            oldest_target: oldest.filter(|id| change.targets().all(|ids| ids.start.stream == id.stream)),
-            is_key: ids.len == 1 && (deleted == 1 || change.inserts()),
-            is_restore: false,
-        }
-    }
-}
-
-/// What a document's user sees. The driver may have had the first of its changes before.
-#[derive(Clone)]
-pub struct Shown {
-    /// Which document.
-    pub doc: Arc<str>,
-    /// The visible copy.
-    pub copy: Recording,
-    /// The copy that takes its place just now.
-    pub next: Option<Recording>,
-    /// The highest [`Recording::level`] that the document can have without a further note.
-    pub reach: Index,
-    /// The orders to forget its history.
-    pub erasure: Erasure,
-    /// The disk may lack an order that this peer has carried out, and so may show what that erased.
-    pub may_predate_orders: bool,
-    /// It is told because an order is due.
-    pub is_for_an_erasure: bool,
-}
-
-/// What is to be forgotten of one document. Each order is named by numbers that are the same at every start.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Erasure {
-    /// The orders whose edits the visible copy has.
-    pub due: Vec<u64>,
-    /// Those that wait for an edit.
-    pub waiting: Vec<u64>,
-    /// The authors of those that are due held this checkpoint.
-    pub level: Index,
-    /// They also had the changes up to these.
-    pub tips: Vec<Id>,
-    /// One of those that are due, which does not say what its author had.
-    pub unbounded: Option<u64>,
-    /// Those that are due and whose authors this peer's user could revoke, each with that author. It may be a thief.
-    pub revocable: Vec<(u64, PeerId)>,
-}
-
-impl Erasure {
-    /// The authors of the due orders that are yet to be obeyed, if all of those are [revocable](Erasure::revocable).
-    pub fn revocable_authors(&self, obeyed: &[u64]) -> Option<Vec<PeerId>> {
-        let new = self.revocable.iter().filter(|(order, _)| !obeyed.contains(order));
-        let are_all = self.due.iter().all(|it| obeyed.contains(it) || new.clone().any(|(order, _)| order == it));
-        are_all.then(|| new.map(|&(_, author)| author).collect())
-    }
-
-    /// Whether the author of an order may have had this change. A cut has only changes of an older basis.
-    pub fn may_cover(&self, change: Id, basis: Index) -> bool {
-        basis < self.level || is_within(&self.tips, change)
-    }
-}
-
-/// Whether `id` is one of the `tips`, or comes before one in its stream.
-pub fn is_within(tips: &[Id], id: Id) -> bool {
-    tips.iter().any(|tip| tip.stream == id.stream && id.counter <= tip.counter)
-}
-
-/// Tells texts apart, unless somebody has made them collide.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checksum {
-    /// The length of the text.
-    pub bytes: u64,
-    crc: u32,
-}
-
-impl Checksum {
-    /// That of the empty text is the default.
-    pub fn of(text: &str) -> Checksum {
-        Checksum { bytes: text.len() as u64, crc: crc32fast::hash(text.as_bytes()) }
-    }
-}
-
-/// Where a peer's notes go.
-pub type Sink = Box<dyn FnMut(Note) + Send>;
+use std::time::Duration;
 
 /// Passes notes to the driver, if that wants them.
 #[derive(Default)]
 pub(crate) struct Chronicler {
-    sink: Option<Sink>,
+    sink: Option<Box<dyn Sink>>,
+    /// The fleet's, when the ledger was last looked at.
+    age: Option<Duration>,
     /// By the documents' numbers: whether the driver has had all their changes in a [`Shown`].
     told: Vec<bool>,
     /// A copy has been told since the store's last flush, which began this generation.
@@ -179,7 +38,7 @@ pub(crate) struct Chronicler {
 }
 
 impl Chronicler {
-    pub fn attach(&mut self, sink: Sink) {
+    pub fn attach(&mut self, sink: Box<dyn Sink>) {
         self.sink = Some(sink);
     }
 
@@ -194,7 +53,31 @@ impl Chronicler {
     pub fn tell(&mut self, note: Note) {
         self.is_unflushed |= matches!(note, Note::Shown(_) | Note::Compacted(..));
         if let Some(sink) = &mut self.sink {
-            sink(note);
+            sink.take(note);
+        }
+    }
+
+    /// See [`Sink::stash`].
+    pub fn stash(&mut self, bytes: Vec<u8>, need: Need) -> Option<Arc<dyn Piece>> {
+        match &mut self.sink {
+            Some(sink) => sink.stash(bytes, need),
+            None => Some(Arc::new(bytes)),
+        }
+    }
+
+    pub fn gauge(&self) -> Option<Gauge> {
+        self.sink.as_ref()?.gauge()
+    }
+
+    /// See [`Sink::admits`].
+    pub fn admits(&mut self, work: Work, least: u64, most: u64) -> bool {
+        self.sink.as_mut().is_none_or(|sink| sink.admits(work, least, most))
+    }
+
+    /// The age that a start finds is not told, since it may be that of weeks ago.
+    pub fn note_age(&mut self, age: Duration) {
+        if self.age.replace(age).is_some_and(|before| before < age) {
+            self.tell(Note::Aged(age));
         }
     }
 

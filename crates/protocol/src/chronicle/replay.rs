@@ -1,40 +1,77 @@
 //! A visible copy as the store has it, and what each of its changes did to the text. The driver's thread does this work.
 
 use crate::change::{Change, Index};
-use crate::codec::{EncodedChange, read_change};
+use crate::codec::{EncodedChange, read_change, write_change};
 use driftline_text::{Document, Id, Span, Splice, Version, apply_telling, deleters};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+/// A long text is gone through in slices of so many characters.
+const SLICE: usize = 256 << 10;
+
+/// Bytes that a [`Sink`](super::Sink) keeps until this is dropped.
+pub trait Piece: Send + Sync {
+    /// It may read them from a disk each time.
+    fn bytes(&self) -> Cow<'_, [u8]>;
+}
+
+impl Piece for Vec<u8> {
+    fn bytes(&self) -> Cow<'_, [u8]> {
+        self.into()
+    }
+}
+
+/// Tells texts apart, unless somebody has made them collide.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    /// The length of the text.
+    pub bytes: u64,
+    crc: u32,
+}
+
+impl Checksum {
+    /// That of the empty text is the default.
+    pub fn of(text: &str) -> Checksum {
+        Checksum { bytes: text.len() as u64, crc: crc32fast::hash(text.as_bytes()) }
+    }
+}
 
 /// A base, a preview or an old copy, with the changes that were added to it.
 #[derive(Clone, Default)]
 pub struct Recording {
-    /// Without those.
-    pub start: Document,
+    /// A fast snapshot without those. None is an empty document.
+    pub start: Option<Arc<dyn Piece>>,
     /// As records, each list in the order shown. Only an old copy has a second: the stranded ones.
-    pub lists: [Vec<u8>; 2],
+    pub lists: [Vec<Arc<dyn Piece>>; 2],
     /// The last checkpoint that changed `start`.
     pub level: Index,
     /// A change that needs a missing marker stays hidden.
     pub is_preview: bool,
+    /// The driver had no room for one of its pieces, so it must not be played.
+    pub is_incomplete: bool,
 }
 
 impl Recording {
-    /// What it takes in memory.
-    pub fn bytes(&self) -> usize {
-        self.start.heap_bytes() + self.lists.iter().map(Vec::len).sum::<usize>()
+    /// One that is all in memory.
+    pub fn of(start: &Document, changes: &[Change], level: Index) -> Recording {
+        let mut records = Vec::new();
+        changes.iter().for_each(|change| write_change(&mut records, change));
+        let lists = [vec![Arc::new(records) as _], Vec::new()];
+        Recording { start: Some(Arc::new(start.snapshot_fast())), lists, level, ..Recording::default() }
     }
 
     /// The first id and the basis of each change in one list.
     pub fn outline(&self, list: usize) -> impl Iterator<Item = (Id, Index)> {
-        let mut rest = &self.lists[list][..];
-        std::iter::from_fn(move || EncodedChange::skim(&mut rest).ok()).map(|it| (it.span.start, it.basis))
+        records(&self.lists[list], |rest| EncodedChange::skim(rest).ok().map(|it| (it.span.start, it.basis)))
     }
 
     /// A player at its start, which is taken out of it, and the changes of both lists.
     pub fn begin(&mut self) -> (Player, [impl Iterator<Item = Change>; 2]) {
-        let player =
-            Player { document: std::mem::take(&mut self.start), hidden: self.is_preview.then(Version::default) };
-        let lists = self.lists.each_ref().map(Vec::as_slice);
-        (player, lists.map(|mut rest| std::iter::from_fn(move || read_change(&mut rest).ok())))
+        let load = |it: Arc<dyn Piece>| Document::from_own_snapshot(it.bytes()).expect("this process wrote it");
+        let document = self.start.take().map(load).unwrap_or_default();
+        let player = Player { document, hidden: self.is_preview.then(Version::default) };
+        (player, self.lists.each_ref().map(|list| records(list, |rest| read_change(rest).ok())))
     }
 
     /// A player at its end.
@@ -43,6 +80,17 @@ impl Recording {
         lists.into_iter().flatten().for_each(|change| player.skip(&change));
         player
     }
+}
+
+/// It has one piece in memory at a time.
+fn records<T>(pieces: &[Arc<dyn Piece>], read: impl Fn(&mut &[u8]) -> Option<T> + Copy) -> impl Iterator<Item = T> {
+    pieces.iter().flat_map(move |piece| {
+        let (bytes, mut taken) = (piece.bytes(), 0);
+        std::iter::from_fn(move || {
+            let mut rest = &bytes[taken..];
+            read(&mut rest).inspect(|_| taken = bytes.len() - rest.len())
+        })
+    })
 }
 
 /// One splice. It refers to the text that the one before it left.
@@ -69,6 +117,24 @@ impl Player {
     /// As it is now.
     pub fn text(&self) -> String {
         self.document.text()
+    }
+
+    /// The same, a megabyte at most at a time.
+    pub fn slices(&self) -> impl Iterator<Item = String> {
+        let (len, slice) = (self.document.len(), |range| self.document.slice(range).expect("it lies within the text"));
+        (0..len).step_by(SLICE).map(move |start| slice(start..len.min(start + SLICE)))
+    }
+
+    /// Of its text.
+    pub fn bytes(&self) -> u64 {
+        self.document.live_bytes() as u64
+    }
+
+    /// Of its text.
+    pub fn checksum(&self) -> Checksum {
+        let mut hasher = crc32fast::Hasher::new();
+        self.slices().for_each(|slice| hasher.update(slice.as_bytes()));
+        Checksum { bytes: self.bytes(), crc: hasher.finalize() }
     }
 
     fn hides(&mut self, change: &Change) -> bool {

@@ -4,7 +4,7 @@
 //! every document is done, but for large ones that have only grown a little. A *review* lists the work, and *steps* with pauses between them go through the list.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, journal, purge_view, review_views};
+use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, journal, may_compact, purge_view, review_views};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::naming::is_hidden;
@@ -140,6 +140,11 @@ impl Compactor {
         }
         let mut spent = 0;
         while spent < STEP_BYTES {
+            if !self.to_compact.is_empty()
+                && env.chronicler.gauge().is_some_and(|it| it().holds_up_compaction(env.store.room))
+            {
+                break;
+            }
             // A view that has shed its markers is built again, which is quick once its base has been purged.
             let shed = self.to_purge.last().filter(|&&doc| documents.views.has_shed(doc));
             if let Some(at) = shed.and_then(|shed| self.to_compact.iter().position(|doc| doc == shed)) {
@@ -170,6 +175,7 @@ impl Compactor {
     fn compact(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, large: LargeBases) -> u64 {
         if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds)
             || waits_for_room(env, documents, doc, self.started)
+            || !may_compact(env, documents, doc)
         {
             self.review_later(env.now);
             return 0;

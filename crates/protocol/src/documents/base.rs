@@ -4,18 +4,22 @@ use super::catalog::BaseInfo;
 use super::chapters;
 use super::display::refresh_view;
 use super::journal;
-use super::packing::pack;
+use super::packing::{pack, snapshot_of};
 use super::segments::delete_unlisted;
 use super::state::Documents;
 use super::view::View;
 use crate::api::Observation;
 use crate::change::{DocId, Index};
+use crate::chronicle::Work;
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::naming::Identity;
 use crate::store::{Kind, Store};
 use driftline_text::Document;
 use std::borrow::Cow;
+
+/// A compaction and its chapter of history together take up to so many times the document's text in memory.
+const MEMORY_PER_BYTE: u64 = 3;
 
 impl Documents {
     /// Saves a base of checkpoint `at`, and drops what it covers from the journal. The document is sound afterwards.
@@ -48,12 +52,22 @@ impl Documents {
         env.chronicler.emptyings += u64::from(live_bytes == 0 && env.chronicler.follows(self.identity(doc)));
         let snapshot = match base {
             Cow::Owned(base) if markers > env.thresholds.many_markers => base.into_snapshot_fast(),
-            base => base.snapshot_fast(),
+            Cow::Owned(base) => snapshot_of(base),
+            Cow::Borrowed(base) => base.snapshot_fast(),
         };
         let info = BaseInfo { bytes: snapshot.len() as u64, live_bytes, markers, ..info };
         self.parts.catalog[doc].set_base(env.now, info);
         pack(snapshot)
     }
+}
+
+/// Whether the driver has the memory for a compaction, which must follow at once if it has.
+pub fn may_compact(env: &mut Env, documents: &Documents, doc: DocId) -> bool {
+    let (base, journal) = (&documents.catalog[doc].base, &documents.catalog[doc].journal);
+    // The journal's text is all in memory at once only if its deletes come last.
+    let deleted_bytes = journal.deleted * char::MAX_LEN_UTF8 as u64;
+    let [least, most] = [journal.bytes.saturating_sub(deleted_bytes), journal.bytes].map(|it| base.live_bytes + it);
+    env.chronicler.admits(Work::Tidying, MEMORY_PER_BYTE * least, MEMORY_PER_BYTE * most)
 }
 
 pub(super) fn compact_into_snapshot(env: &mut Env, documents: &mut Documents, doc: DocId, mut base: Document) {

@@ -159,16 +159,19 @@ pub fn bytes_beyond(store: &mut Store, doc: DocId, cut: &Version) -> u64 {
     bytes
 }
 
-/// Its changes beyond `cut`, as records.
-pub(super) fn records_beyond(store: &mut Store, doc: DocId, cut: &Version) -> Vec<u8> {
+/// Hands over its changes beyond `cut` as records, about a megabyte at a time.
+pub(super) fn records_beyond(store: &mut Store, doc: DocId, cut: &Version, mut take: impl FnMut(Vec<u8>)) {
     let mut records = Vec::new();
     scan_while(store, doc, |record| {
         if !cut.covers(record.span) {
             record.write(&mut records);
         }
+        if records.len() >= 1 << 20 {
+            take(std::mem::take(&mut records));
+        }
         true
     });
-    records
+    take(records);
 }
 
 /// Decodes the changes that are `wanted`, one at a time.

@@ -79,6 +79,7 @@ mod upkeep;
 mod view;
 mod visible;
 
+pub use base::may_compact;
 pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 #[cfg(test)]
 pub use changes::forget_readers;

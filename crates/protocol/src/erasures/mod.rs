@@ -9,7 +9,7 @@ mod traces;
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::chronicle::{Erasure, Note, Shown};
-use crate::documents::{Documents, Visible, shown_now, shows, tips_of_visible};
+use crate::documents::{Documents, Visible, may_compact, shown_now, shows, tips_of_visible};
 use crate::env::Env;
 use crate::first::First;
 use crate::hidden::{self, Line};
@@ -226,8 +226,9 @@ impl Eraser {
             self.traces.note(&mut env.store, documents, doc, ordered);
             let is_member = documents.me().and_then(|me| ledger.roster().get(me)).is_some_and(|me| me.is_member());
             let is_cut = orders.iter().all(|order| documents.level(doc).cut.contains(order.line));
-            let may_compact = is_member && is_cut && erasure.waiting.is_empty() && self.uncompacted.remove(&doc);
-            if may_compact && !documents.catalog[doc].journal.is_empty() {
+            let is_due = is_member && is_cut && erasure.waiting.is_empty() && self.uncompacted.remove(&doc);
+            // If memory is short, `traces` does it later.
+            if is_due && !documents.catalog[doc].journal.is_empty() && may_compact(env, documents, doc) {
                 let _damaged = documents.compact(env, doc);
             }
             if !orders.iter().all(|order| order.is_shown(documents, doc)) || !erasure.waiting.is_empty() {

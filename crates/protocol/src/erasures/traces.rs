@@ -1,10 +1,10 @@
 //! Ridding the store of erased text: of the seals, reports and notices that quote it, of the journals, and of the disk's free space.
 //!
 //! That is done once a checkpoint has the order, since only then can a journal go. It is done again once the order is stable,
-//! for what the ships have brought home meanwhile.
+//! for what the ships have brought home meanwhile. The edits that a revocation has taken out stay, since they may have no other copy.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, OwnChanges, Reorderings, Visible, with_visible};
+use crate::documents::{Documents, OwnChanges, Reorderings, Visible, may_compact, with_visible};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::names::rescue::Rescuer;
@@ -116,7 +116,6 @@ impl Traces {
         if !judged.is_empty()
             && (reports.forget_all_text(env, documents, &judged)
                 | OwnChanges::erase(&mut env.store, |of| judged.contains(of), &Version::default())
-                | reports.forget_dropped(&mut env.store, |of| judged.contains(of))
                 | Reorderings::forget_excerpts(&mut env.store, |of, _| judged.contains(of)))
         {
             env.store.want_thorough_flush();
@@ -146,7 +145,7 @@ impl Traces {
         for unaware in [documents.level(doc), documents.shown(doc)].into_iter().filter(|it| !has_all(it, lines)) {
             work.cut = work.cut.max(Index(unaware.index.0 + 1));
         }
-        if !is_ready || !work.is_due || cut.is_some() && !may_be_final {
+        if !is_ready || !work.is_due || cut.is_some() && !may_be_final || !may_compact(editor.env, documents, doc) {
             return false;
         }
         let (is_first, cut) = (cut.is_none(), cut.unwrap_or(work.cut));
@@ -154,7 +153,6 @@ impl Traces {
         // Which documents these have is not known here. What is still needed of them is sent again.
         env.store.numbers(Kind::ParcelBytes).into_iter().for_each(|it| env.store.delete(Kind::ParcelBytes.slot(it)));
         reports.forget_deleted_text(env, documents, doc);
-        reports.forget_dropped(&mut env.store, |of| *of == **documents.identity(doc));
         forget_deleted_excerpts(env, documents, doc);
         seals.reader.settlements.forget_all(doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);

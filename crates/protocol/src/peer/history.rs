@@ -16,7 +16,7 @@ use driftline_text::Splice;
 use std::sync::Arc;
 
 /// Has `peer`, which was just opened, tell `sink` what a history needs. It may call that at any time, even before a commit.
-pub fn keep_history(peer: &mut Peer, sink: Sink) {
+pub fn keep_history(peer: &mut Peer, sink: Box<dyn Sink>) {
     let (env, Replica { documents, names, eraser, trash_as_told, .. }) = (&mut peer.env, &mut peer.replica);
     names.refresh(env, documents);
     (*eraser, *trash_as_told) = (Eraser::default(), TrashContents::default());
@@ -110,6 +110,7 @@ pub(super) fn advance(peer: &mut Peer) {
     let (env, Replica { documents, names, recovery, reports, rescuer, seals, eraser, trash_as_told, .. }) =
         (&mut peer.env, &mut peer.replica);
     if let Some(ledger) = peer.council.ledger() {
+        env.chronicler.note_age(ledger.age().since(Default::default()));
         eraser.advance(env, documents, names, seals, ledger);
         if documents.me().is_some_and(|me| ledger.roster().is_member(me)) && may_write {
             eraser.traces.advance(&mut Editor { env, documents, recovery }, seals, reports, rescuer);

@@ -3,6 +3,7 @@
 mod bans;
 mod given_up;
 mod hidden;
+mod history;
 mod limits;
 mod readers;
 mod replica;

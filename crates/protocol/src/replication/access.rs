@@ -152,6 +152,10 @@ impl DocAccess<'_> {
         self.reports.file_stub(self.env, self.documents, stub);
     }
 
+    pub(super) fn has_memory_for(&mut self, doc: DocId, change: &NetChange) -> bool {
+        Installing::fits_in_memory(self.env, self.documents, doc, change)
+    }
+
     pub(super) fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
         if change.form == Form::Remnant {
             return self.net_changes.remnants.add(self.documents, doc, change).map(|()| None);

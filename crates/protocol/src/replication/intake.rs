@@ -125,6 +125,10 @@ impl Intake {
     }
 
     pub fn install(&mut self, doc: DocId, change: NetChange, part: Option<PartId>, docs: &mut DocAccess) {
+        if !docs.has_memory_for(doc, &change) {
+            // Its part stays, so that the next try costs the link little.
+            return self.refuse_base(docs);
+        }
         match docs.begin_install(doc, change) {
             Ok(Some(installing)) => return (self.installing, self.part_of_installing) = (Some(installing), part),
             Ok(None) => {}

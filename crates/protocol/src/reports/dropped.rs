@@ -1,6 +1,5 @@
 //! A revoked peer's edits that this peer has taken out of a document, with all that it takes to make them again.
 
-use super::state::Reports;
 use crate::change::Change;
 use crate::identity::PeerId;
 use crate::store::{Kind, Slot, Store};
@@ -65,14 +64,5 @@ impl DroppedList {
                 store.push(SLOT, &DroppedEdits { doc: doc.into(), author, ids: ids.into(), runs, inserted, deleted });
             }
         }
-    }
-}
-
-impl Reports {
-    /// For an erasure. Returns whether any text went.
-    pub fn forget_dropped(&mut self, store: &mut Store, is_erased: impl Fn(&str) -> bool) -> bool {
-        let has_changed = DroppedList::retain(store, |it| !is_erased(&it.doc));
-        self.has_dropped |= has_changed;
-        has_changed
     }
 }

@@ -83,6 +83,22 @@ fn a_holder_with_an_older_copy_brings_back_nothing_that_was_corrected() {
 }
 
 #[test]
+fn an_erasure_of_the_documents_history_leaves_what_can_be_brought_back() {
+    for is_erased_first in [true, false] {
+        let mut fleet = at_sea();
+        fleet.append(LOST, " Depot at 45 km.");
+        fleet.delete(BASE, "Wind 40. ");
+        assert!(!is_erased_first || fleet.erase_history(BASE, Fleet::LOG));
+        revoke(&mut fleet);
+        assert!(is_erased_first || fleet.erase_history(BASE, Fleet::LOG));
+        fleet.run_for(A_WHILE);
+        decide(&mut fleet, true);
+        fleet.run_for(A_WHILE);
+        assert_eq!(fleet.text(BASE), "Ice thin. Fuel low. Depot at 45 km.");
+    }
+}
+
+#[test]
 fn what_is_left_out_stays_out() {
     let mut fleet = at_sea();
     fleet.splice(LOST, 13..17, "safe!");

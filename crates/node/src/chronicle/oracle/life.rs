@@ -25,19 +25,25 @@ pub struct Life {
     set_at_ms: Option<u64>,
     drive: Drive,
     cap_bytes: u64,
+    piece_bytes: usize,
     recorder: Option<Recorder>,
     queue: Vec<(Reading, Option<Note>)>,
 }
 
 impl Life {
-    pub fn new(names: &[String], cap_bytes: u64) -> Life {
+    pub fn new(names: &[String], cap_bytes: u64, piece_bytes: usize) -> Life {
         let model = |(name, at): (&String, u32)| Model {
             name: name.as_str().into(),
             typed: 0x20000 + 0x1000 * at,
             ..Model::default()
         };
-        let mut life =
-            Life { docs: names.iter().zip(0..).map(model).collect(), now: BIRTH_MS, cap_bytes, ..Life::default() };
+        let mut life = Life {
+            docs: names.iter().zip(0..).map(model).collect(),
+            now: BIRTH_MS,
+            cap_bytes,
+            piece_bytes,
+            ..Life::default()
+        };
         for doc in 0..names.len() {
             life.show(doc);
             life.docs[doc].truth.shown[0].from_ms = 0;
@@ -193,7 +199,8 @@ impl Life {
         self.queue.clear();
         let (zero, uptime) = (Instant::now(), self.uptime.clone());
         let (folder, clock) = (Rc::new(self.drive.clone()), Box::new(move || zero + uptime.get()));
-        self.recorder = Some(Recorder::open(folder, clock, self.cap_bytes, self.reading()).unwrap());
+        let recorder = Recorder::open(folder, clock, self.cap_bytes, self.reading()).unwrap();
+        self.recorder.insert(recorder).piece_bytes = self.piece_bytes;
         let held = |it: &Model| Held {
             doc: it.name.clone(),
             level: it.store.level,

@@ -8,7 +8,7 @@ mod model;
 mod remains;
 mod truth;
 
-use super::record::key_of;
+use super::record::{PIECE_BYTES, key_of};
 use super::shelves::name_of;
 use life::Life;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -19,12 +19,15 @@ fn names() -> [String; 3] {
     ["log".into(), mate.unwrap(), "plan".into()]
 }
 
-fn live_with(count: usize, seed: u64, is_told: bool) {
+fn live_with(count: usize, seed: u64, is_told: bool, is_cut_up: bool) {
     // The choice of a document does not change what a seed means for one alone.
     let (rng, choices) = (&mut SmallRng::seed_from_u64(seed), &mut SmallRng::seed_from_u64(!seed));
     let (cap_bytes, kinds) =
         ([3000, 12_000, 12_000, 1 << 30][rng.random_range(0..4)], [29, 31, 33, 38, 39, 40][rng.random_range(0..6)]);
-    let mut life = Life::new(&names()[..count], cap_bytes * count.min(2) as u64);
+    // What is owed after damage or the cap is worked out from whole tellings.
+    let (cap_bytes, kinds, piece_bytes) =
+        if is_cut_up { (1 << 30, kinds.min(38), 20) } else { (cap_bytes, kinds, PIECE_BYTES) };
+    let mut life = Life::new(&names()[..count], cap_bytes * count.min(2) as u64, piece_bytes);
     for _ in 0..rng.random_range(3..90) * count.min(2) as i32 {
         let longest = [3, 1000, 5000, 120_000][rng.random_range(0..4)];
         life.pass(rng.random_range(0..longest));
@@ -36,7 +39,10 @@ fn live_with(count: usize, seed: u64, is_told: bool) {
 }
 
 fn live(seed: u64, is_told: bool) {
-    [1, 3].into_iter().for_each(|count| live_with(count, seed, is_told));
+    [1, 3].into_iter().for_each(|count| live_with(count, seed, is_told, false));
+    if seed.is_multiple_of(4) {
+        live_with(2, seed, is_told, true);
+    }
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use super::truth::Truth;
 use driftline_protocol::change::{Change, Index};
 use driftline_protocol::chronicle::{Erasure, Recording, Shown};
-use driftline_protocol::codec::write_change;
 use driftline_protocol::identity::PeerId;
 use driftline_text::{Document, Id};
 use std::collections::BTreeMap;
@@ -18,9 +17,7 @@ pub struct Store {
 
 impl Store {
     pub fn recording(&self) -> Recording {
-        let mut copy = Recording { start: self.base.clone(), level: self.level, ..Recording::default() };
-        self.journal.iter().for_each(|change| write_change(&mut copy.lists[0], change));
-        copy
+        Recording::of(&self.base, &self.journal, self.level)
     }
 
     pub fn view(&self) -> Document {

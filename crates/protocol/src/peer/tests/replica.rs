@@ -786,3 +786,36 @@ fn a_large_return_rests_between_looks_and_wakes_by_itself() {
     shelf.env.now = shelf.replica.recovery.deadline();
     assert_eq!(advance(&mut shelf), 0);
 }
+
+#[test]
+fn a_neighbours_base_waits_for_history_unless_that_has_stalled() {
+    use super::history::{Driver, FAR_BEHIND};
+    let (mut shelf, driver) = (Shelf::new(), Driver::default());
+    shelf.env.chronicler.attach(Box::new(driver.clone()));
+    let image = shelf.image().unwrap();
+    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
+    shelf.read_ledger();
+    let change = NetChange { at: shelf.ledger.newest().clone(), ..image };
+    let installing = Installing::begin(&mut shelf.env, &mut shelf.replica.documents, LOG, change).unwrap().unwrap();
+    let stalled = crate::chronicle::Backlog { stalled: Duration::from_secs(10), ..FAR_BEHIND };
+    for (backlog, is_ready) in [(FAR_BEHIND, false), (stalled, true), (Default::default(), true)] {
+        driver.state().backlog = backlog;
+        assert_eq!(installing.is_decoded(), is_ready);
+    }
+}
+
+#[test]
+fn a_neighbours_base_is_asked_for_again_later_while_memory_is_short() {
+    let (mut shelf, driver) = (Shelf::new(), super::history::Driver::default());
+    shelf.env.chronicler.attach(Box::new(driver.clone()));
+    let image = shelf.image().unwrap();
+    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
+    shelf.read_ledger();
+    let (change, mut intake) = (NetChange { at: shelf.ledger.newest().clone(), ..image }, Intake::new(false));
+    for lacks_memory in [true, true, true, true, false] {
+        driver.state().lacks_memory = lacks_memory;
+        intake.install(LOG, change.clone(), None, &mut shelf.replica.access(&mut shelf.env));
+        assert_eq!(intake.take_decoded().is_some(), !lacks_memory);
+    }
+    assert!(intake.ask_at > shelf.env.now);
+}

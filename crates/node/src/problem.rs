@@ -175,7 +175,7 @@ impl From<Rejection> for Problem {
             Rejection::NoSuchConflict | Rejection::NoSuchSettlement => Code::NoSuchConflict,
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
-            Rejection::TooLarge => Code::TooLarge,
+            Rejection::TooLarge | Rejection::TooScattered => Code::TooLarge,
             Rejection::BaseTooOld | Rejection::MaybeWrittenOff => Code::BaseTooOld,
             Rejection::RunEnded => Code::RunEnded,
             Rejection::EditLost => Code::EditLost,

@@ -375,6 +375,9 @@ pub enum Rejection {
     /// The edit would be too large for other peers to take.
     #[error("the edit is too large")]
     TooLarge,
+    /// A replacement differs from the text in more places than an edit can have.
+    #[error("the replacement differs from the text in too many places; send it in parts, or as a delete and an insert")]
+    TooScattered,
     /// The peer no longer remembers what has happened since the edit's `base`.
     #[error("the base version is too old; read the document again")]
     BaseTooOld,

@@ -54,6 +54,11 @@ impl Stretch {
 /// Pairs of equal tokens. Those that each side has just once are paired first, as in patience diff. Otherwise, where all
 /// sections have the same lines, to drop the first and add one at the end would look like changing every heading.
 pub fn common<T: Hash + Eq>(old: &[T], new: &[T]) -> Vec<Pair> {
+    common_within(old, new, &mut { u64::MAX })
+}
+
+/// The same, in about so many `steps` of Myers' algorithm. If none are left afterwards, it may have missed any pair.
+pub fn common_within<T: Hash + Eq>(old: &[T], new: &[T], steps: &mut u64) -> Vec<Pair> {
     let head = old.iter().zip(new).take_while(|(a, b)| a == b).count();
     let (rest, mut pairs) =
         (Stretch { old: head..old.len(), new: head..new.len() }, Vec::from_iter((0..head).zip(0..)));
@@ -65,7 +70,7 @@ pub fn common<T: Hash + Eq>(old: &[T], new: &[T]) -> Vec<Pair> {
                 *numbers.entry(token).or_insert(next)
             }))
         });
-        pairs.extend(cut(&old, &new, &PASSAGES).into_iter().map(|pair| rest.place(pair)));
+        pairs.extend(cut(&old, &new, &PASSAGES, steps).into_iter().map(|pair| rest.place(pair)));
     }
     pairs
 }
@@ -119,11 +124,11 @@ fn common_tail<T: Eq>(old: &[T], new: &[T]) -> usize {
     old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count()
 }
 
-fn cut(old: &[u32], new: &[u32], passages: &[usize]) -> Vec<Pair> {
+fn cut(old: &[u32], new: &[u32], passages: &[usize], steps: &mut u64) -> Vec<Pair> {
     if old.len().max(new.len()) <= WINDOW && passages != PASSAGES {
-        return myers(old, new);
+        return myers(old, new, steps);
     }
-    let Some((&len, longer)) = passages.split_first() else { return slide(old, new) };
+    let Some((&len, longer)) = passages.split_first() else { return slide(old, new, steps) };
     let tail = common_tail(old, new);
     let mut anchors = rising(&unique(old[..old.len() - tail].windows(len), new[..new.len() - tail].windows(len)));
     // One line that has moved far must not take the place of all the repeating lines that it has passed.
@@ -136,14 +141,15 @@ fn cut(old: &[u32], new: &[u32], passages: &[usize]) -> Vec<Pair> {
     }
     let mut pairs = Vec::new();
     for (part, anchor) in Stretch::whole(old.len(), new.len()).split(anchors) {
-        let found = with_common_ends(&old[part.old.clone()], &new[part.new.clone()], |old, new| cut(old, new, longer));
+        let found =
+            with_common_ends(&old[part.old.clone()], &new[part.new.clone()], |old, new| cut(old, new, longer, steps));
         pairs.extend(found.into_iter().map(|pair| part.place(pair)).chain(anchor));
     }
     pairs
 }
 
 /// Compares a window at a time, and believes only the first half of each.
-fn slide(old: &[u32], new: &[u32]) -> Vec<Pair> {
+fn slide(old: &[u32], new: &[u32], steps: &mut u64) -> Vec<Pair> {
     let shared = |tokens: &[u32], others: &[u32]| -> (Vec<usize>, Vec<u32>) {
         let others = std::collections::HashSet::<&u32>::from_iter(others);
         tokens.iter().copied().enumerate().filter(|(_, token)| others.contains(token)).unzip()
@@ -152,7 +158,7 @@ fn slide(old: &[u32], new: &[u32]) -> Vec<Pair> {
     let (mut pairs, mut at) = (Vec::new(), (0, 0));
     while at.0 < old.len() && at.1 < new.len() {
         let window = Stretch { old: at.0..old.len().min(at.0 + WINDOW), new: at.1..new.len().min(at.1 + WINDOW) };
-        let mut found = myers(&old[window.old.clone()], &new[window.new.clone()]);
+        let mut found = myers(&old[window.old.clone()], &new[window.new.clone()], steps);
         found.truncate(1 + found.partition_point(|&(old, new)| old.max(new) < WINDOW / 2));
         at = window.place(found.last().map_or((WINDOW / 2, WINDOW / 2), |&(old, new)| (old + 1, new + 1)));
         pairs.extend(found.into_iter().map(|pair| window.place(pair)));
@@ -160,7 +166,10 @@ fn slide(old: &[u32], new: &[u32]) -> Vec<Pair> {
     pairs.into_iter().map(|(old, new)| (old_places[old], new_places[new])).collect()
 }
 
-fn myers(old: &[u32], new: &[u32]) -> Vec<Pair> {
+fn myers(old: &[u32], new: &[u32], steps: &mut u64) -> Vec<Pair> {
+    if *steps == 0 {
+        return Vec::new();
+    }
     // The library makes tables as long as the highest number.
     let mut numbers = [old, new].concat();
     numbers.sort_unstable();
@@ -170,7 +179,10 @@ fn myers(old: &[u32], new: &[u32]) -> Vec<Pair> {
     diff.compute_with(Algorithm::Myers, &before, &after, numbers.len() as u32);
     diff.postprocess_with(&before, &after, NoSliderHeuristic);
     let kept = (0..old.len()).filter(|&at| !diff.is_removed(at as u32));
-    kept.zip((0..new.len()).filter(|&at| !diff.is_added(at as u32))).collect()
+    let pairs = Vec::from_iter(kept.zip((0..new.len()).filter(|&at| !diff.is_added(at as u32))));
+    // It follows each difference along what the two share.
+    *steps = steps.saturating_sub((pairs.len() * (old.len() + new.len() - 2 * pairs.len())) as u64);
+    pairs
 }
 
 #[cfg(test)]

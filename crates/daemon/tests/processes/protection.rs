@@ -174,3 +174,25 @@ async fn only_an_editor_settles_a_conflict_there() {
         assert_eq!(answer.await, refusal);
     }
 }
+
+#[tokio::test]
+async fn a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receipts() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    assert!(ada.output("append sms/air.md", "Test the air.\n").status.success());
+    comes_to_show(&bo, "sms/air.md", "Test the air.\n").await;
+    let ids = append(&bo, "sms/air.md", "Early.\n").await.unwrap()["ids"].clone();
+    comes_to_show(&ada, "sms/air.md", "Test the air.\nEarly.\n").await;
+    ada.says("folders protect sms/ --editors ada");
+    bo.kill();
+    fs::remove_dir_all(bo.folder.data()).unwrap();
+    bo.start().await;
+    comes_to_show(&bo, "sms/air.md", "Test the air.\nEarly.\n").await;
+    hears(&bo, &["sms"]).await;
+    // Its stub may have gone with the disk.
+    match append(&bo, "sms/air.md", "Early.\n").await {
+        Ok(saved) => assert_eq!(saved["ids"], ids),
+        Err(error) => assert!(error.downcast_ref::<Problem>().unwrap().maybe_saved_before, "{error}"),
+    }
+    let refusal = append(&bo, "sms/air.md", "Late.\n").await.unwrap_err().downcast::<Problem>().unwrap();
+    assert_eq!((refusal.code, refusal.maybe_saved_before), (Code::Protected, true));
+}

@@ -3,10 +3,11 @@
 //! An id that a receipt or a [`Stub`] knows never takes effect again. Receipts can go with a disk, so an edit that names a
 //! run, or a base, which belongs to one run, takes effect only in that. Any other leaves a stub with the fleet.
 
+use super::crossed;
 use super::lines::on_a_new_line;
 use super::rebase::{Rebased, ids_at, rebase, without_the_unchanged};
 use super::retry::{Attempt, answer_retry, deny, refuse};
-use crate::api::{Rejection, Reply, Revision};
+use crate::api::{Passage, Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
@@ -14,8 +15,9 @@ use crate::first::First;
 use crate::naming::Identity;
 use crate::recovery::Recovery;
 use crate::reports::Reports;
-use crate::seals::{Intent, Issuer};
+use crate::seals::{Intent, Issuer, Sight, TYPING_PAUSE};
 use crate::stub::{RequestHash, Stub};
+use crate::time::Time;
 use driftline_text::Splice;
 use serde::Serialize;
 
@@ -74,12 +76,20 @@ pub fn save<'a>(
     let is_bare = run.is_none() && draft.base().is_none();
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
-    // Any other edit is a program's, which has chosen what to type anew.
     let issuer = issuer.into();
-    let may_be_a_paste = issuer.author.is_some() && matches!(issuer.intent, Intent::Plain);
-    let patches = patches_of(env, documents, doc, draft, may_be_a_paste);
-    let patches = patches.map_err(|why| if is_bare { refuse(env, reports, why) } else { why })?;
-    let (revision, ids) = issuer.issue(env, documents, doc, patches, &id)?;
+    let patches = patches_of(env, documents, doc, draft, issuer.author.is_some().then_some(issuer.intent));
+    let (patches, mut crossed) = patches.map_err(|why| if is_bare { refuse(env, reports, why) } else { why })?;
+    let intent = match issuer.intent {
+        intent if crossed.is_empty() => intent,
+        Intent::Plain => Intent::Late(&crossed),
+        Intent::Late(own) | Intent::Undoing(own) => {
+            crossed.extend_from_slice(own);
+            if let Intent::Late(_) = issuer.intent { Intent::Late(&crossed) } else { Intent::Undoing(&crossed) }
+        }
+        // Its plan must be made again.
+        Intent::Restoring | Intent::Settling(_) | Intent::Entry => return Err(Rejection::BaseTooOld),
+    };
+    let (revision, ids) = Issuer { intent, ..issuer }.issue(env, documents, doc, patches, &id)?;
     reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
@@ -90,39 +100,62 @@ pub fn save<'a>(
     Ok(Reply::Saved { revision, ids, maybe_saved_before })
 }
 
-/// The draft as it applies to the visible text.
+/// The draft as it applies to the visible text, and the passages in which it has [`crossed`] changes since its base.
+/// An edit to a hidden document has no `intent`.
 fn patches_of(
     env: &mut Env,
     documents: &mut Documents,
     doc: DocId,
     draft: Draft,
-    may_be_a_paste: bool,
-) -> Result<Patches, Rejection> {
+    intent: Option<Intent>,
+) -> Result<(Patches, Vec<Passage>), Rejection> {
     match draft {
         Draft::Append(text) => {
-            Ok(vec![Splice { position: documents.view(env, doc)?.document.len(), deleted: 0, inserted: text.into() }]
-                .into())
+            let position = documents.view(env, doc)?.document.len();
+            Ok((vec![Splice { position, deleted: 0, inserted: text.into() }].into(), Vec::new()))
         }
         Draft::Lines(text) => {
             let text = on_a_new_line(&documents.view(env, doc)?.document, text);
-            patches_of(env, documents, doc, Draft::Append(text), false)
+            patches_of(env, documents, doc, Draft::Append(text), intent)
         }
         Draft::Patches(_, patches) if patches.len() > MAX_PATCHES => Err(Rejection::TooLarge),
         Draft::Patches(base, patches) => {
-            let current = documents.catalog[doc].revision;
-            let view = documents.view(env, doc)?;
-            let unseen = match base.filter(|&base| base != current) {
-                Some(base) => view.history.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
-                None => Vec::new(),
-            };
-            let patches =
-                if may_be_a_paste { without_the_unchanged(patches, &unseen, &view.document)? } else { patches };
-            let rebased = rebase(patches, &unseen, view.document.len()).map(|Rebased { splices, gone }| Patches {
-                splices,
-                gone: ids_at(gone, view.history.removed_since(base.unwrap_or(current))),
-            });
+            documents.view(env, doc)?;
+            let placed = place(env.now, documents, doc, base, patches, intent);
             documents.note_patched(env.now, doc);
-            rebased
+            placed
         }
     }
+}
+
+/// The document must have a view.
+fn place(
+    now: Time,
+    documents: &Documents,
+    doc: DocId,
+    base: Option<Revision>,
+    patches: Vec<Splice>,
+    intent: Option<Intent>,
+) -> Result<(Patches, Vec<Passage>), Rejection> {
+    let (current, view) = (documents.catalog[doc].revision, documents.views.get(doc).expect("it was just used"));
+    let mut unseen = match base.filter(|&base| base != current) {
+        Some(base) => view.history.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
+        None => Vec::new(),
+    };
+    let quotes = view.history.quotes_of(&mut unseen);
+    // Any other edit is a program's, which has chosen what to type anew.
+    let may_be_a_paste = matches!(intent, Some(Intent::Plain));
+    let patches = if may_be_a_paste { without_the_unchanged(patches, &unseen, &view.document)? } else { patches };
+    let is_a_key = matches!(&patches[..], [it] if it.deleted + it.inserted.chars().take(2).count() == 1);
+    let rebased = rebase(patches, &unseen, view.document.len())?;
+    let sight = match intent {
+        None => None,
+        Some(Intent::Restoring) => Some(Sight::Planned),
+        Some(_) if (view.watchers > 0 || is_a_key) && now < view.changed + TYPING_PAUSE => Some(Sight::Live),
+        Some(_) => Some(Sight::Blind),
+    };
+    let crossed = sight.map(|it| crossed::passages(&rebased, &view.document, &quotes, it, &documents.renumberings));
+    let (crossed, Rebased { splices, gone, .. }) = (crossed.transpose()?, rebased);
+    let gone = ids_at(gone, view.history.removed_since(base.unwrap_or(current)));
+    Ok((Patches { splices, gone }, crossed.unwrap_or_default()))
 }

@@ -4,6 +4,7 @@
 //! or is rejected with nothing changed. It keeps no state: views are in [`documents`](crate::documents), and receipts in
 //! [`reports`](crate::reports).
 
+mod crossed;
 pub mod edit;
 mod lines;
 mod paste;

@@ -10,21 +10,45 @@ use crate::documents::Shift;
 use driftline_text::{Document, Span, Splice, Version};
 use std::ops::Range;
 
-const CLIENT: usize = 0;
-const PEER: usize = 1;
+pub(super) const CLIENT: usize = 0;
+pub(super) const PEER: usize = 1;
 
 #[derive(Clone, Copy)]
-struct Piece {
-    len: usize,
-    seen_by: [bool; 2],
+pub(super) struct Piece {
+    pub(super) len: usize,
+    pub(super) seen_by: [bool; 2],
+    /// Before the patches.
+    pub(super) was_seen_by: [bool; 2],
+    /// Its text begins so many characters into this.
+    pub(super) source: (Source, usize),
     displaced: bool,
     /// If a named shift deleted it: how many characters those had deleted before.
     removed_at: Option<u64>,
 }
 
+/// Where the text of a piece is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// In this peer's text.
+    Text,
+    /// Among the characters that the quoted shifts deleted.
+    Quotes,
+    /// In this one of the rebased splices.
+    Splice(usize),
+    /// It is deleted, and no longer kept.
+    Nowhere,
+}
+
 impl Piece {
     fn new(len: usize, seen_by: [bool; 2]) -> Piece {
-        Piece { len, seen_by, displaced: false, removed_at: None }
+        Piece {
+            len,
+            seen_by,
+            was_seen_by: [false; 2],
+            source: (Source::Nowhere, 0),
+            displaced: false,
+            removed_at: None,
+        }
     }
 }
 
@@ -34,6 +58,8 @@ pub(super) struct Rebased {
     pub(super) splices: Vec<Splice>,
     /// What they delete that is gone already, among all that the named shifts deleted.
     pub(super) gone: Vec<Range<u64>>,
+    /// All of the text, unless the client had seen every change.
+    pub(super) pieces: Vec<Piece>,
 }
 
 struct Pieces(Vec<Piece>);
@@ -42,7 +68,7 @@ impl Pieces {
     /// Before any patch.
     fn of(unseen: &[Shift], len_then: usize) -> Option<Pieces> {
         let mut pieces = Pieces(vec![Piece::new(len_then, [true, true])]);
-        let mut removed = 0;
+        let (mut removed, mut quoted) = (0, 0);
         for shift in unseen {
             let start = pieces.boundary(PEER, shift.position as usize)?;
             let end = pieces.boundary(PEER, (shift.position + shift.deleted) as usize)?;
@@ -50,6 +76,9 @@ impl Pieces {
                 (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
                 if shift.is_named {
                     (piece.removed_at, removed) = (Some(removed), removed + piece.len as u64);
+                }
+                if shift.is_quoted {
+                    (piece.source, quoted) = ((Source::Quotes, quoted), quoted + piece.len);
                 }
             }
             if shift.displaces && shift.inserted > 0 {
@@ -63,6 +92,13 @@ impl Pieces {
                 _ => pieces.0.insert(start, typed),
             }
         }
+        let mut position = 0;
+        for piece in &mut pieces.0 {
+            piece.was_seen_by = piece.seen_by;
+            if piece.seen_by[PEER] {
+                (piece.source, position) = ((Source::Text, position), position + piece.len);
+            }
+        }
         Some(pieces)
     }
 
@@ -73,7 +109,8 @@ impl Pieces {
             let piece = *self.0.get(at)?;
             if piece.seen_by[side] && piece.len > position {
                 let removed_at = piece.removed_at.map(|before| before + position as u64);
-                let rest = Piece { len: piece.len - position, removed_at, ..piece };
+                let source = (piece.source.0, piece.source.1 + position);
+                let rest = Piece { len: piece.len - position, removed_at, source, ..piece };
                 self.0.splice(at..=at, [Piece { len: position, ..piece }, rest]);
             }
             position -= if piece.seen_by[side] { self.0[at].len } else { 0 };
@@ -100,17 +137,18 @@ pub(super) fn without_the_unchanged(
     if !patches.iter().any(paste::is_a_replacement) || !fit(&patches, len_before(unseen, now.len())) {
         return Ok(patches);
     }
-    let mut pieces = Pieces::of(unseen, len_before(unseen, now.len())).ok_or(Rejection::BaseTooOld)?;
+    let pieces = Pieces::of(unseen, len_before(unseen, now.len())).ok_or(Rejection::BaseTooOld)?;
+    let place = |at: &mut usize, piece: Piece| Some((std::mem::replace(at, *at + piece.len), piece));
+    let pieces = Vec::from_iter(pieces.0.into_iter().filter(|piece| piece.seen_by[CLIENT]).scan(0, place));
     paste::narrowed(patches, |range| {
-        let (start, end) = (pieces.boundary(CLIENT, range.start)?, pieces.boundary(CLIENT, range.end)?);
-        let (mut position, mut seen) = (pieces.peer_position(start), String::new());
-        for piece in &pieces.0[start..end] {
-            match piece.seen_by {
-                [true, true] => seen += &now.slice(position..position + piece.len).ok()?,
-                [true, false] => seen.extend(std::iter::repeat_n(paste::GONE, piece.len)),
-                [false, _] => {}
+        let mut seen = paste::Seen::default();
+        let later = &pieces[pieces.partition_point(|(start, piece)| start + piece.len <= range.start)..];
+        for (start, piece) in later.iter().take_while(|(start, _)| *start < range.end) {
+            let (skipped, end) = (range.start.saturating_sub(*start), piece.len.min(range.end - start));
+            match piece.source {
+                (Source::Text, at) => seen.text += &now.slice(at + skipped..at + end).ok()?,
+                _ => seen.push_gone(end - skipped),
             }
-            position += if piece.seen_by[PEER] { piece.len } else { 0 };
         }
         Some(seen)
     })
@@ -122,7 +160,7 @@ pub(super) fn rebase(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Resu
     if !fit(&patches, len_then) {
         Err(Rejection::OutOfRange)
     } else if unseen.is_empty() {
-        Ok(Rebased { splices: patches, gone: Vec::new() })
+        Ok(Rebased { splices: patches, ..Rebased::default() })
     } else {
         rebase_over(patches, unseen, len_then).ok_or(Rejection::BaseTooOld)
     }
@@ -152,10 +190,11 @@ fn rebase_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Optio
                 piece.seen_by = [false, false];
             }
         }
-        pieces.0.insert(start, Piece::new(inserted.chars().count(), [true, true]));
+        let source = (Source::Splice(rebased.splices.len()), 0);
+        pieces.0.insert(start, Piece { source, ..Piece::new(inserted.chars().count(), [true, true]) });
         rebased.splices.push(Splice { position: place, deleted: 0, inserted });
     }
-    Some(rebased)
+    Some(Rebased { pieces: pieces.0, ..rebased })
 }
 
 /// The ids at these places among the characters of `spans`.
@@ -195,6 +234,7 @@ mod tests {
                 inserted: inserted.len() as u32,
                 displaces: false,
                 is_named: false,
+                is_quoted: false,
             }
         };
         let unseen: Vec<_> = unseen.iter().map(shift).collect();
@@ -228,8 +268,14 @@ mod tests {
 
     #[test]
     fn a_patch_at_a_character_that_was_re_anchored_is_refused_rather_than_lost() {
-        let shift =
-            |position, deleted, inserted| Shift { position, deleted, inserted, displaces: true, is_named: false };
+        let shift = |position, deleted, inserted| Shift {
+            position,
+            deleted,
+            inserted,
+            displaces: true,
+            is_named: false,
+            is_quoted: false,
+        };
         let b_moves_to_the_end = [shift(1, 1, 0), shift(2, 0, 1)];
         let rebased = |position, deleted, inserted: &str| {
             rebase(vec![Splice { position, deleted, inserted: inserted.into() }], &b_moves_to_the_end, 3).map(drop)

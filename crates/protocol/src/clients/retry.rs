@@ -97,6 +97,10 @@ pub(super) fn deny(env: &Env, reports: &mut Reports, doc: DocId, id: &str, not_s
 /// For an unknown id whose edit cannot be made now. That says nothing of an earlier try, if its receipt may be gone.
 pub fn refuse(env: &Env, reports: &Reports, why: Rejection) -> Rejection {
     use Rejection::*;
-    let may_be_new = matches!(why, NoSuchDocument | NotHeld | Emptied | Revoked | OutOfRange);
-    if may_be_new && reports.may_lack_receipts(env) { InDoubt(Box::new(why)) } else { why }
+    // These ask for another try, or would have refused the first one too.
+    let says_nothing = matches!(
+        why,
+        Joining | Damaged | NamesDamaged | BadName | BadId | ReadOnly | TooLarge | TooScattered | InDoubt(_)
+    );
+    if !says_nothing && reports.may_lack_receipts(env) { InDoubt(Box::new(why)) } else { why }
 }

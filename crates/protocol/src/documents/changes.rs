@@ -3,6 +3,7 @@
 //! No dead change is ever journalled: a neighbour's is turned away, and one made here is handed back to be stranded.
 
 use super::display::rebuild_view;
+use super::history::MOST_QUOTED;
 use super::journal::{self, Block};
 use super::segments::ThinCopy;
 use super::state::Documents;
@@ -141,7 +142,8 @@ impl Documents {
         }
         let first = self.parts.streams.next_id(fate, me, self.parts.inventory.have(), env);
 
-        let change = self.edit_view(env, doc, first, &splices, &gone)?;
+        let (from, mut quote) = (self.parts.catalog[doc].revision, String::new());
+        let change = self.edit_view(env, doc, first, &splices, &gone, &mut quote)?;
         let (ids, (settled, intent)) = (change.span(), intent_of(self, doc, &change));
         env.effects.observe(|| Observation::Issued {
             doc: self.identity(doc).text(),
@@ -154,6 +156,9 @@ impl Documents {
         super::recording::record_own(env, self, doc, &change);
         self.parts.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
+        if let Some(view) = self.parts.views.get_mut(doc).filter(|_| !quote.is_empty()) {
+            view.history.quote(from, &quote);
+        }
         let name = self.identity(doc).clone();
         self.parts.streams.advance(fate, &name, &change, env.now);
         let revision = self.parts.catalog[doc].revision;
@@ -180,6 +185,7 @@ impl Documents {
         first: Id,
         splices: &[Splice],
         gone: &Version,
+        quote: &mut String,
     ) -> Result<Change, Rejection> {
         let basis = self.shown(doc).index;
         let (most_bytes, most_clock) =
@@ -189,7 +195,7 @@ impl Documents {
         if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {
             return Err(Rejection::TooLarge);
         }
-        let change = edits_of(document, first, splices, gone).ok().map(|edits| Change { basis, edits });
+        let change = edits_of(document, first, splices, gone, quote).ok().map(|edits| Change { basis, edits });
         // It must fit both as it is, and in whatever form it may be issued again.
         if let Some(change) = change.filter(|it| it.most_unpacked_bytes() <= most_bytes && it.clock() <= most_clock) {
             return Ok(change);
@@ -319,7 +325,9 @@ fn edits_of(
     mut id: Id,
     splices: &[Splice],
     gone: &Version,
+    quote: &mut String,
 ) -> Result<SmallVec<[Edit; 1]>, Error> {
+    let is_quoted = splices.iter().map(|splice| splice.deleted).sum::<usize>() <= MOST_QUOTED;
     let mut edits = SmallVec::new();
     if !gone.is_empty() {
         edits.extend(delete_again(document, id, gone)?);
@@ -327,6 +335,9 @@ fn edits_of(
     }
     for splice in splices {
         if splice.deleted > 0 {
+            if is_quoted {
+                *quote += &document.slice(splice.position..splice.position + splice.deleted)?;
+            }
             edits.push(document.delete(id, splice.position, splice.deleted)?);
             id = id.plus(1);
         }

@@ -1,7 +1,7 @@
 //! Keeping views in step with the store, and telling their watchers.
 
 use super::catalog::Measurement;
-use super::history::History;
+use super::history::{History, about_to_go};
 use super::preview;
 use super::segments::ThinCopy;
 use super::state::Documents;
@@ -33,6 +33,11 @@ pub fn renew_revisions(env: &mut Env, documents: &mut Documents, seed: u64) {
         meta.measured =
             meta.measured.filter(|it| it.revision == old).map(|it| Measurement { revision: meta.revision, ..it });
     }
+}
+
+/// For an erasure. No conflict can then quote what has been deleted so far.
+pub fn forget_quotes(documents: &mut Documents, doc: DocId) {
+    documents.parts.views.get_mut(doc).into_iter().for_each(|view| view.history.forget_quotes());
 }
 
 /// Looks at the visible copy without keeping a view for it.
@@ -148,6 +153,7 @@ impl Documents {
             return;
         }
         let mut splices = Vec::new();
+        let quote = self.parts.views.get(doc).map(|view| about_to_go(&view.document, &change.edits));
         match (self.parts.views.get_mut(doc), self.parts.previews.get_mut(doc)) {
             (Some(view), _) if view.state == ViewState::Frozen => {}
             (Some(view), None) if view.has_shed() => splices = self.show_on_shed_view(env, doc, change),
@@ -181,7 +187,10 @@ impl Documents {
             change.edits.iter().for_each(|edit| for_each_removed_by(&mut view.document, edit, |ids| removed.push(ids)));
             // They differ only if the view was built again on the way.
             match removed.iter().map(|ids| ids.len).sum::<u64>() == deleted {
-                true => view.history.name_removed(from, &removed),
+                true => {
+                    view.history.name_removed(from, &removed);
+                    view.history.quote(from, &quote.unwrap_or_default());
+                }
                 false => view.history.forget_through(from),
             }
         }

@@ -1,11 +1,13 @@
 //! How a view's text has moved lately, so that a client's patch to an older revision can still be placed.
 
 use crate::api::Revision;
-use driftline_text::{Span, Splice};
+use driftline_text::{Document, Edit, Span, Splice};
 use std::collections::VecDeque;
 
 /// How many splices back a client's revision may lie: most of a minute on the busiest documents.
 const MOST_SHIFTS: usize = 2048;
+/// How many of the characters that they deleted are kept.
+pub(super) const MOST_QUOTED: usize = 1024;
 
 /// A [`Splice`] without its text. All three numbers count code points.
 #[derive(Clone, Copy)]
@@ -20,6 +22,8 @@ pub struct Shift {
     pub displaces: bool,
     /// Another peer's change made it. What it deleted comes next in [`History::removed_since`].
     pub is_named: bool,
+    /// The text that it deleted comes next in [`History::quotes_of`].
+    pub is_quoted: bool,
 }
 
 /// A view's newest shifts.
@@ -28,13 +32,15 @@ pub struct History {
     shifts: VecDeque<(Revision, Shift)>,
     /// What other peers' changes deleted, in the same way. Such a change may yet be withdrawn for good.
     removed: VecDeque<(Revision, Span)>,
+    /// The last characters that were deleted, by anyone. They say how a client's words read before that.
+    quoted: VecDeque<char>,
     /// The oldest revision that they reach back to.
     oldest: Revision,
 }
 
 impl History {
     pub(super) fn starting_at(oldest: Revision) -> History {
-        History { shifts: VecDeque::new(), removed: VecDeque::new(), oldest }
+        History { shifts: VecDeque::new(), removed: VecDeque::new(), quoted: VecDeque::new(), oldest }
     }
 
     /// None if `base` is not a revision that this history remembers.
@@ -51,7 +57,36 @@ impl History {
         }
         let [position, deleted, inserted] =
             [splice.position, splice.deleted, splice.inserted.chars().count()].map(|count| count as u32);
-        self.shifts.push_back((from, Shift { position, deleted, inserted, displaces: false, is_named: false }));
+        self.shifts.push_back((
+            from,
+            Shift { position, deleted, inserted, displaces: false, is_named: false, is_quoted: false },
+        ));
+    }
+
+    /// The text that the `newest` shifts deleted, in their order. Those whose text is no longer kept cease to be quoted.
+    pub fn quotes_of(&self, newest: &mut [Shift]) -> Vec<char> {
+        let (mut start, mut is_kept) = (self.quoted.len(), true);
+        for shift in newest.iter_mut().rev().filter(|shift| shift.is_quoted) {
+            is_kept &= shift.deleted as usize <= start;
+            shift.is_quoted = is_kept;
+            start -= if is_kept { shift.deleted as usize } else { 0 };
+        }
+        self.quoted.range(start..).copied().collect()
+    }
+
+    /// Keeps the `text` that the newest shifts deleted, which led away `from` this revision, if it is all of that.
+    pub(super) fn quote(&mut self, from: Revision, text: &str) {
+        let first = self.shifts.len() - self.shifts.iter().rev().take_while(|(revision, _)| *revision == from).count();
+        let len = text.chars().count();
+        if len <= MOST_QUOTED && self.shifts.range(first..).map(|(_, it)| it.deleted as usize).sum::<usize>() == len {
+            self.shifts.range_mut(first..).for_each(|(_, shift)| shift.is_quoted = true);
+            self.quoted.drain(..(self.quoted.len() + len).saturating_sub(MOST_QUOTED));
+            self.quoted.extend(text.chars());
+        }
+    }
+
+    pub(super) fn forget_quotes(&mut self) {
+        self.quoted = VecDeque::new();
     }
 
     /// The characters that the [named](Shift::is_named) shifts since `base` deleted, in their order.
@@ -83,11 +118,23 @@ impl History {
     pub(super) fn forget_through(&mut self, revision: Revision) {
         self.shifts.clear();
         self.removed.clear();
+        self.forget_quotes();
         self.oldest = Revision(revision.0 + 1);
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
         self.shifts.capacity() * size_of::<(Revision, Shift)>()
             + self.removed.capacity() * size_of::<(Revision, Span)>()
+            + self.quoted.capacity() * size_of::<char>()
     }
+}
+
+/// What `edits` are about to delete from `document`, for [`History::quote`]. Nothing if that is too long.
+pub(super) fn about_to_go(document: &Document, edits: &[Edit]) -> String {
+    let targets =
+        edits.iter().flat_map(|edit| if let Edit::Delete { targets, .. } = edit { &targets[..] } else { &[] });
+    if targets.clone().fold(0, |sum, ids| ids.len.saturating_add(sum)) > MOST_QUOTED as u64 {
+        return String::new();
+    }
+    targets.flat_map(|&ids| document.stretches_of(ids)).filter_map(|stretch| document.slice(stretch).ok()).collect()
 }

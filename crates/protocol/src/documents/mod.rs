@@ -88,7 +88,7 @@ pub use chapters::{level_of_visible, shown_now, tips_of_visible};
 pub use checkpoints::{examine_previews, show_all};
 pub use copies::{check_base, check_segment, load_root, with_segments};
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
-pub use display::{look_at, measure, renew_revisions, shows, with_visible};
+pub use display::{forget_quotes, look_at, measure, renew_revisions, shows, with_visible};
 pub use history::Shift;
 pub use loading::Loading;
 pub use manifest::SegmentInfo;

@@ -74,7 +74,8 @@ pub struct View {
     /// How many clients are told of each change.
     pub watchers: u32,
     pub(super) used: Time,
-    pub(super) changed: Time,
+    /// When its text last did.
+    pub changed: Time,
     /// A client has read it, and its patches would need the history.
     pub awaits_patches_until: Time,
     /// Its heap when that was last counted, which takes a walk over the document.

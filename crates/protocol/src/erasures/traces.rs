@@ -4,7 +4,7 @@
 //! for what the ships have brought home meanwhile. The edits that a revocation has taken out stay, since they may have no other copy.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, OwnChanges, Reorderings, Visible, may_compact, with_visible};
+use crate::documents::{Documents, OwnChanges, Reorderings, Visible, forget_quotes, may_compact, with_visible};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::names::rescue::Rescuer;
@@ -154,6 +154,7 @@ impl Traces {
         env.store.numbers(Kind::ParcelBytes).into_iter().for_each(|it| env.store.delete(Kind::ParcelBytes.slot(it)));
         reports.forget_deleted_text(env, documents, doc);
         forget_deleted_excerpts(env, documents, doc);
+        forget_quotes(documents, doc);
         seals.reader.settlements.forget_all(doc);
         seals.author.kept.forget_deleted_text(env, documents, doc, predates);
         // An objection names no checkpoint. One from an earlier start may be later than an order that this disk has forgotten.

@@ -19,6 +19,8 @@ pub(super) struct FolderState {
     pub own: (u64, Selection),
     /// What each shipmate needed, and about when it was last linked.
     pub carried: BTreeMap<PeerId, (Selection, Wall)>,
+    /// The documents in which it has yet to bring a revoked peer's edits back.
+    pub for_revoked: Option<Selection>,
     /// All that it is to hold, and what that was worked out from: the names' edition, and whether it votes.
     pub wanted: Selection,
     pub wanted_since: Time,

@@ -192,7 +192,8 @@ fn review_profile(peer: &mut Peer) {
 }
 
 fn review_wanted(peer: &mut Peer) {
-    let has_changed = review_carried(peer);
+    let has_changed = review_carried(peer) || peer.folders.for_revoked != peer.replica.revoked.needs;
+    peer.folders.for_revoked.clone_from(&peer.replica.revoked.needs);
     let votes = is_voter(peer, peer.replica.documents.me());
     let Peer { folders: state, replica: Replica { documents, names, .. }, env, .. } = peer;
     names.refresh(env, documents);
@@ -205,7 +206,8 @@ fn review_wanted(peer: &mut Peer) {
         set_own(state, &mut env.store, state.own.1.union(&names.chosen_with_moved()));
     }
     let own = if grounds.is_some_and(|(_, votes)| votes) { Selection::ALL } else { state.own.1.clone() };
-    let wanted = state.carried.values().fold(own, |all, (needs, _)| all.union(needs));
+    let others = state.carried.values().map(|(needs, _)| needs).chain(&state.for_revoked);
+    let wanted = others.fold(own, |all, needs| all.union(needs));
     if wanted != state.wanted {
         (state.wanted, state.wanted_since, state.spare_since) = (wanted, env.now, None);
     }

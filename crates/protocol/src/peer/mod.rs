@@ -67,7 +67,7 @@ pub use overload::{FleetLoad, review_load};
 pub use parcels::{are_seals_due, awaited_by, correspondence};
 pub use protection::protections;
 pub use registry::Registry;
-pub use revoked::{revoked_edits, unconfirmed_docs};
+pub use revoked::{brought_back, revoked_edits, unconfirmed_docs};
 pub use space::Space;
 pub use submit::note_aboard;
 pub use tables::{HeldTable, Tables};

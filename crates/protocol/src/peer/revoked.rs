@@ -7,7 +7,8 @@ use crate::hidden;
 use crate::identity::PeerId;
 use crate::naming::{FORKS, Identity};
 use crate::repair::Revoked;
-use driftline_text::Id;
+use crate::retyped::Retyped;
+use driftline_text::{Id, Version};
 
 /// The edits that revocations have taken out anywhere, and that can still be brought back.
 pub fn revoked_edits(Inspector(peer, _): &mut Inspector) -> Vec<RevokedEdits> {
@@ -19,6 +20,14 @@ pub fn revoked_edits(Inspector(peer, _): &mut Inspector) -> Vec<RevokedEdits> {
     let mut all = revoked.list(&mut peer.env, documents, notes);
     all.retain(|it| ledger.roster().get(it.holder).is_some_and(|holder| !holder.standing.is_final()));
     all
+}
+
+/// The ids of the document's edits that a peer has made again, after a revocation, a write-off or a fork took them out.
+pub fn brought_back(Inspector(peer, _): &mut Inspector, identity: &str) -> Version {
+    let Replica { documents, names, .. } = &mut peer.replica;
+    let notes = documents.catalog.find(names.closings().current(FORKS)).filter(|&it| documents.catalog[it].exists());
+    let retyped = notes.and_then(|notes| Retyped::read(&mut peer.env, documents, notes, identity).ok());
+    retyped.map(|it| it.settled()).unwrap_or_default()
 }
 
 /// The names of the documents in which this peer has edits that would go if those `authors` were revoked.

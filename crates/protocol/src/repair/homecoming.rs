@@ -26,7 +26,7 @@ use crate::naming::{FORKS, Identity, is_hidden};
 use crate::recovery::Recovery;
 use crate::reports::{DroppedEdits, Rivalled};
 use crate::retyped::{Retyped, Typist};
-use crate::seals::{Editor, mark_again};
+use crate::seals::{Editor, Original, mark_again, mark_crossings};
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_rules::Rule;
@@ -481,10 +481,23 @@ impl Waiting {
         let since = Rivalled::targets_in(&mut env.store, &survivor.doc).intersection(&lost_ids);
         survivor.work.deleted.extend(since.without(&deleted).spans());
         let mut typist = Typist::new(env, documents, recovery, [doc, notes])?;
-        let applied = survivor.apply(&mut typist, &won);
+        let before = if typist.documents.catalog[doc].exists() { Some(typist.text()?.clone()) } else { None };
+        let mut applied = survivor.apply(&mut typist, &won);
+        if self.is_asked_for && is_complete && before.is_some() {
+            // With the text, so that one mark has both wordings.
+            let deleted = typist.retyped.translate(survivor.undeleted.iter().copied());
+            applied = applied.and_then(|()| typist.delete(&deleted.into()).map(drop));
+        }
         typist.finish()?;
         let Typist { made, retyped, .. } = typist;
-        mark_again(&mut Editor { env, documents, recovery }, doc, marks, &retyped, &made).and(applied)?;
+        let editor = &mut Editor { env, documents, recovery };
+        if let Some((before, edit)) = before.zip(made.last) {
+            let author = survivor.missing.first().map(|(ids, _)| PeerId::author_of(ids.start.stream));
+            let [runs, deleted] = [&survivor.runs, &survivor.undeleted].map(|it| retyped.translate(it.iter().copied()));
+            let original = Original { runs, deleted, author };
+            applied = applied.and(mark_crossings(editor, doc, &before, &original, edit));
+        }
+        mark_again(editor, doc, marks, &retyped, &made).and(applied)?;
         // A winner that has acknowledged a later checkpoint, and typed nothing for so long, has lost its copy.
         let may_yet_type = |&(claimed, by, _): &(Index, PeerId, Version)| {
             ledger.roster().get(by).is_some_and(|it| !it.standing.is_final()) && ledger.row(by) <= claimed

@@ -20,6 +20,8 @@ use crate::naming::{BROUGHT_BACK, Identity, attachments_of, hash_of, is_hidden};
 use crate::recovery::Recovery;
 use crate::reports::{DroppedEdits, DroppedList};
 use crate::retyped::{Retyped, Typist};
+use crate::seals::{Editor, Original, mark_crossings};
+use crate::selection::Selection;
 use crate::store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -73,6 +75,8 @@ pub struct Revoked {
     read: Option<(DocId, Revision)>,
     /// When to look at the [`DroppedList`] again, unless the notes change first.
     next_look: Time,
+    /// The documents in which it has yet to make edits again. It holds them meanwhile, whichever folders its user has chosen.
+    pub needs: Option<Selection>,
 }
 
 impl Revoked {
@@ -136,13 +140,16 @@ impl Revoked {
             return;
         }
         let (notes, mut unlisted) = (documents.intern(env, &Identity::recorded(notes)), BTreeSet::new());
+        let mut needed = Vec::new();
         for edits in &held {
             let key = key_of(edits, me);
             let is_over = if self.lines.wanted.contains(&key) {
                 self.next_look = env.now + LOOK_AGAIN_AFTER;
-                bring_back(env, documents, recovery, homecoming, notes, edits) == Ok(true)
+                let is_back = bring_back(env, documents, recovery, homecoming, notes, edits) == Ok(true);
+                needed.extend((!is_back).then_some(&*edits.doc));
+                is_back
             } else {
-                self.lines.unwanted.contains(&key)
+                self.lines.unwanted.contains(&key) || are_back(env, documents, notes, edits)
             };
             if is_over {
                 ended.insert(key);
@@ -151,6 +158,7 @@ impl Revoked {
                 unlisted.extend((!self.lines.listed.contains_key(&key)).then(|| listing(edits, me)));
             }
         }
+        self.needs = Some(Selection::of_documents(needed));
         let has_ended = |line: &hidden::Line| split(&line.text).is_some_and(|(_, key, _)| ended.contains(&key));
         match hidden::rewrite(env, documents, recovery, notes, has_ended, &Vec::from_iter(unlisted)) {
             Ok(_) => _ = DroppedList::retain(&mut env.store, |it| !ended.contains(&key_of(it, me))),
@@ -168,7 +176,9 @@ fn bring_back(
     notes: DocId,
     edits: &DroppedEdits,
 ) -> Result<bool, Rejection> {
-    if is_hidden(&edits.doc) {
+    if documents.presence_of(&edits.doc).require_come().is_err() {
+        return Ok(false);
+    } else if is_hidden(&edits.doc) {
         return bring_back_lines(env, documents, recovery, notes, edits);
     }
     if !is_ready(documents, &edits.doc) || !edits.inserted.is_empty() && !homecoming.bring_back(env, edits) {
@@ -179,11 +189,33 @@ fn bring_back(
     if !typist.retyped.settled().includes(&edits.inserted.iter().map(|&(ids, _)| ids).collect::<Version>()) {
         return Ok(false);
     }
-    if typist.documents.catalog[doc].exists() {
-        typist.delete(&typist.retyped.translate(edits.deleted.iter().copied()).into())?;
+    let [runs, deleted] = [&edits.runs, &edits.deleted].map(|it| typist.retyped.translate(it.iter().copied()));
+    let before = if typist.documents.catalog[doc].exists() { Some(typist.text()?.clone()) } else { None };
+    if before.is_some() {
+        typist.delete(&deleted.clone().into())?;
+    }
+    if before.is_some()
+        && typist.made.last.is_none()
+        && !typist.retyped.settled().includes(&edits.ids.clone().into())
+        && edits.inserted.is_empty()
+    {
+        // Deletes that find nothing may have met text that was typed anew, and a mark needs an edit to name.
+        typist.type_in(0..0, "", &[])?;
     }
     typist.retyped.note_done(&edits.ids.clone().into());
-    typist.finish().map(|()| true)
+    typist.finish()?;
+    if let Some((before, edit)) = before.zip(typist.made.last) {
+        let original = Original { runs, deleted, author: Some(edits.author) };
+        mark_crossings(&mut Editor { env, documents, recovery }, doc, &before, &original, edit)?;
+    }
+    Ok(true)
+}
+
+/// Whether they have been made again: by another holder, or in the life that followed the backup which this disk is.
+fn are_back(env: &mut Env, documents: &mut Documents, notes: DocId, edits: &DroppedEdits) -> bool {
+    documents.catalog[notes].exists()
+        && Retyped::read(env, documents, notes, &edits.doc)
+            .is_ok_and(|it| it.settled().includes(&edits.ids.clone().into()))
 }
 
 /// The same for a table of attachments. A line that two holders add counts once there, so this needs no claim.

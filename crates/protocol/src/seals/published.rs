@@ -227,7 +227,7 @@ mod tests {
                 }
                 next = next.plus(1 + lines.len() as u64);
                 let [position, deleted, inserted] = [start, end - start, lines.len()].map(|it| it as u32);
-                shifts.push(Shift { position, deleted, inserted, displaces: false, is_named: false });
+                shifts.push(Shift { position, deleted, inserted, displaces: false, is_named: false, is_quoted: false });
             }
             let mut anew = Published::default();
             anew.update(&companion, None);

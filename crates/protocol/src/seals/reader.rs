@@ -125,10 +125,13 @@ impl Reader {
         }
         let &(_, doc, [after, before]) =
             self.gone.iter().find(|it| it.0.is_of_same_passage(id)).ok_or(Rejection::NoSuchConflict)?;
+        let identity = documents.identity(doc).clone();
         let passage = look_at(env, documents, doc, |text| {
             let start = after.map_or(Some(0), |after| Some(text.position(after)? + 1))?;
             let end = before.map_or(Some(text.len()), |before| text.position(before))?;
-            wording.is_none_or(|wording| wording == text.slice(start..end)).then_some(start..end)
+            let now = text.slice(start..end);
+            let is_as_it_was = || id_of(&identity, [after, before], &now, &[], &[]).is_of_same_passage(id);
+            wording.map_or_else(is_as_it_was, |wording| wording == now).then_some(start..end)
         })?;
         let passage = passage.ok_or(Rejection::NoSuchConflict)?;
         let is_there =

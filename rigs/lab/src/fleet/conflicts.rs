@@ -64,7 +64,13 @@ impl Fleet {
 
     /// Replaces all the text of an earlier reading. The checker is not told.
     pub fn paste_from(&mut self, peer: usize, old: &Reading, text: &str) -> Result<(), Rejection> {
-        let patches = vec![Splice { position: 0, deleted: old.text.chars().count(), inserted: text.into() }];
+        self.patch_from(peer, old, 0..old.text.chars().count(), text)
+    }
+
+    /// The same for a `range` of it.
+    pub fn patch_from(&mut self, peer: usize, old: &Reading, range: Range<usize>, text: &str) -> Result<(), Rejection> {
+        let patches = vec![Splice { position: range.start, deleted: range.len(), inserted: text.into() }];
+        self.say(format_args!("{peer} is asked {patches:?} on {:?}", old.text));
         let (doc, id, base) = (Fleet::LOG.into(), format!("paste-{}", old.revision.0), Some(old.revision));
         let [reply] = self.call(peer, [&Request::Edit { doc, id, base, patches }]).expect("the peer is awake");
         reply.map(drop)

@@ -1,5 +1,6 @@
 //! Passages that people changed while they were apart are shown to every reader, until one settles them.
 
+mod bases;
 mod behind;
 mod crossings;
 mod early;
@@ -133,6 +134,7 @@ fn settling_ends_it_everywhere_and_may_be_asked_again() {
         assert_eq!(fleet.settle_conflict(READER, &conflict, text), Ok(()));
         assert_eq!(fleet.settle_conflict(READER, &conflict, text), Ok(()));
         assert_eq!(fleet.settle_conflict(READER, &conflict, Some("55")), Err(Rejection::NoSuchConflict));
+        assert_eq!(fleet.settle_conflict(READER, &conflict, None).is_ok(), text.is_none());
         meet(&mut fleet);
         assert_all_read(&mut fleet, result);
     }

@@ -109,3 +109,60 @@ fn what_is_left_out_stays_out() {
     assert_eq!((fleet.text(BASE), listed(&mut fleet)), (TEXT.into(), vec![]));
     assert!(fleet.reports(MATE).iter().any(|it| it.text == "safe!"));
 }
+
+#[test]
+fn a_sentence_that_both_sides_have_changed_comes_back_as_a_conflict() {
+    let cases = [
+        ((5..7, "55"), (5..7, "48"), vec![["48.", "55."]]),
+        ((5..7, "55"), (5..7, "55"), vec![["55.", "55."]]),
+        ((5..6, "5"), (6..7, "8"), vec![["48.", "5…."]]),
+        ((5..6, ""), (7..7, "5"), vec![["405.", "0."]]),
+        ((13..17, "safe"), (9..9, "No "), vec![["No Ice thin.", "Ice safe."]]),
+        ((5..7, "55"), (13..17, "safe"), vec![]),
+        ((28..28, "\nAnchored."), (28..28, "\nLanded."), vec![]),
+    ];
+    for (aboard, ashore, due) in cases {
+        let mut fleet = at_sea();
+        fleet.splice(LOST, aboard.0, aboard.1);
+        fleet.splice(BASE, ashore.0, ashore.1);
+        revoke(&mut fleet);
+        decide(&mut fleet, true);
+        fleet.run_for(A_WHILE);
+        let conflicts = fleet.conflicts(BASE).unwrap();
+        let sides = Vec::from_iter(conflicts.iter().map(|it| Vec::from_iter(it.sides.iter().map(|side| &*side.text))));
+        assert_eq!(sides, due, "{:?}", fleet.text(BASE));
+    }
+}
+
+#[test]
+fn a_holder_that_is_put_back_from_a_backup_does_not_list_what_is_back() {
+    let mut fleet = at_sea();
+    fleet.append(LOST, " Depot at 45 km.");
+    revoke(&mut fleet);
+    let backup = fleet.backup(MATE);
+    decide(&mut fleet, true);
+    fleet.run_for(A_WHILE);
+    fleet.restore_copy(MATE, &backup);
+    fleet.start(MATE);
+    fleet.run_for(A_WHILE);
+    assert_eq!((fleet.text(BASE), listed(&mut fleet)), (format!("{TEXT} Depot at 45 km."), vec![]));
+}
+
+#[test]
+fn holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_back() {
+    let mut fleet = at_sea();
+    write(&mut fleet, LOST, "crew/log", "Day 1.");
+    fleet.heal();
+    fleet.run_for(A_WHILE);
+    fleet.isolate(&[LOST, MATE, COOK]);
+    let now = fleet.read(LOST, "crew/log").unwrap();
+    assert!(fleet.append_to(LOST, &now, " Day 2."));
+    revoke(&mut fleet);
+    [MATE, COOK].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice"])));
+    fleet.run_for(A_WHILE);
+    assert!(!fleet.holds(MATE, "crew/log") && !fleet.holds(COOK, "crew/log"));
+    decide(&mut fleet, true);
+    fleet.run_for(A_WHILE);
+    assert_eq!((fleet.read(BASE, "crew/log").unwrap().text, listed(&mut fleet)), ("Day 1. Day 2.".into(), vec![]));
+    assert!(!fleet.holds(MATE, "crew/log") && !fleet.holds(COOK, "crew/log"));
+}

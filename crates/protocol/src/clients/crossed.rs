@@ -1,0 +1,36 @@
+//! The passages in which a client's patches have met changes that came after their base. A client that places its own changes
+//! gives those itself.
+
+use super::rebase::{CLIENT, PEER, Piece, Rebased, Source};
+use crate::api::{Passage, Rejection};
+use crate::documents::Renumberings;
+use crate::seals::{self, Meeting, Sight, meetings};
+use driftline_text::Document;
+
+/// `now` is this peer's text, and `quotes` what has been deleted from it. Fails if the client's wording is no longer known.
+pub(super) fn passages(
+    Rebased { pieces, splices, .. }: &Rebased,
+    now: &Document,
+    quotes: &[char],
+    sight: Sight,
+    renumberings: &Renumberings,
+) -> Result<Vec<Passage>, Rejection> {
+    let placed = |it: &Piece| seals::Piece {
+        len: it.len,
+        is_in: [it.was_seen_by[CLIENT], it.seen_by[CLIENT], it.was_seen_by[PEER], it.seen_by[PEER]],
+    };
+    let spell = |number: usize| match pieces[number] {
+        Piece { source: (Source::Quotes, at), len, .. } => Some(quotes[at..at + len].iter().collect()),
+        Piece { source: (Source::Splice(of), at), len, .. } => {
+            Some(splices[of].inserted.chars().skip(at).take(len).collect())
+        }
+        _ => None,
+    };
+    let id_at = |at: usize| renumberings.first_runs(now.runs(at..now.len().min(at + 1))).pop().map(|ids| ids.start);
+    let passage = |Meeting { wordings: [was, text, rival, _], is_partial, places: [place, _] }| {
+        let (after, before) = (place.start.checked_sub(1).and_then(id_at), id_at(place.end));
+        let is_known = !is_partial.contains(&true);
+        is_known.then_some(Passage { after, before, was, text, rival: Some(rival) }).ok_or(Rejection::BaseTooOld)
+    };
+    meetings(&Vec::from_iter(pieces.iter().map(placed)), now, spell, sight).into_iter().map(passage).collect()
+}

@@ -1,0 +1,85 @@
+//! An edit with an older base is held against what its author saw.
+
+use super::{HOUR, READER, SECOND, SHIP, SHORE, assert_all_read, fleet, meet, shown};
+use driftline_lab::fleet::Fleet;
+use driftline_protocol::api::Rejection;
+use std::ops::Range;
+
+type Patch = (Range<usize>, &'static str);
+
+/// A client of the ship reads `text`. Then a `colleague`'s patch arrives, and then the client sends its own.
+fn crossed(text: &str, colleague: usize, theirs: Patch, ours: Patch) -> (Fleet, Result<(), Rejection>) {
+    let mut fleet = fleet(text);
+    fleet.run_for(HOUR);
+    let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+    fleet.splice(colleague, theirs.0, theirs.1);
+    fleet.run_for(20 * SECOND);
+    let answer = fleet.patch_from(SHIP, &base, ours.0, ours.1);
+    meet(&mut fleet);
+    (fleet, answer)
+}
+
+#[test]
+fn two_changes_to_one_sentence_are_a_conflict_in_which_each_can_be_chosen() {
+    const TEXT: &str = "Start\nSet 45 psi. Valve 3 stays open.\nEnd\n";
+    let cases: [(Patch, Patch, [&str; 3]); 5] = [
+        ((11..12, "8"), (10..11, "5"), ["58", "48", "55"]),
+        ((12..12, "0"), (6..38, "Set 55 psi. Valve 3 stays open.\n"), ["550", "450", "55"]),
+        ((10..10, "1"), (12..12, "0"), ["1450", "145", "450"]),
+        ((10..11, ""), (12..12, ".5"), ["5.5", "45.5", "5"]),
+        ((26..31, "is never"), (32..36, "shut"), ["is never shut.", "is never open.", "stays shut."]),
+    ];
+    for (colleague, (theirs, ours, due)) in
+        [SHORE, SHIP].into_iter().flat_map(|it| cases.clone().map(|case| (it, case)))
+    {
+        let (mut fleet, answer) = crossed(TEXT, colleague, theirs, ours);
+        assert_eq!((answer, shown(&mut fleet, READER)), (Ok(()), vec![due.map(String::from).to_vec()]));
+        let conflict = fleet.conflicts(READER).unwrap().remove(0);
+        assert_eq!(conflict.choices, Vec::from_iter(conflict.sides.iter().map(|side| Some(side.text.clone()))));
+    }
+}
+
+#[test]
+fn changes_to_other_sentences_and_lines_raise_nothing() {
+    const TEXT: &str = "Start\nSet 45 psi. Wait.\nEnd";
+    let cases: [(Patch, Patch, &str); 5] = [
+        ((10..12, "48"), (18..22, "Go"), "Start\nSet 48 psi. Go.\nEnd"),
+        ((0..6, ""), (6..9, "Keep"), "Keep 45 psi. Wait.\nEnd"),
+        ((6..6, "One\n"), (6..6, "Two\n"), "Start\nTwo\nOne\nSet 45 psi. Wait.\nEnd"),
+        ((27..27, "\nLater"), (27..27, "."), "Start\nSet 45 psi. Wait.\nEnd.\nLater"),
+        ((6..24, ""), (0..24, ""), "End"),
+    ];
+    for (theirs, ours, due) in cases {
+        let (mut fleet, answer) = crossed(TEXT, SHORE, theirs, ours);
+        assert_eq!(answer, Ok(()));
+        assert_all_read(&mut fleet, due);
+    }
+}
+
+#[test]
+fn a_replacement_of_a_line_that_has_been_deleted_is_refused() {
+    let (mut fleet, answer) = crossed("Go\nSet 700 rpm\nEnd\n", SHORE, (3..15, ""), (3..15, "Set 750 rpm\n"));
+    assert_eq!(answer, Err(Rejection::BaseTooOld));
+    assert_all_read(&mut fleet, "Go\nEnd\n");
+}
+
+#[test]
+fn a_word_that_is_put_into_a_deleted_line_is_marked_or_refused() {
+    let (mut fleet, _) = crossed("Go\nOpen it\nEnd\n", SHORE, (3..11, ""), (8..8, "all of "));
+    assert_eq!(shown(&mut fleet, READER), [["all of End", "End", "Open all of it\nEnd"]]);
+    let long = "Open it\n".repeat(500);
+    assert_eq!(crossed(&long, SHORE, (0..3000, ""), (5..5, "all of ")).1, Err(Rejection::BaseTooOld));
+}
+
+#[test]
+fn live_typing_in_one_word_raises_nothing_unless_it_is_a_number() {
+    for (text, due) in [("ab\n", 0), ("45\n", 1)] {
+        let mut fleet = fleet(text);
+        fleet.run_for(HOUR);
+        let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+        fleet.splice(SHIP, 0..0, "x");
+        fleet.patch_from(SHIP, &base, 2..2, "y").unwrap();
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER).len(), due);
+    }
+}

@@ -110,6 +110,32 @@ test("an undo that would delete a colleague's later correction is refused, and s
   expect(await station.text(DOC)).toBe("Run it for ten days.");
 });
 
+test("an Apply that is refused says so, though its conflict has gone", async () => {
+  const { station, ship } = await with58Psi();
+  const page = await openDoc(station, DOC);
+  await page.getByRole("button", { name: "Use this wording, ada’s" }).click();
+  await page.locator(".confirmation .primary[aria-disabled=false]").waitFor();
+  await page.route("**/settle", async (route) => {
+    await ship.ask("POST", `/conflicts/${(await conflicts(ship))[0].id}/settle`, {});
+    await expect.poll(() => conflicts(station)).toEqual([]);
+    await route.continue();
+  });
+  await page.getByRole("button", { name: "Apply" }).click();
+  await comesToSay(page, "Your choice was not applied");
+  expect(await station.text(DOC)).toBe("Set 58 psi.");
+});
+
+test("Ctrl Z undoes a settlement in the preview", async () => {
+  const { station } = await with58Psi();
+  const page = await visit(station, previewLink(DOC));
+  await choose(page, "ada");
+  await station.comesToShow(DOC, "Set 48 psi.");
+  await page.locator(".conflict-panel").waitFor({ state: "detached" });
+  await page.keyboard.press("ControlOrMeta+z");
+  await station.comesToShow(DOC, "Set 58 psi.");
+  await expect.poll(() => sides(station)).toEqual([["48", "55"]]);
+});
+
 test("on a small phone, Keep and Edit are in view under long wordings", async () => {
   const steps = (psi: number) => Array.from({ length: 9 }, (_, step) => `Set valve ${step} to ${psi} psi.\n`).join("");
   const { station, ship, apart } = await sharing(`Pump\n${steps(45)}End\n`);

@@ -103,6 +103,16 @@ test.each(["ada", "bo"] as const)("a line that %s types below their own entry st
   expect(await meet()).toBe(`Day 1.\n\n## ${one}\n\nFog.\n\nAnchored.\n\n## ${other}\n\nClear.\n`);
 });
 
+test.each(["ada", "bo"] as const)("a line that %s types under an old entry stays in that entry", async (one) => {
+  const { pages, part, meet } = await onWatch("## 2020-01-09 06:00 UTC, cy\n\nFog.\n");
+  const other = one === "ada" ? "bo" : "ada";
+  await part();
+  await enter(pages[other], "Clear.");
+  await pages[one].keyboard.press("ControlOrMeta+End");
+  await pages[one].keyboard.type("Anchored.");
+  expect(await meet()).toBe(`## cy\n\nFog.\nAnchored.\n\n## ${other}\n\nClear.\n`);
+});
+
 test.each(["Day 1.\n", "Day 1.\r\n", ""])("lines that are typed at the end of %j stay two lines", async (text) => {
   const { ada, bo, part, meet } = await onWatch(text);
   await part();

@@ -19,7 +19,7 @@ async function withALostLaptop() {
 }
 
 test("the page tells the operator what a revocation took out, and brings it back", async () => {
-  const { station, link } = await withALostLaptop();
+  const { station, ship, link } = await withALostLaptop();
   const page = await visit(station, "#/fleet");
   await page.locator("button.site", { hasText: "aurora" }).click();
   await page.getByRole("button", { name: "Revoke cy" }).click();
@@ -30,10 +30,15 @@ test("the page tells the operator what a revocation took out, and brings it back
   const home = await visit(station);
   await home.getByRole("link", { name: "See what went" }).click();
   await comesToSay(home, "voyage: adds 17 characters. Kept by bo.");
+  const report = await visit(ship, "#/report");
+  await comesToSay(report, "This text is not in the document.");
   await home.getByRole("button", { name: "Bring back…" }).click();
   await home.getByRole("button", { name: "Bring back", exact: true }).click();
   await station.comesToShow("voyage", LOG);
   await home.getByRole("heading", { name: "Taken out when cy was revoked" }).waitFor({ state: "detached" });
+  await comesToSay(report, "This text has been brought back");
+  expect(await report.getByRole("button", { name: /^Add / }).count()).toBe(0);
+  expect(await ship.command("reports")).toContain("brought back");
 });
 
 test("so do the commands", async () => {

@@ -4,8 +4,9 @@ import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { unsettle } from "../editor/steady";
 import { useAction } from "../parts/hooks";
+import { Problem } from "../peer/api";
 import type { Conflict } from "../peer/types";
-import { settle } from "./list";
+import { refusal, settle } from "./list";
 import { beginDraft, draftFor, endDraft, OwnWording } from "./own-wording";
 import { Confirmation } from "./result";
 import "./conflicts.css";
@@ -31,8 +32,14 @@ export function ConflictCard({ conflict, identity, isReadOnly, rowsAbove, onDone
   const [picked, pick] = useState<{ of: Conflict; index: number }>();
   const side = picked && conflict.sides[picked.index];
   const chosen = side && !side.partial && side.author === picked.of.sides[picked.index].author ? side : undefined;
+  // This card goes with its conflict, and the next one's would pass for a success.
+  function tellIfGone(error: unknown) {
+    if (!(error instanceof Problem && error.code === "no-such-conflict")) throw error;
+    const passage = `Line ${conflict.line} of ${conflict.doc}`;
+    refusal.value = `Your choice was not applied. ${passage} was settled or changed meanwhile. Check how it reads now.`;
+  }
   const choose = (text?: string) =>
-    action.run(() => settle(conflict, text).then(() => (pick(undefined), onSettled?.(text), finish())));
+    action.run(() => settle(conflict, text).then(() => (pick(undefined), onSettled?.(text), finish()), tellIfGone));
   const button = (label: string, name: string, onClick: () => unknown, kind = "") => (
     <button class={kind} hidden={isReadOnly} aria-label={name} aria-disabled={action.isBusy} onClick={onClick}>
       {label}
@@ -89,6 +96,18 @@ export function ConflictCard({ conflict, identity, isReadOnly, rowsAbove, onDone
         </p>
       )}
     </section>
+  );
+}
+
+export function Refusal() {
+  if (!refusal.value) return null;
+  return (
+    <p class="notice waiting unused-wording screen-only" role="alert">
+      {refusal.value}{" "}
+      <button class="quiet" onClick={() => (refusal.value = undefined)}>
+        Dismiss
+      </button>
+    </p>
   );
 }
 

@@ -8,7 +8,7 @@ import { useSome } from "../parts/some";
 import { isProtected, mayWrite } from "../peer/status";
 import type { Conflict } from "../peer/types";
 import { docLink } from "../route";
-import { ConflictCard } from "./card";
+import { ConflictCard, Refusal } from "./card";
 import { takeBack, useConflicts } from "./list";
 import { UnusedWordings } from "./own-wording";
 
@@ -29,6 +29,7 @@ export function ConflictsPage() {
     return (
       <>
         <UnusedWordings conflicts={conflicts} />
+        <Refusal />
         {undo}
         <Empty title="No conflicts">If people change one passage while they are apart, this page will say so.</Empty>
       </>
@@ -41,6 +42,7 @@ export function ConflictsPage() {
         it for everyone.
       </p>
       <UnusedWordings conflicts={conflicts} />
+      <Refusal />
       {shown.map((conflict, index) => (
         <div class="card" key={`${conflict.doc} ${conflict.after}`}>
           <ConflictCard

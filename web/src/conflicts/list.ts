@@ -12,6 +12,9 @@ const NONE: Conflict[] = [];
 
 const settled = signal(0);
 
+/** Why the peer refused the user's last settlement, or its undo or redo. It outlasts the conflict's card. */
+export const refusal = signal<string>();
+
 /** Those of one document, or of all. Undefined until the peer has said. The status counts none in the trash. */
 export function useConflicts(doc?: string, isTrashed = false): Conflict[] | undefined {
   const total = useComputed(() => status.value!.conflicts).value;
@@ -34,6 +37,7 @@ export const settle = ({ id }: Conflict, text?: string) => change(`/conflicts/${
 export const takeBack = ({ id }: Conflict) => change(`/conflicts/${id}/reopen`);
 
 async function change(path: string, body?: object): Promise<void> {
+  refusal.value = undefined;
   // After a refusal too, since the passage may have changed.
   await ask("POST", path, body).finally(() => settled.value++);
   noteSaved();

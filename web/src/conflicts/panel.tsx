@@ -1,17 +1,19 @@
 // An open document's conflicts: one at a time under the editor or the preview, and all of them on paper.
 
+import { undo } from "@codemirror/commands";
 import { EditorView } from "@codemirror/view";
 import { useLayoutEffect, useState } from "preact/hooks";
 import { pointOut } from "../editor/pointing";
 import { count, number } from "../format";
+import { useShortcut } from "../parts/hooks";
 import type { Conflict } from "../peer/types";
 import { route } from "../route";
 import type { Session } from "../sync/session";
-import { ConflictCard } from "./card";
+import { ConflictCard, Refusal } from "./card";
 import { useConflicts } from "./list";
 import { conflictMarks, showMarks } from "./marks";
 import { UnusedWordings } from "./own-wording";
-import { noteSettlement, undoRefusal } from "./undoing";
+import { isSettlementLast, noteSettlement } from "./undoing";
 
 export function ConflictPanel({
   view,
@@ -39,15 +41,17 @@ export function ConflictPanel({
     addEventListener("click", follow);
     return () => removeEventListener("click", follow);
   }, [conflicts]);
+  // The editor hears no keys in the preview.
+  useShortcut(
+    "z",
+    () => undo(view),
+    ({ target }) => !(target as Element).matches("input, textarea") && isSettlementLast(view),
+  );
   if (!conflicts) return null;
   const unused = (
     <>
       <UnusedWordings conflicts={conflicts} doc={{ name: session.name.value, identity: session.identity! }} />
-      {undoRefusal.value && (
-        <p class="notice waiting unused-wording screen-only" role="alert">
-          {undoRefusal.value}
-        </p>
-      )}
+      <Refusal />
     </>
   );
   if (conflicts.length === 0) return unused;

@@ -1,18 +1,14 @@
 // A settlement is a step of the editor's undo history. The peer takes it back, since the conflict must return with its text.
 
-import { invertedEffects, isolateHistory } from "@codemirror/commands";
+import { invertedEffects, isolateHistory, undo } from "@codemirror/commands";
 import { StateEffect, type Transaction } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
-import { signal } from "@preact/signals";
 import { explain } from "../peer/api";
 import type { Conflict } from "../peer/types";
-import { settle, takeBack } from "./list";
+import { refusal, settle, takeBack } from "./list";
 
 const step = StateEffect.define<{ conflict: Conflict; text?: string; isSettled: boolean }>();
 const stepsOf = ({ effects }: Transaction) => effects.flatMap((effect) => (effect.is(step) ? [effect.value] : []));
-
-/** Why the peer refused the user's last undo or redo of a settlement. */
-export const undoRefusal = signal<string>();
 
 /** A quick redo must not overtake its undo. */
 let requests = Promise.resolve();
@@ -22,16 +18,23 @@ export const settlementHistory = [
   EditorView.updateListener.of(({ transactions }) => {
     for (const transaction of transactions) {
       const isFromHistory = transaction.isUserEvent("undo") || transaction.isUserEvent("redo");
-      if (isFromHistory || transaction.isUserEvent("input")) undoRefusal.value = undefined;
+      if (isFromHistory || transaction.isUserEvent("input")) refusal.value = undefined;
       for (const { conflict, text, isSettled } of isFromHistory ? stepsOf(transaction) : [])
         requests = requests
           .then(() => (isSettled ? settle(conflict, text) : takeBack(conflict)))
-          .catch((error) => void (undoRefusal.value = `Not ${isSettled ? "redone" : "undone"}: ${explain(error)}`));
+          .catch((error) => void (refusal.value = `Not ${isSettled ? "redone" : "undone"}: ${explain(error)}`));
     }
   }),
-  ViewPlugin.define(() => ({ destroy: () => (undoRefusal.value = undefined) })),
+  ViewPlugin.define(() => ({ destroy: () => (refusal.value = undefined) })),
 ];
 
 export function noteSettlement(view: EditorView, conflict: Conflict, text?: string): void {
   view.dispatch({ effects: step.of({ conflict, text, isSettled: true }), annotations: isolateHistory.of("full") });
+}
+
+/** Whether an undo would take back a settlement. */
+export function isSettlementLast({ state }: EditorView): boolean {
+  let isSo = false;
+  undo({ state, dispatch: (transaction) => (isSo = stepsOf(transaction).length > 0) });
+  return isSo;
 }

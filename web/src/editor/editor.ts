@@ -74,7 +74,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       attaching(() => session.name.peek()),
       controlCharacters,
       wholeCharacters(),
-      logEntries,
+      logEntries(me),
       // Its filter must come first, and they run from the last.
       dragging,
       pointing,

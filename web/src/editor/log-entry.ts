@@ -2,10 +2,17 @@
 // a colleague adds unseen, and the two would run together or split each other.
 
 import { isolateHistory } from "@codemirror/commands";
-import { EditorState, MapMode, StateEffect, StateField, Transaction } from "@codemirror/state";
+import { EditorState, Facet, MapMode, StateEffect, StateField, Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { utc } from "../format";
 import { splitsLineEnd } from "./line-ends";
+
+/** How far above the end a heading is looked for, as in `seals/entries.rs`. */
+const LONGEST_ENTRY = 4000;
+/** An entry counts as finished so long after the time in its heading. */
+const TYPED_WITHIN_MS = 30 * 60_000;
+
+const writer = Facet.define<string, string>({ combine: ([name]) => name });
 
 const closedAt = StateEffect.define<number>({ map: (at, changes) => changes.mapPos(at, 1) });
 
@@ -16,6 +23,16 @@ const closingBreak = StateField.define<number | null>({
     effects.find((it) => it.is(closedAt))?.value ?? (at === null ? null : changes.mapPos(at, 1, MapMode.TrackAfter)),
 });
 
+/** Whether the text ends with an entry that no colleague is still typing. Their next key would run into a line in front of its break. */
+function endsWithAnIdleEntry(state: EditorState): boolean {
+  const lines = state.doc.sliceString(Math.max(0, state.doc.length - LONGEST_ENTRY)).split(/\r?\n/);
+  const heading = lines.findLast((line) => /^#+ /.test(line)) ?? "";
+  if (!/[0-2]\d:[0-5]\d/.test(heading)) return false;
+  const [, day, time, name] = /^## (\S+) (\S+) UTC, (.*)$/.exec(heading) ?? [];
+  const isRecent = Math.abs(Date.now() - Date.parse(`${day}T${time}Z`)) < TYPED_WITHIN_MS;
+  return name === state.facet(writer) || !isRecent;
+}
+
 const closeTheLastLine = EditorState.transactionFilter.of((transaction) => {
   const { startState, changes, newDoc, newSelection } = transaction;
   const end = startState.doc.length;
@@ -25,8 +42,9 @@ const closeTheLastLine = EditorState.transactionFilter.of((transaction) => {
     return transaction;
   const added = newDoc.sliceString(end);
   const isOpen = !added.endsWith("\n");
-  // Behind the break that closes the user's own entry, it could land under a colleague's new heading. A draft cannot be moved.
-  if (startState.field(closingBreak) === end - 1 && !transaction.isUserEvent("input.type.compose")) {
+  // Behind the break that closes the last entry, it could land under a colleague's new heading. A draft cannot be moved.
+  const isUnderAnEntry = startState.field(closingBreak) === end - 1 || endsWithAnIdleEntry(startState);
+  if (isUnderAnEntry && !transaction.isUserEvent("input.type.compose")) {
     const from = end - (splitsLineEnd(startState.doc, end - 1) ? 2 : 1);
     const insert = `\n${added.replace(/\r?\n$/, "")}`;
     return {
@@ -42,7 +60,7 @@ const closeTheLastLine = EditorState.transactionFilter.of((transaction) => {
 });
 
 /** What is begun on the empty last line gets its closing line break with the first key. */
-export const logEntries = [closingBreak, closeTheLastLine];
+export const logEntries = (name: string) => [writer.of(name), closingBreak, closeTheLastLine];
 
 /** Starts an entry at the end of the document, headed with the time and the writer's name. */
 export function addLogEntry(view: EditorView, name: string): void {

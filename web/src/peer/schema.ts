@@ -756,6 +756,7 @@ export interface Reordering {
 export interface Report {
   after: Ids | null;
   author: string | null;
+  brought_back: boolean;
   cause:
     "waited" | "removal" | "revocation" | "old-copy" | "damage" | "write-off" | "give-up" | "expulsion" | "unknown";
   doc: string;

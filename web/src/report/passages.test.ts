@@ -9,6 +9,7 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     ids: `0:${position + index}:1`,
     id: `${index}`,
     author: null,
+    brought_back: false,
     doc: "log",
     identity: "log",
     outcome: index === 0 ? first : rest,

@@ -25,6 +25,8 @@ export interface Refused {
   author?: string;
   edits: number;
   text: string;
+  /** A peer has made those edits again. */
+  isBack?: boolean;
 }
 
 export interface Summary {
@@ -62,8 +64,14 @@ export function summarise(reports: Report[]): Summary[] {
       moved: join(moved),
       unchecked: join(runs(unchecked).kept),
       placelessUnchecked: unchecked.filter((report) => stretchesOf(report).length === 0).length,
-      refused: refusals(reports.filter(({ outcome }) => outcome === "refused")),
-      absent: absences(reports.filter(({ outcome }) => outcome === "absent")),
+      refused: backOrNot(
+        refusals,
+        reports.filter(({ outcome }) => outcome === "refused"),
+      ),
+      absent: backOrNot(
+        absences,
+        reports.filter(({ outcome }) => outcome === "absent"),
+      ),
       placeless: taken.length - placed.length,
       alreadyGone: reports.filter(({ outcome }) => outcome === "already-gone").length,
     };
@@ -118,6 +126,12 @@ function join(passages: Passage[]): Passage[] {
     }
   }
   return joined;
+}
+
+/** What is still missing, and then what has been brought back. */
+function backOrNot(passagesOf: (reports: Report[]) => Refused[], all: Report[]): Refused[] {
+  const back = passagesOf(all.filter((it) => it.brought_back)).map((it) => ({ ...it, isBack: true }));
+  return [...passagesOf(all.filter((it) => !it.brought_back)), ...back];
 }
 
 /** Each author's text as it last stood, without what had been deleted of it. Other text in between ends a passage. */

@@ -24,7 +24,7 @@ interface Props {
 }
 
 export function Refusal({ doc, copy, label, passage }: Props) {
-  const { author, text } = passage;
+  const { author, text, isBack } = passage;
   const addition = `\n${text}\n`;
   const [request] = useState(freshId);
   const [justAdded, setJustAdded] = useState<string>();
@@ -42,22 +42,23 @@ export function Refusal({ doc, copy, label, passage }: Props) {
   }
 
   function fate(): string {
+    if (isBack) return text ? "This text has been brought back into the document." : "It has been deleted again.";
     if (!text) return "What was deleted is still there.";
     if (added) return "You have added this text at the end.";
     return hasTwin ? "The document has the same words on lines of their own." : "This text is not in the document.";
   }
 
   return (
-    <div class="passage refused">
+    <div class={`passage ${isBack ? "kept" : "refused"}`}>
       <div class="about">
-        <span class="tag">{label}</span>
+        <span class="tag">{isBack ? "Brought back" : label}</span>
         <span class="faint">
           {sizeOf(passage)}
           {author && ` by ${author}`}. {fate()}
         </span>
         {text && <CopyButton text={text} />}
         {added && <a href={passageLink(doc, [added])}>Go there</a>}
-        {text && mayWrite.value && !added && (
+        {text && mayWrite.value && !added && !isBack && (
           <button aria-disabled={action.isBusy} onClick={() => action.run(add)}>
             {hasTwin ? "Add them again" : "Add at the end"}
           </button>

@@ -22,8 +22,8 @@ import "./report.css";
 const RELOAD_SECONDS = 5;
 
 export function ReportPage() {
-  // Settling a provisional report leaves the digest as it is, so then the clock says when to look again.
-  const [isProvisional, setProvisional] = useState(false);
+  // Settling a provisional report, or bringing its text back, leaves the digest as it is. Then the clock says when to look.
+  const [mayChange, setMayChange] = useState(false);
   const digest = useComputed(() => `${status.value!.reports_digest} ${status.value!.reorderings}`).value;
   const moment = useComputed(() => Math.floor(status.value!.uptime_seconds / RELOAD_SECONDS)).value;
   const load = async () => {
@@ -34,10 +34,10 @@ export function ReportPage() {
       ask<Reordering[]>("GET", "/reorderings"),
       ask<Fleet>("GET", "/fleet"),
     ]);
-    setProvisional(reports.some(({ provisional }) => provisional));
+    setMayChange(reports.some((it) => it.provisional || (it.author !== null && !it.brought_back)));
     return { reports, reorderings, fleet, digest };
   };
-  const { value: known, error } = useLoaded(load, `${digest} ${isProvisional && moment}`);
+  const { value: known, error } = useLoaded(load, `${digest} ${mayChange && moment}`);
   const trash = usePolled<Trashed[]>("/trash", RELOAD_SECONDS * 1000) ?? [];
   useTitle("Report");
 

@@ -21,6 +21,7 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
         let rows = all.chunk_by(is_same_passage).map(|edits| {
             let (first, text) = (&edits[0], text_of(edits));
             let outcome = match first.outcome {
+                _ if first.brought_back => "taken out, and brought back",
                 Outcome::Exact if edits.iter().any(|edit| edit.provisional) => "kept its place so far",
                 Outcome::Exact => "kept its place",
                 Outcome::Moved => match first.moved.as_ref().and_then(|moved| moved.by) {
@@ -48,7 +49,10 @@ fn is_same_passage(first: &Report, next: &Report) -> bool {
         (Some(first_at), Some(next_at)) => next_at.abs_diff(first_at + first.text.chars().count()) <= 1,
         _ => true,
     };
-    let is_alike = first.doc == next.doc && first.outcome == next.outcome && first.author == next.author;
+    let is_alike = first.doc == next.doc
+        && first.outcome == next.outcome
+        && first.author == next.author
+        && first.brought_back == next.brought_back;
     is_alike && (adjoins || first.outcome == Outcome::Refused)
 }
 

@@ -8,8 +8,9 @@ use driftline_node::schema;
 use driftline_protocol::api::{self, Cause, MovedBy, Outcome};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::pinned;
-use driftline_protocol::{Inspector, wording_of};
+use driftline_protocol::{Inspector, brought_back, wording_of};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use utoipa::{IntoParams, ToSchema};
 
 /// How many characters of each side a [`Move`] has.
@@ -33,6 +34,10 @@ pub struct Report {
     pub provisional: bool,
     /// Whose edit it was, if not this peer's own: a revoked peer's, which this one held and had to drop.
     pub author: Option<String>,
+    /// It is `refused` or `absent`, but a peer has since made it again under other ids.
+    #[serde(default)]
+    #[schema(required)]
+    pub brought_back: bool,
     /// What it inserted.
     pub text: String,
     /// Where that stands now, or else the place where it stood, or what it deleted. None once nothing holds that place.
@@ -78,6 +83,7 @@ impl Report {
             cause: it.cause,
             moved,
             author,
+            brought_back: false,
             text: wording_of(&it.doc, it.text),
             position,
             after,
@@ -101,9 +107,12 @@ pub(super) async fn reports(State(app): State<App>, Query(Which { all }): Query<
     let reports = app.engine.inspect(move |node| {
         let mut reports = if all { node.peer.all_reports() } else { node.peer.reports() };
         reports.retain(api::Report::is_for_clients);
+        let mut back = BTreeMap::new();
         let reports = reports.into_iter().map(|it| {
+            let brought_back = matches!(it.outcome, Outcome::Refused | Outcome::Absent)
+                && back.entry(it.doc.clone()).or_insert_with(|| brought_back(&mut node.peer, &it.doc)).touches(it.ids);
             let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
-            Report::of(it, author.map(|author| node.name_of(author)), &mut node.peer)
+            Report { brought_back, ..Report::of(it, author.map(|author| node.name_of(author)), &mut node.peer) }
         });
         Ok(reports.collect())
     });

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-760 mended, 42 partly mended, 51 open, and 11 that no program can mend.
+771 mended, 43 partly mended, 51 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -61,6 +61,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
+| [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
@@ -257,6 +258,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off could take text that a sound partial peer still held](write-off-takes-what-a-partial-peer-holds.md) | lost | mended | `rigs/lab/histories/lost-cut-beneath-a-partial-shipmate.txt` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [A wrong clock ended the week in which a thief's wipe can be undone](wrong-clock-deleted-withheld-versions.md) | lost | mended | `withheld_versions_go_after_a_week_of_the_fleets_age_whatever_the_clock_says` |
+| [After a backup was put back, edits that were back were listed as taken out](a-backup-listed-edits-that-were-back.md) | wrong | mended | `a_holder_that_is_put_back_from_a_backup_does_not_list_what_is_back` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
@@ -265,15 +267,19 @@ Tests that are expected to fail have "known issue" in their names.
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A guest that is cut off in its first catch-up answers searches from the little that has come](a-guest-cut-off-midway-finds-nothing.md) | wrong | mended | `a_guest_whose_host_goes_away_midway_lists_nothing_until_the_rest_has_come` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
+| [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
+| [A refused Apply looked like a success](a-refused-apply-looked-like-a-success.md) | wrong | mended | `an Apply that is refused says so, though its conflict has gone` |
 | [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
+| [A replacement brought back text that a colleague had deleted](a-replacement-undid-a-delete.md) | wrong | mended | `a_paste_is_refused_rather_than_type_over_a_delete_that_it_has_not_seen` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
 | [A rival's line could stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | mended | `a_rivals_line_is_one_conflict_with_the_text_that_was_typed_anew_though_lines_were_added_after_that` |
+| [The retry of a saved edit was refused as protected](a-saved-edit-was-called-protected.md) | wrong | mended | `a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receipts` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [A side lacked a word whose copy had gone as spare, and to choose it deleted that word](a-side-lacked-a-word-that-went-as-a-spare-copy.md) | wrong | mended | `no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_left` |
@@ -282,6 +288,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [The advice of `import` erased colleagues' work](advice-to-replace-erased-other-work.md) | wrong | mended | `the_advice_for_a_file_that_no_peer_has_concerns_only_that_file` |
+| [An edit with an older base made "58 psi" of 48 and 55, with no conflict](an-older-base-garbled-a-number.md) | wrong | mended | `two_changes_to_one_sentence_are_a_conflict_in_which_each_can_be_chosen` |
 | [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [Deleting a document that is arriving answers `damaged`](arriving-document-is-called-damaged.md) | wrong | mended | `a_document_that_is_arriving_is_not_called_damaged_when_it_is_to_be_deleted` |
@@ -289,6 +296,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The bill and the silence go by the roster, which may not know who is aboard](bill-goes-by-the-roster.md) | wrong | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
+| [Bringing back a revoked peer's edits garbled text, with no conflict](bring-back-garbled-text-unmarked.md) | wrong | mended | `a_sentence_that_both_sides_have_changed_comes_back_as_a_conflict` |
 | [`bring-home` doubled edits that an absent member carried](bring-home-doubled-what-a-member-carried.md) | wrong | mended | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
 | [After `bring-home`, a carrier or an older folder brought deleted or doubled text](bring-home-let-old-text-come-back.md) | wrong | mended | `a_carrier_brings_back_nothing_old_though_the_bringer_is_gone` |
@@ -391,6 +399,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An imported line lost its spaces and its end, if a colleague deleted the line that it replaced](imported-line-lost-its-spaces.md) | wrong | mended | `a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole` |
 | [An import, or an edit on a metered link, garbled a word with no conflict](imports-and-metered-edits-passed-for-live-typing.md) | wrong | mended | `an_import_is_never_live_typing` |
 | [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
+| ["Keep" was confirmed for a passage that a colleague had reworded](keep-was-confirmed-for-another-wording.md) | wrong | mended | `settling_ends_it_everywhere_and_may_be_asked_again` |
 | [Keep was overruled in silence, and a kept conflict came back](keeping-a-passage-left-no-record.md) | wrong | mended | `a_conflict_that_is_kept_does_not_come_back` |
 | [An edit that a write-off has kept is `absent` while its document is a preview](kept-edit-is-absent-in-a-preview.md) | wrong | mended | `only_the_markers_say_whether_a_write_off_has_taken_an_edit_that_a_preview_lacks` |
 | [An edit that a write-off had kept became `absent` once its text was deleted](kept-edit-turned-absent.md) | wrong | mended | `an_edit_that_a_write_off_has_kept_is_neither_absent_nor_in_doubt_once_its_text_is_deleted` |
@@ -561,6 +570,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
+| [`bring-back` waited for good if the holder had dropped the folder](bring-back-waited-for-a-dropped-folder.md) | hang | mended | `holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_back` |
 | [A camp that restored the council forked from another camp in reach](camp-forked-from-a-running-camp.md) | hang | mended | `camps_with_unlike_folders_and_checkpoints_exchange_each_folder_over_few_links` |
 | [Camps stayed for good beneath a hub that had been revoked](camps-stay-with-a-revoked-hub.md) | hang | mended | `camps_leave_a_hub_that_was_revoked_while_they_were_the_majority_with_it` |
 | [`chmod -R` and a later power cut made a sound disk a copy](chmod-and-a-power-cut-made-a-copy.md) | hang | mended | `a_chmod_beside_an_idle_peer_and_then_a_power_cut_make_no_copy` |
@@ -594,6 +604,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Newcomers were locked out of text that they held](newcomers-were-locked-out.md) | hang | mended | `two_newcomers_that_are_cut_off_together_go_on_with_what_has_come` |
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
+| [One edit within the limits froze the peer for minutes](one-edit-froze-the-peer.md) | hang | mended | `the_patches_of_an_edit_share_one_budget` |
 | [One paste spent the disk's reserve, and a full disk refused what would free it](one-paste-spent-the-reserve.md) | hang | mended | `a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
@@ -689,6 +700,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A crew stopped syncing when only some of it was admitted again](crew-of-which-one-is-back.md) | promise | mended | `a_crew_of_which_one_is_back_goes_on_syncing` |
 | [A crew wrote apart after one of it was removed again](crew-writes-apart.md) | promise | mended | `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` |
 | [Silent connections held up a new client of a busy peer](crowd-holds-up-a-busy-peer.md) | promise | mended | `the_owner_does_not_wait_a_turn_for_each_stranger_in_the_queue` |
+| [Ctrl Z did not undo a settlement in the preview](ctrl-z-did-nothing-in-the-preview.md) | promise | mended | `Ctrl Z undoes a settlement in the preview` |
 | [Near its budget, a site ends the day's contact with work left](daily-contact-ends-early.md) | promise | mended | `a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits` |
 | [After damage, edits that an old write-off had kept were reported as if it had just happened](damage-reported-an-old-write-off-again.md) | promise | mended | `every_kept_history_passes` |
 | [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |

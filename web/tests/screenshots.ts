@@ -351,6 +351,7 @@ test("an upgrade, absent text and changes of order, made up from a real peer's a
     author: null,
     moved: null,
     position: null,
+    brought_back: false,
     remains: [],
     stretches: [],
     provisional: false,

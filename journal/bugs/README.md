@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-771 mended, 43 partly mended, 51 open, and 11 that no program can mend.
+772 mended, 43 partly mended, 52 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -15,6 +15,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
+| [Putting many documents back takes the square of their number](putting-many-documents-back-is-slow.md) | hang | open | see its file |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | promise | open | see its file |
@@ -564,6 +565,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One WebSocket message took a gigabyte](one-message-took-a-gigabyte.md) | crash | mended | `a_message_takes_little_more_memory_than_its_size` |
 | [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
 | [Clients that never read filled the memory, and kept their places for good](stalled-clients-kept-their-queues.md) | crash | mended | `sockets_that_never_read_share_one_bound_and_one_that_reads_stays` |
+| [A return to an emptied folder, or a large `bring-back`, killed a peer at each start](texts-that-waited-to-go-back-killed-each-start.md) | crash | mended | `many_texts_that_wait_are_each_written_once_and_open_in_order` |
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [After a full disk, `mirror` took a logger's new file for a trashed document's](a-base-outlasted-its-removed-file.md) | hang | mended | `days_that_once_went_wrong_go_well` |
 | [A tablet's second try to sign in was taken for a double tap](a-corrected-sign-in-was-taken-for-a-double-tap.md) | hang | mended | `a quick second tap on Sign in counts if the digits were corrected in between` |

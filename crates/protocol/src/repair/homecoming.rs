@@ -32,11 +32,11 @@ use crate::time::Time;
 use driftline_rules::Rule;
 use driftline_text::{Document, Id, Span, StreamId, Version};
 use rand::Rng;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-const SURVIVORS: Slot = Kind::Losses.slot(10);
-/// The [`Work`] of each of those.
-const WORK: Slot = Kind::Losses.slot(11);
+/// From this number on, each slot of `Kind::Losses` has one [`Survivor`] and its [`Work`]. So a step writes only its own text.
+const FIRST_SLOT: u32 = 1 << 16;
 /// The bits in which a token's stream differs from its character's.
 const TOKEN_BITS: u64 = 0x5bd1_e995_9e37;
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -49,6 +49,7 @@ const MOST_DOUBLINGS: u32 = 8;
 /// A survivor, and how far it has got since this start.
 struct Waiting {
     survivor: Survivor,
+    slot: Slot,
     /// Its nonce was drawn since this start.
     is_new: bool,
     /// Its author is revoked, and an operator wants it back all the same.
@@ -77,28 +78,22 @@ pub struct Homecoming {
 impl Homecoming {
     /// Damage here costs no text, since each is a reported loss too.
     pub fn open(store: &mut Store) -> Homecoming {
-        fn load<T: serde::de::DeserializeOwned>(store: &mut Store, slot: Slot) -> Vec<T> {
-            store.try_load(slot).inspect_err(|_| store.delete(slot)).ok().flatten().unwrap_or_default()
-        }
-        let mut work = load::<Work>(store, WORK).into_iter();
-        let survivors =
-            load(store, SURVIVORS).into_iter().map(|it| Survivor { work: work.next().unwrap_or_default(), ..it });
+        let numbers = BTreeSet::from_iter(store.numbers(Kind::Losses)).split_off(&FIRST_SLOT);
+        let load = |slot: Slot| {
+            let (survivor, work) = store.try_load(slot).inspect_err(|_| store.delete(slot)).ok()??;
+            Some(Waiting::new(Survivor { work, ..survivor }, slot, false))
+        };
         Homecoming {
-            waiting: survivors.map(|it| Waiting::new(it, false)).collect(),
+            waiting: numbers.into_iter().map(|number| Kind::Losses.slot(number)).filter_map(load).collect(),
             claims_at: Time::default(),
             marks: LostMarks::open(store),
             asked_for: Version::default(),
         }
     }
 
-    fn save(&self, store: &mut Store) {
-        store.save(SURVIVORS, &Vec::from_iter(self.waiting.iter().map(|it| &it.survivor)));
-        store.save(WORK, &Vec::from_iter(self.waiting.iter().map(|it| &it.survivor.work)));
-    }
-
     fn add(&mut self, store: &mut Store, survivor: Survivor) {
-        self.waiting.push(Waiting::new(survivor, true));
-        self.save(store);
+        let number = self.waiting.last().map_or(FIRST_SLOT, |it| it.slot.number + 1);
+        self.waiting.push_mut(Waiting::new(survivor, Kind::Losses.slot(number), true)).save(store);
     }
 
     /// Before `newer`, a copy as of checkpoint `at`, takes the document's place. It has the marker of every delete after
@@ -220,9 +215,11 @@ impl Homecoming {
         ledger: &Ledger,
         takers: impl Fn(&str) -> Vec<PeerId>,
     ) -> Vec<(PeerId, Vec<u8>)> {
-        let (roster, before, mut due) = (ledger.roster(), self.waiting.len(), Vec::new());
-        let Some(me) = documents.me().filter(|&me| before > 0 && roster.is_reader(me)) else { return due };
-        self.waiting.retain_mut(|Waiting { survivor, handed: (times, again_at), .. }| {
+        let (roster, mut due) = (ledger.roster(), Vec::new());
+        let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && roster.is_reader(me)) else {
+            return due;
+        };
+        self.waiting.retain_mut(|Waiting { survivor, slot, handed: (times, again_at), .. }| {
             if env.now < *again_at || !is_ready(documents, &survivor.doc) {
                 return true;
             }
@@ -237,11 +234,11 @@ impl Homecoming {
                 due.push((taker, survivor.to_bytes(self.marks.of(&survivor.doc))));
             }
             (*again_at, *times) = (env.now + HAND_OVER_AGAIN_AFTER * (1 << MOST_DOUBLINGS.min(*times)), *times + 1);
+            if !is_open {
+                env.store.delete(*slot);
+            }
             is_open
         });
-        if self.waiting.len() != before {
-            self.save(&mut env.store);
-        }
         due
     }
 
@@ -296,11 +293,12 @@ impl Homecoming {
         let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && may_type(me)) else {
             return;
         };
-        let (mut has_changed, notes) = (false, names.closings().current(FORKS));
+        let notes = names.closings().current(FORKS);
         self.waiting.retain_mut(|it| {
             // The life that followed this backup may have typed the text already.
             if !it.is_new && env.disk_age.may_be_old() {
-                (it.survivor.nonce, it.is_new, has_changed) = (env.rng.random(), true, true);
+                (it.survivor.nonce, it.is_new) = (env.rng.random(), true);
+                it.save(&mut env.store);
             }
             let (doc, claimed) = (&*it.survivor.doc, it.survivor.missing.len());
             let can_write = documents.holding.selection().covers(doc) && !names.closings().is_closed(doc);
@@ -313,12 +311,13 @@ impl Homecoming {
                 let marks = self.marks.of(&it.survivor.doc);
                 it.advance(Editor { env, documents, recovery }, ledger, me, docs, marks) == Ok(true)
             };
-            has_changed |= it.followed.take().is_some() || is_done || it.survivor.missing.len() != claimed;
+            if is_done {
+                env.store.delete(it.slot);
+            } else if it.followed.take().is_some() || it.survivor.missing.len() != claimed {
+                it.save(&mut env.store);
+            }
             !is_done
         });
-        if has_changed {
-            self.save(&mut env.store);
-        }
     }
 
     /// A claim for the next document's text, if one is due. No other may be undecided.
@@ -417,9 +416,10 @@ impl Shares {
 }
 
 impl Waiting {
-    fn new(survivor: Survivor, is_new: bool) -> Waiting {
+    fn new(survivor: Survivor, slot: Slot, is_new: bool) -> Waiting {
         Waiting {
             survivor,
+            slot,
             is_new,
             is_asked_for: false,
             open: Version::default(),
@@ -428,6 +428,10 @@ impl Waiting {
             handed: Default::default(),
             followed: None,
         }
+    }
+
+    fn save(&self, store: &mut Store) {
+        store.save(self.slot, &(&self.survivor, &self.survivor.work));
     }
 
     /// Takes the next step, if one is due. Returns whether none is left.
@@ -503,5 +507,41 @@ impl Waiting {
             ledger.roster().get(by).is_some_and(|it| !it.standing.is_final()) && ledger.row(by) <= claimed
         };
         Ok(!lost.iter().any(may_yet_type))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{MemoryDisk, OldStore, uncommitted_bytes};
+
+    #[test]
+    fn many_texts_that_wait_are_each_written_once_and_open_in_order() {
+        let disk = MemoryDisk::new();
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
+        let (mut homecoming, ids) = (Homecoming::open(&mut store), Span::new(StreamId(1), 0..10_000));
+        for nonce in 0..100 {
+            let work = Work { added: vec![ids], ..Work::default() };
+            let missing = vec![(ids, "x".repeat(10_000))];
+            homecoming.add(&mut store, Survivor { nonce, missing, work, ..Survivor::default() });
+        }
+        assert!(uncommitted_bytes(&store) < 2 * 100 * 10_000, "{}", uncommitted_bytes(&store));
+        store.commit().unwrap();
+        let opened = Homecoming::open(&mut Store::open(Box::new(disk)).unwrap()).waiting;
+        assert!(
+            opened.iter().map(|it| (it.survivor.nonce, it.survivor.work.added[0])).eq((0..100).map(|it| (it, ids)))
+        );
+    }
+
+    #[test]
+    fn texts_that_waited_in_store_format_21_go_on_waiting() {
+        let (mut old, ids) = (OldStore::open(Box::new(MemoryDisk::new())).unwrap(), Span::new(StreamId(1), 0..3));
+        let survivor = |nonce| Survivor { nonce, missing: vec![(ids, "fog".into())], ..Survivor::default() };
+        old.store.save(Kind::Losses.slot(10), &vec![survivor(7), survivor(8)]);
+        old.store.save(Kind::Losses.slot(11), &vec![Work { awaited: vec![ids], ..Work::default() }]);
+        crate::upgrade::from_21::STEPS.iter().for_each(|step| step(&mut old));
+        let opened = Homecoming::open(&mut old.store).waiting.into_iter().map(|it| it.survivor);
+        let opened = Vec::from_iter(opened.map(|it| (it.nonce, it.missing, it.work.awaited)));
+        assert_eq!(opened, [(7, survivor(7).missing, vec![ids]), (8, survivor(8).missing, vec![])]);
     }
 }

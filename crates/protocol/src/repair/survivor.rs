@@ -24,7 +24,7 @@ pub(super) struct Survivor {
     pub missing: Vec<(Span, String)>,
     /// The text that had been deleted there, and is back.
     pub undeleted: Vec<Span>,
-    /// It is stored apart, since folder format 10 has none.
+    /// It is encoded behind the rest.
     #[serde(skip)]
     pub work: Work,
 }

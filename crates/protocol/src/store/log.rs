@@ -83,12 +83,17 @@ impl Frame {
     pub fn finish(&mut self, generation: u32, bytes_before: u64) -> &[u8] {
         let (header, body) = self.0.split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&generation.to_le_bytes());
-        header[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        header[4..8].copy_from_slice(&u32::try_from(body.len()).expect("no commit has 4 GiB").to_le_bytes());
         header[8..16].copy_from_slice(&bytes_before.to_le_bytes());
         header[16..20].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
         let checksum = crc32fast::hash(&header[..20]);
         header[20..].copy_from_slice(&checksum.to_le_bytes());
         &self.0
+    }
+
+    #[cfg(test)]
+    pub fn bytes(&self) -> usize {
+        self.0.len()
     }
 
     pub fn clear(&mut self) {

@@ -88,6 +88,11 @@ pub struct Store {
     found_format: u32,
 }
 
+#[cfg(test)]
+pub(crate) fn uncommitted_bytes(store: &Store) -> usize {
+    store.wal.frame.bytes()
+}
+
 impl Store {
     /// Recovers whatever was committed and can still be read, and drops a torn tail.
     pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {

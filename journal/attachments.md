@@ -40,7 +40,7 @@ That is not enough by itself. The same bytes can be added again after an emptyin
 So an emptying names the additions that it is about, and a peer keeps what it has added until that very addition is named.
 
 Waiting until the emptying is stable would let an absent ship's restore always find the bytes ashore. It would also keep a full disk full for as long as any ship is away.
-We delete at once. The ship's copy brings the file back, and if it has none, `status` says so.
+We deleted at once, which lost files that were still listed. [Bytes now go as markers do.](deleting-attachments.md)
 
 The opposite fault is a line that the fleet loses while the bytes survive: its author's `data` is lost at sea, or it was written on a fork's abandoned side.
 `bring-home` knows only documents. No change ever takes an id out of the tables, so an author that has every table, and finds none of them naming its addition for five minutes, writes the line again.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-772 mended, 43 partly mended, 52 open, and 11 that no program can mend.
+777 mended, 43 partly mended, 52 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -162,6 +162,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A camp dropped the only copy of a folder beside a restored base](drop-took-the-only-copy.md) | lost | mended | `a_camp_keeps_a_folder_until_a_base_that_has_lost_its_disk_has_it_again` |
 | [A log that was emptied with its copy lost saved edits, with no report](emptied-log-passed-for-a-new-one.md) | lost | mended | `an_emptied_log_loses_nothing_and_with_its_copy_is_a_loss_until_the_next_commit` |
 | [An emptied document was not handed back to a ship that had typed straight on](emptied-text-was-not-handed-back-to-its-typist.md) | lost | mended | `so_does_one_that_wrote_it_and_typed_straight_on_at_sea` |
+| [Emptying the trash, or renaming a folder afterwards, deletes the only copy of a file that is still listed](emptying-took-a-listed-files-only-copy.md) | lost | mended | `no_emptying_takes_a_listed_file_and_every_safe_is_true` |
 | [An emptying took the whole of a document that a removed ship was using](emptying-took-a-removed-ships-manual.md) | lost | mended | `a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited` |
 | [Emptying a document by name took an edit that came after the operator had looked](emptying-took-an-edit-that-had-just-come.md) | lost | mended | `emptying_by_name_is_refused_for_an_edit_that_came_after_the_list` |
 | [Emptying a name from the trash also took an older document of that name, with a ship's edit](emptying-took-an-edited-namesake.md) | lost | mended | `emptying_by_name_spares_an_edited_namesake` |
@@ -201,6 +202,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One unreadable sector failed 64 pages, more than parity can mend](one-unreadable-sector-failed-its-neighbours.md) | lost | mended | `one_unreadable_sector_does_not_take_its_neighbours_with_it` |
 | [A document that was damaged on the only holder of the newest cut could only be given up](only-holder-could-not-be-mended.md) | lost | mended | `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` |
 | [A crash in a flush, or after the table had shrunk, left parity that could not mend one sector](parity-was-stale-in-a-flush.md) | lost | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
+| [An author that holds only some folders never lists a file again whose entry the fleet has lost](partial-author-never-listed-a-lost-file-again.md) | lost | mended | `an_author_with_some_folders_tells_a_lost_line_from_a_moved_one` |
 | [Another tab threw away what a paused tab typed after it woke](paused-tab-lost-its-typing.md) | lost | mended | `what a paused tab types after its draft was taken over is saved too` |
 | [Put back deleted a later warning, and was refused beside a changed word](put-back-deleted-later-work.md) | lost | mended | `a put back keeps a warning that was written later in its place` |
 | [Putting text back dropped all that a revoked laptop had ever written](put-back-dropped-a-revoked-authors-words.md) | lost | mended | `what_a_revoked_author_wrote_in_good_standing_comes_back_once` |
@@ -270,6 +272,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
+| [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
@@ -464,6 +467,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a lost disk, a saved edit's retry was refused with no word of doubt](refusal-denied-an-earlier-try.md) | wrong | mended | `a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
 | [The report forgot that refused text had been added](refused-text-was-added-twice.md) | wrong | mended | `the report remembers that refused text was added, though it has been corrected since` |
+| [An upload that was refused is listed minutes later, and can take a good file's path](refused-upload-appeared-later.md) | wrong | mended | `an_upload_that_is_refused_at_its_end_leaves_nothing` |
 | [A revocation that was answered 503 was carried out later](rejected-motion-took-effect.md) | wrong | mended | `a_motion_that_may_have_left_is_never_called_rejected` |
 | [A removed peer took a shipmate's delete for its own side's, though the cut that it held showed a rival](removed-peer-forgot-the-cut-that-it-held.md) | wrong | mended | `a_shipmates_delete_is_a_rival_if_the_cut_that_a_removed_peer_holds_has_it_and_lacks_the_edit` |
 | [With the other site removed, the only copy gave no warning](removed-site-counted-as-no-loss-of-a-copy.md) | wrong | mended | `a_site_knows_that_its_edits_have_no_other_copy_while_the_other_site_is_removed` |
@@ -638,6 +642,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
 | [Damage could leave an order obeyed, and its secret in the files](damage-undid-half-an-erasure.md) | security | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
+| [A file that is deleted for good stays on a peer that has dropped its folder](emptied-attachment-stayed-on-a-camp.md) | security | mended | `an_emptied_file_leaves_a_camp_that_has_dropped_its_folder` |
 | [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
 | [An erased secret stayed in freed pages, conflicts, reports and kept wordings](erased-secret-stayed-in-the-store.md) | security | mended | `an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings` |
 | [An erasure was not carried out on a document that was not there yet, or no longer](erasure-missed-an-absent-document.md) | security | mended | `an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea` |

@@ -12,6 +12,19 @@ pub const RANGE_BYTES: u64 = 16 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Tag([u8; 8]);
 
+impl Tag {
+    /// The reverse of its `Display`.
+    pub(crate) fn parse(text: &str) -> Option<Tag> {
+        u64::from_str_radix(text, 16).ok().map(|it| Tag(it.to_be_bytes()))
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:x}", u64::from_be_bytes(self.0))
+    }
+}
+
 /// Names some bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Blob {

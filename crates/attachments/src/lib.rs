@@ -1,7 +1,7 @@
 //! Attachments: files that a fleet keeps beside its documents.
 //!
-//! **No file is lost but by an operator's emptying of the trash, and no wrong byte is ever read.** `tests/oracle` holds the
-//! code to that sentence under kills, outages, damage and full disks.
+//! **The last copy of a listed file never goes, every "safe" is true, and no wrong byte is ever read.** `tests/oracle` holds
+//! the code to that sentence under moves, emptyings, late tables, kills, outages, damage and full disks.
 //!
 //! The core knows nothing of them, and nothing there waits for one. They use two of its general services: a table for each
 //! folder, which says what each path holds, and the background channel, on which the bytes cross.

@@ -20,7 +20,7 @@ pub use parcels::{Awaited, BadParcel, Correspondence, Enclosure, Enclosures, MAX
 pub use protection::Protection;
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
-pub use tables::{Rewrite, Table, TableLine};
+pub use tables::{Firmness, Rewrite, Table, TableLine};
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};

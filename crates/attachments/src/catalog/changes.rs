@@ -1,8 +1,10 @@
 //! What each thing that a person can do to attachments does to the tables.
 
+use super::departures::Mark;
+use super::emptyings::order_line;
 use super::lineage::Lineage;
 use super::moves::{Move, Moves, Seen};
-use super::{Catalog, Contents, Entry, File, Line, Receipt, Stamp, State, TABLE};
+use super::{Catalog, Contents, Entry, File, Line, Receipt, Stamp, State, TABLE, number_of};
 use driftline_protocol::api::{Rejection, Rewrite, Table};
 use driftline_protocol::check_name;
 use driftline_protocol::naming::composed;
@@ -58,7 +60,7 @@ pub struct Addition {
 pub struct Changes<'a> {
     pub(super) catalog: &'a Catalog,
     stamp: Stamp,
-    by_folder: BTreeMap<String, Rewrite>,
+    by_folder: BTreeMap<Option<String>, Rewrite>,
     /// The folder's rename that these changes make.
     moving: Option<Move>,
 }
@@ -74,10 +76,11 @@ impl<'a> Changes<'a> {
         Changes { catalog, stamp, by_folder: BTreeMap::new(), moving: None }
     }
 
-    /// A table that loses lines comes last, so that a file which moves is always in one of them.
+    /// For one commit.
     pub fn rewrites(self) -> Vec<Rewrite> {
         let mut all = Vec::from_iter(self.by_folder.into_values());
-        all.sort_by_key(|it| !it.remove.is_empty());
+        // A large one crosses in pieces, and a line whose mark came after the rename's would pass for a stray.
+        all.iter_mut().for_each(|it| it.add.sort_by_key(|line| Move::parse(line).is_some()));
         all
     }
 
@@ -88,9 +91,17 @@ impl<'a> Changes<'a> {
     }
 
     /// For a line that changes no file, and so needs no right to a protected folder.
-    fn table_unchecked(&mut self, path: &str) -> &mut Rewrite {
-        self.by_folder.entry(folder_of(path).into()).or_insert_with_key(|folder| Rewrite {
-            table: Table { name: TABLE, folder: Some(folder.clone()) },
+    pub(super) fn table_unchecked(&mut self, path: &str) -> &mut Rewrite {
+        self.table_of(Some(folder_of(path).into()))
+    }
+
+    pub(super) fn fleets_table(&mut self) -> &mut Rewrite {
+        self.table_of(None)
+    }
+
+    fn table_of(&mut self, folder: Option<String>) -> &mut Rewrite {
+        self.by_folder.entry(folder).or_insert_with_key(|folder| Rewrite {
+            table: Table { name: TABLE, folder: folder.clone() },
             remove: Vec::new(),
             add: Vec::new(),
             names: Vec::new(),
@@ -114,12 +125,25 @@ impl<'a> Changes<'a> {
         self.table_unchecked(&line.entry.path).remove.push(line.text.clone());
     }
 
+    pub(super) fn mark(&mut self, line: &Line, to: &str) {
+        self.table_unchecked(&line.entry.path).add.push(Mark::line(line, to));
+    }
+
+    /// Ends a line whose heir is at that path. It goes at once only if the heir is in the same table.
+    pub(super) fn leave(&mut self, line: &Line, to: &str) {
+        if folder_of(to) != folder_of(&line.entry.path) { self.mark(line, to) } else { self.remove_unchecked(line) }
+    }
+
     /// As a person's doing, which crosses no rename that is known here.
     fn write(&mut self, entry: &Entry, lineage: Lineage) {
         let moving = self.moving.iter().filter(|it| entry.path.starts_with(&it.from));
         let known = self.catalog.moves_around(&entry.path).into_iter().chain(moving).map(|it| it.number);
         let lineage = Lineage { seen: Seen::default().and(known), step: None, ..lineage };
-        self.table(&entry.path).add.push(entry.line() + &lineage.ending());
+        let text = entry.line() + &lineage.ending();
+        if entry.state == State::Emptied {
+            self.fleets_table().add.push(order_line(number_of(&text), entry.id, entry.contents.blobs()));
+        }
+        self.table(&entry.path).add.push(text);
     }
 
     /// Tells those who are apart of a rename.
@@ -149,20 +173,21 @@ impl<'a> Changes<'a> {
         let catalog = self.catalog;
         let mut written = BTreeMap::<u64, (Entry, Lineage)>::new();
         for line in &file.lines {
-            self.table(&line.entry.path).remove.push(line.text.clone());
+            self.table(&line.entry.path);
+            self.leave(line, path);
             let stamp = if state == line.entry.state { line.entry.stamp } else { self.stamp };
             let (_, Lineage { past_steps, .. }) = written.entry(line.entry.id).or_insert_with(|| {
                 let entry = Entry { path: path.into(), state, stamp, ..line.entry.clone() };
                 (entry, Lineage { family: line.lineage.family, ..Lineage::default() })
             });
-            for step in line.lineage.steps().chain(catalog.steps_ahead_of(line)) {
+            for step in line.lineage.steps().chain(catalog.steps_ahead_of(line)).chain([line.number]) {
                 past_steps.extend((!past_steps.contains(&step)).then_some(step));
             }
         }
         // Such a line may be void only because of one that goes now.
         let is_hidden_by_it =
             |it: &&Arc<Line>| file.entries().any(|of| (of.id, &of.path) == (it.entry.id, &it.entry.path));
-        catalog.void.iter().filter(is_hidden_by_it).for_each(|line| self.remove_unchecked(line));
+        catalog.void.iter().map(|it| &it.line).filter(is_hidden_by_it).for_each(|line| self.remove_unchecked(line));
         written.into_values().for_each(|(entry, lineage)| self.write(&entry, lineage));
     }
 

@@ -8,8 +8,8 @@ use super::moves::Seen;
 
 /// How many of a line's fields are the [`Entry`](super::Entry)'s.
 const ENTRY_FIELDS: usize = 9;
-/// A peer that is later than so many steps of one file lists it twice.
-const MOST_STEPS: usize = 16;
+/// A peer that is later than so many steps and changes of one file lists it twice.
+const MOST_STEPS: usize = 32;
 
 /// `SEEN FAMILY STEPS`, with tabs. The steps end with `!` if the line is the last of them itself.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +18,8 @@ pub(super) struct Lineage {
     pub seen: Seen,
     /// The id of the file's first version, which each replacement inherits. None if this is that version.
     pub family: Option<u64>,
-    /// The steps that its earlier lines have taken, or that somebody has forestalled. The oldest is first.
+    /// The steps that its earlier lines have taken, or that somebody has forestalled, and the numbers of those lines,
+    /// which may [still stand](super::departures) in another table. The oldest is first.
     pub past_steps: Vec<u64>,
     /// The step that wrote it. None if a person did.
     pub step: Option<u64>,
@@ -39,7 +40,7 @@ impl Lineage {
         Lineage { seen: Seen::parse(seen), family: hex(family), past_steps, step }
     }
 
-    /// What follows the entry in its line. It is empty for a file that has met no rename and replaces none.
+    /// What follows the entry in its line. It is empty for a new file that has met no rename and replaces none.
     pub fn ending(&self) -> String {
         let family = self.family.map(|it| format!("{it:x}")).unwrap_or_default();
         let steps = Vec::from_iter(self.steps().map(|it| format!("{it:x}")));

@@ -4,27 +4,35 @@
 //! them kept still has a line. If several then claim one path, the latest has it, and the *rivals* are listed beside it.
 
 mod changes;
+mod departures;
+mod emptyings;
 mod entry;
 mod lineage;
 mod moves;
 mod receipts;
 mod strays;
+mod tidying;
 
 pub use changes::{Addition, Changes, IfTaken, Refusal};
+pub use emptyings::Order;
 pub use entry::{Contents, Entry, Stamp, State};
 
 use crate::Blob;
+use crate::blob::Tag;
+use departures::{Ended, Mark};
+use driftline_protocol::api::Firmness;
 use driftline_protocol::change::MAX_NAME_BYTES;
 use driftline_protocol::naming::{ATTACHMENTS, BROUGHT_BACK};
-use driftline_protocol::selection::folder_of;
+use driftline_protocol::selection::{Selection, folder_of};
+use emptyings::Emptyings;
 use lineage::Lineage;
 use moves::{Move, Moves};
 use receipts::Receipt;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-/// What each folder's table is called.
+/// What each folder's table is called, and also the [fleet's](emptyings).
 pub const TABLE: &str = ATTACHMENTS;
 
 /// An entry, with its line as the table has it.
@@ -33,9 +41,22 @@ struct Line {
     text: String,
     entry: Entry,
     lineage: Lineage,
+    /// By which other lines name it.
+    number: u64,
+    firmness: Firmness,
 }
 
 impl Line {
+    fn parse(Row { text, is_operators, firmness }: Row, folder: &str) -> Option<Line> {
+        let mut entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
+        // A revoked peer's emptying must not count on the authority of whoever has brought it back.
+        if entry.state == State::Emptied && text.ends_with(BROUGHT_BACK) {
+            entry.state = State::Trashed;
+        }
+        let (lineage, number) = (Lineage::parse(&text), number_of(text.trim_end_matches(BROUGHT_BACK)));
+        (entry.state != State::Emptied || is_operators).then_some(Line { text, entry, lineage, number, firmness })
+    }
+
     fn family(&self) -> u64 {
         self.lineage.family.unwrap_or(self.entry.id)
     }
@@ -67,53 +88,83 @@ pub struct Catalog {
     /// By folder, as the tables are.
     receipts: BTreeMap<String, Vec<Receipt>>,
     moves: BTreeMap<String, Moves>,
-    /// The lines that [steps](lineage) have made void, until a peer clears them.
-    void: Vec<Arc<Line>>,
+    /// By folder, and by the number of the line that has left.
+    marks: BTreeMap<String, BTreeMap<u64, Vec<Mark>>>,
+    emptyings: Emptyings,
+    /// The lines that [steps](lineage) have made void, until a peer clears or marks them.
+    void: Vec<Ended>,
+    /// Those that have [left](departures) for another table.
+    left: Vec<Ended>,
     live: BTreeMap<String, File>,
     trash: BTreeMap<u64, File>,
     /// By id.
     emptied: BTreeMap<u64, Arc<Line>>,
-    /// The blobs of all that is live or in the trash.
-    kept: BTreeSet<Blob>,
+    /// The lines that are live or in the trash, by each of their blobs.
+    uses: BTreeMap<Blob, Vec<Arc<Line>>>,
+    /// The same for those that are void or have left.
+    old_uses: BTreeMap<Blob, Vec<Arc<Line>>>,
+    orders: BTreeMap<Tag, Vec<Order>>,
     ids: BTreeSet<u64>,
+    marked_ids: BTreeSet<u64>,
 }
 
-/// A folder's lines, each with whether an operator wrote it. None if its table is no longer held.
-pub type Reading = (String, Option<Vec<(String, bool)>>);
+/// One line of a table, as the core has it.
+#[derive(Clone, Debug)]
+pub struct Row {
+    /// Without its line end.
+    pub text: String,
+    /// Whether an operator wrote it.
+    pub is_operators: bool,
+    /// When it was read.
+    pub firmness: Firmness,
+}
+
+/// A table's folder, or None for the fleet's table, and its lines. Those are None if it is no longer held.
+pub type Reading = (Option<String>, Option<Vec<Row>>);
 
 impl Catalog {
-    /// Takes in the tables that have changed.
-    pub fn read(&mut self, tables: Vec<Reading>) {
-        for (folder, lines) in tables {
-            let texts = lines.iter().flatten().map(|(text, _)| text.as_str());
-            let moves = texts.clone().filter_map(Move::parse).filter(|it| folder_of(&it.from) == folder);
-            self.moves.insert(folder.clone(), Moves::of(moves));
-            self.receipts.insert(folder.clone(), texts.filter_map(Receipt::parse).collect());
-            let parse = |(text, is_operators): (String, bool)| {
-                let mut entry = Entry::parse(&text).filter(|it| folder_of(&it.path) == folder)?;
-                // A revoked peer's emptying must not count on the authority of whoever has brought it back.
-                if entry.state == State::Emptied && text.ends_with(BROUGHT_BACK) {
-                    entry.state = State::Trashed;
-                }
-                let lineage = Lineage::parse(&text);
-                (entry.state != State::Emptied || is_operators).then(|| Arc::new(Line { text, entry, lineage }))
-            };
-            match lines.map(|lines| Vec::from_iter(lines.into_iter().filter_map(parse))) {
-                Some(lines) => self.tables.insert(folder, lines),
-                None => self.tables.remove(&folder),
-            };
+    fn read_folder(&mut self, folder: String, rows: Vec<Row>) {
+        let texts = rows.iter().map(|row| row.text.as_str());
+        let moves = texts.clone().filter_map(Move::parse).filter(|it| folder_of(&it.from) == folder);
+        self.moves.insert(folder.clone(), Moves::of(moves));
+        self.receipts.insert(folder.clone(), texts.filter_map(Receipt::parse).collect());
+        let mut marks = BTreeMap::<u64, Vec<Mark>>::new();
+        rows.iter().filter_map(Mark::parse).for_each(|mark| marks.entry(mark.number).or_default().push(mark));
+        self.marks.insert(folder.clone(), marks);
+        let before = self.tables.remove(&folder).unwrap_or_default();
+        let before = HashMap::<_, _>::from_iter(before.iter().map(|line| (line.text.as_str(), line)));
+        let parse = |row: Row| match before.get(&*row.text) {
+            Some(&line) if line.firmness == row.firmness && line.entry.state != State::Emptied => Some(line.clone()),
+            _ => Line::parse(row, &folder).map(Arc::new),
+        };
+        let lines = rows.into_iter().filter_map(parse).collect();
+        self.tables.insert(folder, lines);
+    }
+
+    /// Takes in the tables that have changed, on a peer that has those of the `held` folders.
+    pub fn read(&mut self, tables: Vec<Reading>, held: &Selection) {
+        for (folder, rows) in tables {
+            match folder {
+                Some(folder) => self.read_folder(folder, rows.unwrap_or_default()),
+                None => self.emptyings = Emptyings::of(&rows.unwrap_or_default()),
+            }
         }
-        let Catalog { tables, receipts, moves, .. } = std::mem::take(self);
-        *self = Catalog { tables, receipts, moves, ..Catalog::default() };
+        let Catalog { tables, receipts, moves, marks, emptyings, .. } = std::mem::take(self);
+        *self = Catalog { tables, receipts, moves, marks, emptyings, ..Catalog::default() };
+        self.orders = self.emptyings.orders(self.emptied_lines());
         let mut lines = Vec::from_iter(self.tables.values().flatten().cloned());
-        self.void = strays::take_void(&mut lines);
-        self.ids.extend(self.void.iter().map(|line| line.entry.id));
+        self.ids = lines.iter().map(|line| line.entry.id).collect();
+        self.take_ended(&mut lines, held);
+        for Ended { line, .. } in self.void.iter().chain(&self.left) {
+            line.entry.contents.blobs().for_each(|blob| self.old_uses.entry(blob).or_default().push(line.clone()));
+        }
         lines.sort_by_key(|line| Reverse((line.entry.stamp.at, line.entry.contents.file, line.entry.id)));
         let mut rivals = Vec::new();
         for line in lines {
             let Entry { id, state, path, contents, .. } = &line.entry;
-            self.ids.insert(*id);
-            self.kept.extend(contents.blobs().filter(|_| *state != State::Emptied));
+            for blob in contents.blobs().filter(|_| *state != State::Emptied) {
+                self.uses.entry(blob).or_default().push(line.clone());
+            }
             match state {
                 State::Emptied => _ = self.emptied.insert(*id, line),
                 State::Live if self.is_taken(path, contents.file) => rivals.push(line),
@@ -186,9 +237,53 @@ impl Catalog {
         self.ids.contains(&id)
     }
 
-    /// Whether any file that is live or in the trash has it.
+    /// Whether a line with this id has left one of these tables for another.
+    pub fn has_sent_away(&self, id: u64) -> bool {
+        self.marked_ids.contains(&id)
+    }
+
+    /// Whether any line has it that is not emptied, even one that has left.
     pub fn keeps(&self, blob: Blob) -> bool {
-        self.kept.contains(&blob)
+        self.uses.contains_key(&blob) || self.old_uses.contains_key(&blob)
+    }
+
+    /// All that it [keeps](Catalog::keeps), some twice.
+    pub fn kept_blobs(&self) -> impl Iterator<Item = Blob> {
+        self.uses.keys().chain(self.old_uses.keys()).copied()
+    }
+
+    /// The entries that have it, and are live or in the trash.
+    pub fn uses(&self, blob: Blob) -> impl Iterator<Item = &Entry> {
+        self.uses.get(&blob).into_iter().flatten().map(|line| &line.entry)
+    }
+
+    /// Whether a checkpoint has every line that keeps it.
+    pub(crate) fn is_cut(&self, blob: Blob) -> bool {
+        self.uses
+            .get(&blob)
+            .into_iter()
+            .chain(self.old_uses.get(&blob))
+            .flatten()
+            .all(|it| it.firmness >= Firmness::Cut)
+    }
+
+    /// For a peer that holds the newest checkpoint: whether a line has it that none of its proofs can have reckoned with.
+    pub(crate) fn has_come_back(&self, blob: Blob) -> bool {
+        // An old line may be here only because its clearing is behind the proof.
+        let is_news = |line: &Arc<Line>| {
+            self.orders(blob).iter().all(|it| it.id != line.entry.id || it.proof.is_none())
+                || self.marks_of(line).iter().all(|it| it.firmness < Firmness::Stable)
+        };
+        self.uses.contains_key(&blob) || self.old_uses.get(&blob).into_iter().flatten().any(is_news)
+    }
+
+    /// Every emptying of it that is known here, in whichever folder.
+    pub fn orders(&self, blob: Blob) -> &[Order] {
+        self.orders.get(&blob.tag).map_or(&[], Vec::as_slice)
+    }
+
+    fn emptied_lines(&self) -> impl Iterator<Item = &Line> {
+        self.tables.values().flatten().map(|line| &**line).filter(|line| line.entry.state == State::Emptied)
     }
 }
 
@@ -205,11 +300,16 @@ fn number_of(text: &str) -> u64 {
 mod tests {
     use super::*;
 
+    fn read(catalog: &mut Catalog, lines: Vec<(String, bool)>) {
+        let rows = lines.into_iter().map(|(text, is_operators)| Row { text, is_operators, firmness: Firmness::Loose });
+        catalog.read(vec![(Some("m".into()), Some(rows.collect()))], &Selection::ALL);
+    }
+
     #[test]
     fn an_emptying_that_is_brought_back_leaves_the_file_in_the_trash() {
         let line = format!("E\t1\t2\t3\tm/a\t{}-1\t\t\t{BROUGHT_BACK}", blake3::hash(b"a"));
         let mut catalog = Catalog::default();
-        catalog.read(vec![(folder_of("m/a").into(), Some(vec![(line, true)]))]);
+        read(&mut catalog, vec![(line, true)]);
         assert_eq!((catalog.trash().len(), catalog.emptied().count()), (1, 0));
     }
 
@@ -220,11 +320,11 @@ mod tests {
         let mut lines = vec![line("L", 1, "m/z", old, ""), line("R", 1, "m/a", old, ""), line("L", 2, "m/a", new, "")];
         lines.extend([("M\t1800000000\tm/x/\tm/y/".into(), false), line("L", 3, "m/x/later", new, "\t1800000000")]);
         let (mut catalog, all) = (Catalog::default(), driftline_protocol::selection::Selection::default());
-        catalog.read(vec![(folder_of("m/a").into(), Some(lines.clone()))]);
+        read(&mut catalog, lines.clone());
         assert_eq!(catalog.out_of_date(), [("m/z".into(), "m/a".into())]);
         assert!(catalog.authors_of_strays(&all).is_empty());
         lines.push(line("L", 4, "m/x/crossed", new, ""));
-        catalog.read(vec![(folder_of("m/a").into(), Some(lines))]);
+        read(&mut catalog, lines);
         assert_eq!(catalog.authors_of_strays(&all).len(), 1);
     }
 }

@@ -3,12 +3,13 @@
 //! A stray takes one rename at a time, and takes along the versions that it has replaced. What is written depends only on its line
 //! and on that rename, so [any peer may do it](super::lineage), at any time.
 
+use super::departures::Ended;
 use super::lineage::{Lineage, step_of};
 use super::moves::Move;
 use super::{Catalog, Changes, Entry, File, Line, State};
 use driftline_protocol::check_name;
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::selection::Selection;
+use driftline_protocol::selection::{Selection, folder_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -32,20 +33,22 @@ impl Catalog {
 
     fn can_follow(&self, line: &Line, chosen: &Selection) -> bool {
         let crossed = self.crossed_by(line);
-        !crossed.is_empty() && chosen.has_name(&line.entry.path) && crossed.iter().all(|(_, to)| chosen.has_name(to))
+        // A marked line has moved already, and its heir is on the way.
+        let is_free = !crossed.is_empty() && self.marks_of(line).is_empty();
+        is_free && chosen.has_name(&line.entry.path) && crossed.iter().all(|(_, to)| chosen.has_name(to))
     }
 
     fn strays(&self, chosen: &Selection) -> impl Iterator<Item = &Arc<Line>> {
         self.live.values().flat_map(|file| &file.lines).filter(|line| self.can_follow(line, chosen))
     }
 
-    fn void_in(&self, chosen: &Selection) -> impl Iterator<Item = &Arc<Line>> {
-        self.void.iter().filter(|line| chosen.has_name(&line.entry.path))
+    fn void_in(&self, chosen: &Selection) -> impl Iterator<Item = &Ended> {
+        self.void.iter().filter(|it| chosen.has_name(&it.line.entry.path))
     }
 
     /// The authors of the lines that [`Changes::follow_moves`] would change.
     pub fn authors_of_strays(&self, chosen: &Selection) -> BTreeSet<PeerId> {
-        self.strays(chosen).chain(self.void_in(chosen)).map(|line| line.entry.stamp.by).collect()
+        self.strays(chosen).chain(self.void_in(chosen).map(|it| &it.line)).map(|line| line.entry.stamp.by).collect()
     }
 
     /// The listed files that somebody has replaced at another path, each with that path. It lasts only if no line tells of the
@@ -62,17 +65,6 @@ impl Catalog {
     }
 }
 
-/// Takes out and returns the lines that steps have made void: repeated steps, and versions whose replacement has followed them.
-pub(super) fn take_void(lines: &mut Vec<Arc<Line>>) -> Vec<Arc<Line>> {
-    let past = BTreeSet::from_iter(lines.iter().flat_map(|line| line.lineage.past_steps.iter().copied()));
-    let mut void = Vec::from_iter(lines.extract_if(.., |line| line.lineage.step.is_some_and(|it| past.contains(&it))));
-    let replaced = lines.iter().filter(|line| line.lineage.step.is_some() && line.entry.state == State::Replaced);
-    let replaced = BTreeSet::from_iter(replaced.map(|line| (line.entry.id, line.entry.path.clone())));
-    let is_replaced = |it: &Entry| it.state == State::Live && replaced.contains(&(it.id, it.path.clone()));
-    void.extend(lines.extract_if(.., |line| !replaced.is_empty() && is_replaced(&line.entry)));
-    void
-}
-
 impl<'a> Changes<'a> {
     /// Has the strays in the `chosen` folders take their next step, and clears void lines. Repeat it until nothing changes.
     ///
@@ -80,7 +72,12 @@ impl<'a> Changes<'a> {
     /// This needs no right to a protected folder, since like an edit it was accepted before its author knew of the rename.
     pub fn follow_moves(&mut self, chosen: &Selection, documents: &[impl AsRef<str>]) {
         let catalog = self.catalog;
-        catalog.void_in(chosen).for_each(|line| self.remove_unchecked(line));
+        for Ended { line, heir } in catalog.void_in(chosen) {
+            self.leave(line, heir.as_ref().map_or(&line.entry.path, |it| &it.path));
+            if heir.is_none() && !line.lineage.past_steps.is_empty() {
+                self.mark(line, &line.entry.path);
+            }
+        }
         let mut with_documents = BTreeMap::new();
         let mut paths = BTreeSet::new();
         for line in catalog.strays(chosen) {
@@ -108,13 +105,14 @@ impl<'a> Changes<'a> {
 
     /// Returns the renames that it has followed.
     fn take_step(&mut self, line: &Line) -> Vec<&'a Move> {
-        self.remove_unchecked(line);
-        let mut followed = Vec::new();
-        for (it, path) in self.catalog.crossed_by(line) {
+        let (crossed, mut followed) = (self.catalog.crossed_by(line), Vec::new());
+        let nearest = crossed.iter().map(|(_, to)| to).min_by_key(|to| folder_of(to) != folder_of(&line.entry.path));
+        self.leave(line, nearest.expect("it can follow"));
+        for (it, path) in crossed {
             let lineage = Lineage {
                 seen: line.lineage.seen.clone().and(it.seen.numbers()).and([it.number]),
                 family: line.lineage.family,
-                past_steps: line.lineage.steps().collect(),
+                past_steps: line.lineage.steps().chain([line.number]).collect(),
                 step: Some(step_of(&line.text, &path)),
             };
             self.add_unchecked(&Entry { path, ..line.entry.clone() }, &lineage);

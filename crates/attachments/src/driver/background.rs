@@ -6,6 +6,7 @@ use super::{Attachments, Files, State};
 use crate::keeper::{Keeper, Tariff};
 use driftline_node::engine::{BackgroundNews, Spending};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep_until};
@@ -19,8 +20,10 @@ const SCRUB_STEP: Duration = Duration::from_secs(1);
 const RANGES_IN_A_SCRUB_STEP: u32 = 128;
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(7 * 86_400);
 
-/// An addition is listed again only if no line has named it at two looks so far apart. A file that moves between folders
-/// can leave one table a while before it comes to the other.
+/// The tables give no word of checkpoints, so while anything waits for one they are looked at again, less and less often.
+const AWAIT_CHECKPOINT: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(20);
+
+/// An addition is listed again only if no line has named it at two looks so far apart. A shipmate may yet bring its line.
 const UNLISTED_FOR: Duration = Duration::from_secs(300);
 
 /// A file that has crossed a rename waits so long, since the documents' new names may come just after the tables.
@@ -39,13 +42,14 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
     let (mut news, mut retry_at, mut scrub_at) = (Vec::new(), None, None);
     let (mut unlisted, mut list_again_at) = (BTreeSet::new(), None);
     let (mut follow_at, mut has_followed) = (None, false);
+    let (mut tidy_at, mut tidy_gap) = (None, AWAIT_CHECKPOINT.start);
     // A laptop that is started each day may never finish a pass, so the first begins anywhere.
     let mut first_share = Some(usize::from(driftline_node::random::<1>()[0]));
     loop {
         let (mut reads, mut retries, mut scrubs) = (false, false, false);
         tokio::select! {
             count = listener.recv_many(&mut news, NEWS_IN_A_STEP) => if count == 0 { return },
-            Ok(()) = edition.changed() => reads = true,
+            Ok(()) = edition.changed() => (reads, tidy_gap) = (true, AWAIT_CHECKPOINT.start),
             () = attachments.0.wake.notified() => {
                 retry_at.get_or_insert_with(|| after(RETRY));
                 continue;
@@ -55,6 +59,10 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             Some(()) = due(follow_at) => {
                 has_followed = attachments.follow_moves().await.unwrap_or(false);
                 (reads, follow_at) = (true, None);
+            }
+            Some(()) = due(tidy_at) => {
+                let _or_next_time = attachments.tidy().await;
+                (reads, tidy_at, tidy_gap) = (true, None, tidy_gap.mul_f64(1.1).min(AWAIT_CHECKPOINT.end));
             }
             Some(()) = due(list_again_at) => {
                 let _or_next_time = attachments.list_again(std::mem::take(&mut unlisted)).await;
@@ -80,7 +88,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             };
             follow_at = (!authors.is_empty()).then(|| after(wait));
         }
-        let has_all = standing.is_some_and(|it| it.chosen.is_all());
+        let operator = standing.filter(|it| it.is_operator).map(|it| it.stamp.by);
         let (news, share) = (std::mem::take(&mut news), first_share.filter(|_| scrubs));
         let step = attachments.step(move |State { keeper, .. }| {
             news.into_iter().for_each(|news| hear(keeper, news));
@@ -90,10 +98,15 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             let blobs = keeper.store().blobs();
             let start = share.and_then(|share| blobs.iter().nth(blobs.len() * share / 256).copied());
             let has_more_to_scrub = scrubs && keeper.scrub(start, RANGES_IN_A_SCRUB_STEP);
-            let unlisted = has_all.then(|| BTreeSet::from_iter(keeper.unlisted().iter().map(|entry| entry.id)));
-            (has_more_to_scrub, !keeper.store().blobs().is_empty(), unlisted)
+            let unlisted = reads.then(|| BTreeSet::from_iter(keeper.unlisted().iter().map(|entry| entry.id)));
+            let is_untold = || operator.is_some_and(|me| keeper.catalog().has_untold_emptyings(me));
+            let waits = reads && (keeper.awaits_checkpoint() || is_untold());
+            (has_more_to_scrub, !keeper.store().blobs().is_empty(), unlisted, waits)
         });
-        let (has_more_to_scrub, has_blobs, now_unlisted) = step.await;
+        let (has_more_to_scrub, has_blobs, now_unlisted, waits) = step.await;
+        if waits {
+            tidy_at = Some(tidy_at.into_iter().fold(after(tidy_gap), Instant::min));
+        }
         if scrubs {
             let is_first = first_share.take_if(|_| !has_more_to_scrub).is_some();
             scrub_at = Some(after(if has_more_to_scrub || is_first { SCRUB_STEP } else { BETWEEN_SCRUBS }));

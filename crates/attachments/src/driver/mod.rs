@@ -18,7 +18,7 @@ use crate::catalog::{Addition, Catalog, Changes, Contents, IfTaken, Refusal, Sta
 use crate::keeper::Keeper;
 use crate::store::Opened;
 use driftline_node::Folder;
-use driftline_node::engine::{Engine, Handle};
+use driftline_node::engine::{Engine, Handle, NodeView};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::{Filing, Known, Reply, Request, Rewrite, Table};
 use driftline_protocol::identity::PeerId;
@@ -57,6 +57,11 @@ fn disk_problem(error: io::Error) -> Problem {
     }
 }
 
+/// After any other, the change may be on the disk all the same.
+fn is_sure_to_be_unwritten(problem: &Problem) -> bool {
+    !matches!(problem.code, Code::DiskFailed | Code::DiskFull | Code::Stopping)
+}
+
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Problem {
         match refusal {
@@ -87,7 +92,25 @@ pub struct Standing {
     /// For a change that is made now.
     pub stamp: Stamp,
     has_tables: bool,
-    is_metered: bool,
+    is_current: bool,
+    is_operator: bool,
+    is_to_tidy: bool,
+}
+
+impl Standing {
+    fn of(node: &mut NodeView, bookmark: &tables::Bookmark) -> Standing {
+        let me = node.peer.ledger().zip(node.peer.me()).and_then(|(ledger, me)| ledger.roster().get(me));
+        Standing {
+            chosen: Folders(&node.peer).chosen().clone(),
+            is_complete: bookmark.vantage.is_complete,
+            stamp: Stamp { by: node.peer.me().unwrap_or(PeerId(0)), at: node.clock.wall().unix_seconds },
+            has_tables: bookmark.has_tables(),
+            is_current: bookmark.vantage.is_current,
+            is_operator: me.is_some_and(|me| me.is_operator()),
+            is_to_tidy: tables::is_to_tidy(node, &bookmark.vantage),
+            is_joining: Tables(&mut node.peer).are_arriving(),
+        }
+    }
 }
 
 /// A file that a client is adding.
@@ -109,7 +132,7 @@ struct Shared {
     disk: Files,
     state: Arc<Mutex<State>>,
     /// Held while the tables are read, so that an older reading never follows a newer one.
-    bookmark: Mutex<(tables::Bookmark, bool)>,
+    bookmark: Mutex<tables::Bookmark>,
     /// Held from when a change is judged until it is in the catalog.
     writing: Mutex<()>,
     /// Held while a picture is decoded, which takes much memory.
@@ -169,42 +192,33 @@ impl Attachments {
     /// Brings the catalog up to date with the tables.
     async fn refresh(&self) -> Result<Standing, Problem> {
         let this = self.clone();
-        to_the_end(async move {
-            let mut guard = this.0.bookmark.lock().await;
-            let (bookmark, was_complete) = &mut *guard;
-            let look = this.0.engine.glance(|node| {
-                let stamp = Stamp { by: node.peer.me().unwrap_or(PeerId(0)), at: node.clock.wall().unix_seconds };
-                let (chosen, is_complete) =
-                    (Folders(&node.peer).chosen().clone(), !Folders(&node.peer).awaits_chosen());
-                let is_metered = node.profile.metered || node.peer.network().is_metered();
-                let mut all = Tables(&mut node.peer);
-                let (held, is_joining) = (tables::held(&mut all), all.are_arriving());
-                Ok((
-                    Standing { chosen, is_joining, is_complete, stamp, has_tables: !held.is_empty(), is_metered },
-                    held,
-                ))
-            });
-            let (mut standing, held) = look.await?;
-            let mut news = None;
-            if held != *bookmark {
-                let before = bookmark.clone();
-                let read = this.0.engine.inspect(move |node| Ok(tables::read(node, before))).await?;
-                (*bookmark, news) = (read.bookmark, Some((read.readings, read.names)));
-            }
-            standing.is_complete &= !standing.is_joining && bookmark.values().all(Option::is_some);
-            let Standing { is_complete, is_metered, .. } = standing;
-            let has_changed = std::mem::replace(was_complete, is_complete) != is_complete;
-            if has_changed && standing.has_tables || news.is_some() {
-                let take_in = move |state: &mut State| {
-                    let readings = news.map(|(readings, names)| (readings, state.names = names).0);
-                    state.keeper.presume_metered(is_metered);
-                    state.keeper.read_tables(readings.unwrap_or_default(), is_complete);
-                };
-                this.step(take_in).await;
-            }
-            Ok(standing)
-        })
-        .await
+        to_the_end(async move { this.read_tables(&mut *this.0.bookmark.lock().await).await }).await
+    }
+
+    async fn read_tables(&self, bookmark: &mut tables::Bookmark) -> Result<Standing, Problem> {
+        let before = bookmark.clone();
+        let unchanged =
+            self.0.engine.glance(move |node| Ok(before.is_up_to_date(node).then(|| Standing::of(node, &before))));
+        if let Some(standing) = unchanged.await? {
+            return Ok(standing);
+        }
+        let before = bookmark.clone();
+        let read = self.0.engine.inspect(move |node| {
+            let (now, news) = tables::read(node, before);
+            Ok((Standing::of(node, &now), now, news, node.profile.metered || node.peer.network().is_metered()))
+        });
+        let (standing, now, tables::News { readings, names, crew }, is_metered) = read.await?;
+        let (vantage, had_tables) = (now.vantage.clone(), std::mem::replace(bookmark, now).has_tables());
+        if had_tables || standing.has_tables || self.0.disk.path("").exists() {
+            let take_in = move |state: &mut State| {
+                state.names = names;
+                state.keeper.presume_metered(is_metered);
+                state.keeper.set_crew(crew);
+                state.keeper.read_tables(readings, vantage);
+            };
+            self.step(take_in).await;
+        }
+        Ok(standing)
     }
 
     /// It sees all that this peer had heard of when it was called.
@@ -261,13 +275,14 @@ impl Attachments {
         let _writing = self.0.writing.lock().await;
         let is_current = self.0.engine.glance(|node| Ok(node.peer.is_confirmed() && node.peer.health().behind == 0));
         let (is_current, standing) = (is_current.await?, self.refresh().await?);
-        // A file may have been moved to a folder that this peer does not hold.
-        if !is_current || !standing.is_complete || !standing.chosen.is_all() {
+        if !is_current || !standing.is_current || !standing.is_complete {
             return Ok(());
         }
         let planned = self.step(move |State { keeper, .. }| {
             let mut lost = keeper.unlisted();
-            lost.retain(|entry| ids.contains(&entry.id) && !keeper.forget_if_retried(entry));
+            lost.retain(|entry| {
+                ids.contains(&entry.id) && standing.chosen.has_name(&entry.path) && !keeper.forget_if_retried(entry)
+            });
             let mut changes = Changes::new(keeper.catalog(), standing.stamp);
             for entry in &lost {
                 tracing::warn!(path = entry.path, "the fleet has lost the entry of an attachment that was added here");
@@ -276,6 +291,27 @@ impl Attachments {
             changes.rewrites()
         });
         self.rewrite(planned.await, false).await
+    }
+
+    /// Writes what has been waiting for a checkpoint to be stable, if that falls to this peer.
+    async fn tidy(&self) -> Result<(), Problem> {
+        let _writing = self.0.writing.lock().await;
+        // No other reading may come between the one that is judged fit and the plan.
+        let mut bookmark = self.0.bookmark.lock().await;
+        let Standing { stamp, is_operator, is_to_tidy, .. } = self.read_tables(&mut bookmark).await?;
+        let rewrites = self.step(move |State { keeper, .. }| {
+            let mut changes = Changes::new(keeper.catalog(), stamp);
+            if is_operator {
+                changes.tell_of_emptyings(stamp.by);
+            }
+            if is_to_tidy {
+                changes.tidy();
+            }
+            changes.rewrites()
+        });
+        let rewrites = rewrites.await;
+        drop(bookmark);
+        self.rewrite(rewrites, false).await
     }
 
     /// Has the files that have crossed a rename take a step after it. False if the documents' new names may still be coming.
@@ -335,7 +371,7 @@ impl Attachments {
         let table = Table { name: TABLE, folder: Some(folder_of(&path).into()) };
         let rewrites = vec![Rewrite { table, remove: Vec::new(), add: Vec::new(), names: vec![path.clone()] }];
         self.0.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
-        let is_a_document = move |node: &mut driftline_node::engine::NodeView| match node.peer.known(&path) {
+        let is_a_document = move |node: &mut NodeView| match node.peer.known(&path) {
             Some(doc) if !doc.is_trashed => Err(Code::NameTaken.because(format!("there is a document called {path}"))),
             _ => Ok(()),
         };
@@ -424,8 +460,23 @@ impl Attachments {
         let (entry, rewrites) = planned.await?;
         self.held_uploads().retain(|held| !uploads.iter().any(|it| Arc::ptr_eq(it, held)));
         let (path, drafts) = (entry.path.clone(), Vec::from_iter(uploads.iter().map(|it| it.draft.clone())));
-        self.step(move |state| state.keeper.take_in(&entry, &drafts)).await.map_err(disk_problem)?;
-        self.rewrite(rewrites, false).await.map(|()| path)
+        let taken = entry.clone();
+        let (new, outcome) = self
+            .step(move |State { keeper, .. }| {
+                let new = Vec::from_iter(taken.contents.blobs().filter(|&it| !keeper.store().knows(it)));
+                (new, keeper.take_in(&taken, &drafts))
+            })
+            .await;
+        let refusal = match outcome {
+            Err(error) => disk_problem(error),
+            Ok(()) => match self.rewrite(rewrites, false).await {
+                Err(problem) if is_sure_to_be_unwritten(&problem) => problem,
+                outcome => return outcome.map(|()| path),
+            },
+        };
+        // Its note would pass for an entry that the fleet has lost, and be listed minutes later.
+        self.step(move |state| state.keeper.take_back(&entry, &new)).await.map_err(disk_problem)?;
+        Err(refusal)
     }
 
     /// Has it fetched ahead of others, over any link, or withdraws that. It lasts through restarts.

@@ -1,43 +1,113 @@
 //! Keeping the catalog in step with the peer's tables.
 
-use crate::catalog::{Reading, TABLE};
+use crate::catalog::{Reading, Row, TABLE};
+use crate::keeper::{Crew, Vantage};
 use driftline_node::engine::NodeView;
-use driftline_protocol::api::{Revision, TableLine};
+use driftline_protocol::api::{Firmness, Revision, TableLine};
+use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::{HeldTable, Tables};
+use driftline_protocol::{Folders, HeldTable, Tables};
 use std::collections::BTreeMap;
 
-/// Which revision of each folder's table has been read. None for one that is damaged, or still arriving.
-pub type Bookmark = BTreeMap<String, Option<Revision>>;
+/// How far one table has been read.
+#[derive(Clone, Copy)]
+struct Place {
+    revision: Revision,
+    /// The newest and the stable checkpoint then. None if every line was stable, so that later ones change nothing.
+    checkpoints: Option<[Index; 2]>,
+}
 
-/// What the bookmark would be if every table had just been read.
-pub fn held(tables: &mut Tables) -> Bookmark {
-    tables.held(TABLE).into_iter().filter_map(|it| Some((it.table.folder?, Some(it.revision)))).collect()
+/// What the keeper has been told.
+#[derive(Clone, Default)]
+pub struct Bookmark {
+    /// By folder. None for a table that is damaged, or still arriving.
+    tables: BTreeMap<Option<String>, Option<Place>>,
+    pub vantage: Vantage,
+    epoch: u64,
+}
+
+fn checkpoints(node: &NodeView) -> Option<[Index; 2]> {
+    node.peer.ledger().map(|it| [it.newest().index, it.stable().index])
+}
+
+fn epoch(node: &NodeView) -> u64 {
+    node.peer.ledger().map_or(0, |it| it.epoch())
+}
+
+impl Bookmark {
+    pub fn has_tables(&self) -> bool {
+        !self.tables.is_empty()
+    }
+
+    fn has_read(&self, held: &HeldTable, now: Option<[Index; 2]>) -> Option<Place> {
+        let place = self.tables.get(&held.table.folder).copied().flatten();
+        place.filter(|it| it.revision == held.revision && it.checkpoints.is_none_or(|then| Some(then) == now))
+    }
+
+    fn vantage_now(&self, node: &mut NodeView) -> Vantage {
+        let is_current = node.peer.ledger().is_some_and(|it| node.peer.held() >= it.newest().index);
+        let (held, awaits) = (Folders(&node.peer).held().clone(), Folders(&node.peer).awaits_chosen());
+        let is_complete =
+            !awaits && !Tables(&mut node.peer).are_arriving() && self.tables.values().all(Option::is_some);
+        Vantage { held, is_complete, is_current }
+    }
+
+    /// Whether [`read`] would find nothing new.
+    pub fn is_up_to_date(&self, node: &mut NodeView) -> bool {
+        let (held, now) = (Tables(&mut node.peer).held(TABLE), checkpoints(node));
+        held.len() == self.tables.len()
+            && held.iter().all(|it| self.has_read(it, now).is_some())
+            && (self.epoch, &self.vantage) == (epoch(node), &self.vantage_now(node))
+    }
+}
+
+/// Whether the tables, as they stand now, are fit for [tidying](crate::catalog::Changes::tidy), and that falls to this peer.
+/// Only the leader does it, so that a large fleet writes each line once.
+pub fn is_to_tidy(node: &NodeView, vantage: &Vantage) -> bool {
+    let (Some(ledger), Some(me)) = (node.peer.ledger(), node.peer.me()) else { return false };
+    let sees_all = vantage.is_complete && vantage.is_current && vantage.held.is_all() && node.peer.is_confirmed();
+    sees_all && ledger.all_acknowledged_stable() && node.peer.council().status().leader == Some(me)
 }
 
 /// What has changed since a [`Bookmark`].
 pub struct News {
-    pub bookmark: Bookmark,
     pub readings: Vec<Reading>,
     pub names: BTreeMap<PeerId, String>,
+    pub crew: Crew,
 }
 
-pub fn read(node: &mut NodeView, mut before: Bookmark) -> News {
+fn crew(node: &NodeView) -> Crew {
+    let roster = || node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
+    let sites =
+        std::collections::BTreeSet::from_iter(roster().filter(|it| !it.standing.is_final()).map(|it| &it.profile.site));
+    let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
+    Crew { here, gone: roster().filter(|it| !sites.contains(&it.profile.site)).map(|it| it.id).collect() }
+}
+
+pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
     let roster = node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
     let (names, is_operator): (BTreeMap<_, _>, BTreeMap<_, _>) =
         roster.map(|it| ((it.id, it.profile.name.clone()), (it.id, it.is_operator()))).unzip();
+    let (now, mut bookmark, mut readings) = (checkpoints(node), Bookmark::default(), Vec::new());
     let mut tables = Tables(&mut node.peer);
-    let (mut bookmark, mut readings) = (Bookmark::new(), Vec::new());
-    for HeldTable { table, revision } in tables.held(TABLE) {
-        let Some(folder) = table.folder.clone() else { continue };
-        let mut is_read = before.remove(&folder) == Some(Some(revision));
-        if !is_read && let Ok(lines) = tables.lines(&table) {
-            let judged = |TableLine { author, text }| (text, is_operator.get(&author) == Some(&true));
-            readings.push((folder.clone(), Some(lines.into_iter().map(judged).collect())));
-            is_read = true;
+    for held in tables.held(TABLE) {
+        let mut place = before.has_read(&held, now);
+        if place.is_none()
+            && let Ok(lines) = tables.firm_lines(&held.table)
+        {
+            let checkpoints = now.filter(|_| lines.iter().any(|&(_, firmness)| firmness < Firmness::Stable));
+            let row = |(TableLine { author, text }, firmness)| Row {
+                text,
+                is_operators: is_operator.get(&author) == Some(&true),
+                firmness,
+            };
+            readings.push((held.table.folder.clone(), Some(lines.into_iter().map(row).collect())));
+            place = Some(Place { revision: held.revision, checkpoints });
         }
-        bookmark.insert(folder, is_read.then_some(revision));
+        before.tables.remove(&held.table.folder);
+        bookmark.tables.insert(held.table.folder, place);
     }
-    readings.extend(before.into_keys().map(|folder| (folder, None)));
-    News { bookmark, readings, names }
+    readings.extend(before.tables.into_keys().map(|folder| (folder, None)));
+    (bookmark.vantage, bookmark.epoch) = (bookmark.vantage_now(node), epoch(node));
+    (bookmark, News { readings, names, crew: crew(node) })
 }

@@ -21,7 +21,7 @@ pub enum Over {
     Any,
 }
 
-/// How far a blob that was added here has got.
+/// How far a blob that is here has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Reach {
     /// No other peer is known to have it.
@@ -39,7 +39,17 @@ pub struct Question {
     /// "Could you supply it?"
     pub supply: Option<Over>,
     /// "Who has a copy?"
-    pub copies: bool,
+    pub copies: Option<When>,
+}
+
+/// Which copies at other sites count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum When {
+    /// Any that a shipmate has heard of.
+    Ever,
+    /// Only one whose holder says so now, since earlier ones may have been deleted.
+    /// The number is the asker's own for what has happened to the blob, so that it can tell an answer from before that.
+    Now(u64),
 }
 
 /// It stands until another takes its place. The default is what silence means.
@@ -48,6 +58,14 @@ pub struct Answer {
     /// From the nearest whole copy to the peer that answers.
     pub supply: Option<Distance>,
     pub copies: Reach,
+    /// The question that those are the answer to, unless there are none.
+    pub to: Option<When>,
+}
+
+impl Answer {
+    pub fn copies_for(self, question: When) -> Reach {
+        if question == When::Ever || self.to == Some(question) { self.copies } else { Reach::ThisPeer }
+    }
 }
 
 /// How many links of each kind lie on the way. The fields are in the order in which they count.

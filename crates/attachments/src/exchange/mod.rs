@@ -9,10 +9,10 @@ mod link;
 mod message;
 
 pub use link::Outbox;
-pub use message::{Over, Reach, Urgency};
+pub use message::{Over, Reach, Urgency, When};
 
 use crate::blob::Tag;
-use crate::store::{Disk, Store};
+use crate::store::{Disk, Note, Store};
 use crate::{Blob, RANGE_BYTES};
 use driftline_protocol::network::background::{Happening, Neighbour, Pipe};
 use link::{Heard, Link, Rank, Topic};
@@ -33,21 +33,25 @@ impl Want {
     }
 }
 
-/// What the exchange is to do, by the keeper's word.
-#[derive(Default)]
-pub struct Aims {
-    /// Also those that are here, since damage may take them.
-    pub wants: BTreeMap<Blob, Want>,
-    /// Added here, and not known to be at another site.
-    pub undelivered: BTreeSet<Blob>,
-    /// They are to be deleted, so this peer does not count as a copy.
-    pub doomed: BTreeSet<Blob>,
+/// What the exchange is to do about one blob, by the keeper's word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Aim {
+    /// Also if it is here, since damage may take it.
+    pub want: Option<Want>,
+    /// It is here, somebody may need it, and no other site is known to have it.
+    pub is_at_stake: bool,
+    /// Whether to ask who else has it.
+    pub asks: Option<When>,
+    /// It is here, and no emptying that is known here can take it.
+    pub is_a_copy: bool,
+    /// Another site has had it.
+    pub is_delivered: bool,
 }
 
 #[derive(Default)]
 pub struct Exchange {
     links: BTreeMap<Pipe, Link>,
-    aims: Aims,
+    aims: BTreeMap<Blob, Aim>,
     /// The link by which each blob is coming.
     sources: BTreeMap<Blob, Pipe>,
     /// These could not be written. They are neither fetched nor relayed until [`Exchange::try_again`].
@@ -56,20 +60,31 @@ pub struct Exchange {
     sent_bytes: BTreeMap<Blob, u64>,
     /// Those whose questions, answers or source may have to change.
     stale: BTreeSet<Tag>,
+    /// Those that have become whole, or of which another site has said that it has a copy.
+    news: BTreeSet<Blob>,
 }
 
 impl Exchange {
-    pub fn aims(&self) -> &Aims {
+    pub fn aim(&self, blob: Blob) -> Aim {
+        self.aims.get(&blob).copied().unwrap_or_default()
+    }
+
+    /// All but the default ones.
+    pub fn aims(&self) -> &BTreeMap<Blob, Aim> {
         &self.aims
     }
 
-    pub fn set_aims(&mut self, new: Aims) {
-        let old = std::mem::replace(&mut self.aims, new);
-        let Aims { wants, undelivered, doomed } = &self.aims;
-        let changed = wants.keys().chain(old.wants.keys()).filter(|blob| wants.get(blob) != old.wants.get(blob));
-        let changed = changed.chain(undelivered.symmetric_difference(&old.undelivered));
-        self.stale.extend(changed.chain(doomed.symmetric_difference(&old.doomed)).map(|blob| blob.tag));
-        self.sent_bytes.retain(|blob, _| undelivered.contains(blob));
+    pub fn set_aim(&mut self, blob: Blob, aim: Aim) {
+        let old = if aim == Aim::default() { self.aims.remove(&blob) } else { self.aims.insert(blob, aim) };
+        self.stale.extend((old.unwrap_or_default() != aim).then_some(blob.tag));
+        if !aim.is_at_stake {
+            self.sent_bytes.remove(&blob);
+        }
+    }
+
+    /// The blobs whose aims may have to change.
+    pub fn take_news(&mut self) -> BTreeSet<Blob> {
+        std::mem::take(&mut self.news)
     }
 
     /// The store has gained or lost some of it, by other ways than this.
@@ -90,8 +105,8 @@ impl Exchange {
             (link.neighbour, link.is_open) = (neighbour, is_open);
         }
         if has_more_to_ask {
-            let lacked = self.aims.wants.keys().filter(|&&blob| !store.is_whole(blob));
-            self.stale.extend(lacked.chain(&self.aims.undelivered).map(|blob| blob.tag));
+            let asked = self.aims.iter().filter(|&(&blob, aim)| !store.is_whole(blob) || aim.asks.is_some());
+            self.stale.extend(asked.map(|(blob, _)| blob.tag));
             self.stale.extend(self.links.values().flat_map(Link::tags));
         }
     }
@@ -103,11 +118,18 @@ impl Exchange {
             Happening::Left(_, bytes) => link.queued_bytes = link.queued_bytes.saturating_sub(bytes),
             Happening::Heard(_, bytes) => match link.hear(&bytes) {
                 Heard::Nothing => {}
-                Heard::Topics(tags) => self.stale.extend(tags),
+                Heard::Topics(tags) => {
+                    let delivered =
+                        tags.iter().filter(|&&tag| link.topic(tag).their_answer.copies == Reach::AnotherSite);
+                    self.news.extend(delivered.filter_map(|&tag| store.whole_with(tag)));
+                    self.stale.extend(tags);
+                }
                 Heard::Slice(blob, range, slice) => {
-                    match store.keep(blob, range, &slice) {
+                    let is_carried = link.neighbour.is_local && !store.is_whole(blob);
+                    let noted = if is_carried { store.note(blob, Note::Carried, "") } else { Ok(()) };
+                    match noted.and_then(|()| store.keep(blob, range, &slice)) {
                         Ok(true) if !store.is_whole(blob) => return,
-                        Ok(true) => {}
+                        Ok(true) => _ = self.news.insert(blob),
                         Ok(false) => link.distrust(blob.tag),
                         Err(_) => _ = self.unwritable.insert(blob.tag),
                     }
@@ -131,7 +153,7 @@ impl Exchange {
                         // Once is enough: the store may go on believing in a range that it cannot read.
                         self.stale.extend(unread.insert(blob).then_some(blob.tag));
                         break;
-                    } else if !link.neighbour.is_local && self.aims.undelivered.contains(&blob) {
+                    } else if !link.neighbour.is_local && self.aims.get(&blob).is_some_and(|it| it.is_at_stake) {
                         let sent = self.sent_bytes.entry(blob).or_default();
                         *sent = blob.size().min(u64::from(range + 1) * RANGE_BYTES).max(*sent);
                     }
@@ -146,7 +168,7 @@ impl Exchange {
     /// Works out anew all that this peer says and does about one blob.
     fn review(&mut self, store: &Store<impl Disk>, tag: Tag) {
         let whole = store.whole_with(tag);
-        let own = self.aims.wants.range(Blob::tagged(tag)).next().map(|(&blob, &want)| (blob, want));
+        let own = self.aims.range(Blob::tagged(tag)).find_map(|(&blob, aim)| Some((blob, aim.want?)));
         let relayed = self.links.values().filter(|link| link.is_open).filter_map(|link| {
             let ((blob, urgency), over) = (link.fetched(tag)?, link.topic(tag).their_question.supply?);
             Some((blob, Want { urgency, over }))
@@ -156,8 +178,8 @@ impl Exchange {
         self.choose_source(store, tag, needed);
 
         let may_fetch = whole.is_none() && !self.unwritable.contains(&tag);
-        let is_undelivered = self.aims.undelivered.range(Blob::tagged(tag)).next().is_some();
-        let is_a_copy = whole.is_some_and(|blob| !self.aims.doomed.contains(&blob));
+        let Aim { asks, is_a_copy, is_delivered, .. } = whole.map(|blob| self.aim(blob)).unwrap_or_default();
+        let is_answered = |when: &When| is_delivered && *when == When::Ever;
         // What one neighbour is told rests only on the others, so nothing comes back to where it came from.
         let relays = self.links.values().filter(|link| link.is_open && link.neighbour.is_in_tree);
         let relays = relays.map(|link| (link, link.topic(tag)));
@@ -169,25 +191,28 @@ impl Exchange {
             let Topic { their_question: asked, .. } = link.topic(tag);
             let sought = others().map(|(_, it)| it.their_question.supply).fold(own.map(|(_, it)| it.over), Ord::max);
             let may_cross = |over: &Over| *over == Over::Any || !is_metered;
+            let passed_on =
+                others().filter_map(|(other, it)| it.their_question.copies.filter(|_| other.neighbour.is_local));
             let question = Question {
                 supply: sought.filter(|over| may_fetch && may_cross(over)),
-                copies: is_undelivered
-                    || others().any(|(other, it)| other.neighbour.is_local && it.their_question.copies),
+                copies: passed_on.filter(|when| !is_answered(when)).max().max(asks),
             };
             let nearest = |over| others().filter(|_| may_fetch).filter_map(|(other, _)| other.offer(tag, over)).min();
             let copies = match (asked.copies, is_local, is_a_copy) {
-                (false, ..) | (_, false, false) => Reach::ThisPeer,
+                (None, ..) | (_, false, false) => Reach::ThisPeer,
                 (_, false, true) => Reach::AnotherSite,
-                (_, true, _) => {
+                (Some(when), true, _) if is_answered(&when) => Reach::AnotherSite,
+                (Some(when), true, _) => {
                     let here = if is_a_copy { Reach::ThisSite } else { Reach::ThisPeer };
-                    others().map(|(_, it)| it.their_answer.copies).fold(here, Ord::max)
+                    others().map(|(_, it)| it.their_answer.copies_for(when)).fold(here, Ord::max)
                 }
             };
             let supply = asked
                 .supply
                 .filter(may_cross)
                 .and_then(|over| whole.map(|_| Distance::default()).or_else(|| nearest(over)));
-            if link.is_open { (question, Answer { supply, copies }) } else { Default::default() }
+            let to = asked.copies.filter(|_| copies != Reach::ThisPeer);
+            if link.is_open { (question, Answer { supply, copies, to }) } else { Default::default() }
         }));
         self.links.values_mut().zip(words).for_each(|(link, (question, answer))| link.say(tag, question, answer));
     }
@@ -237,8 +262,8 @@ impl Exchange {
     }
 
     /// Of an undelivered blob, by what the neighbours say now.
-    pub fn reach(&self, blob: Blob) -> Reach {
-        self.links.values().map(|link| link.topic(blob.tag).their_answer.copies).max().unwrap_or_default()
+    pub fn reach(&self, blob: Blob, when: When) -> Reach {
+        self.links.values().map(|link| link.topic(blob.tag).their_answer.copies_for(when)).max().unwrap_or_default()
     }
 
     pub fn sent_bytes(&self, blob: Blob) -> u64 {

@@ -52,8 +52,12 @@ pub trait Disk {
 pub enum Note {
     /// It was added here, for the entry with this id.
     Added(u64),
-    /// Another site has had all of it since.
-    Delivered,
+    /// It came from a shipmate, so it may never have left this site.
+    Carried,
+    /// Another site has had all of it, since the events that this number sums up. Zero stands for none.
+    Delivered(u64),
+    /// It has been listed again since the proof of the [order](crate::catalog::Order) with this number.
+    Spared(u64),
     /// Somebody here has asked for it, and it has yet to come.
     Requested,
 }
@@ -62,16 +66,24 @@ impl Note {
     fn name(self, blob: Blob) -> String {
         match self {
             Note::Added(id) => format!("{blob}.added-{id:016x}"),
-            Note::Delivered => format!("{blob}.delivered"),
+            Note::Carried => format!("{blob}.carried"),
+            Note::Delivered(0) => format!("{blob}.delivered"),
+            Note::Delivered(since) => format!("{blob}.delivered-{since:016x}"),
+            Note::Spared(order) => format!("{blob}.spared-{order:016x}"),
             Note::Requested => format!("{blob}.requested"),
         }
     }
 
     fn parse(ending: &str) -> Option<Note> {
-        match ending {
-            "delivered" => Some(Note::Delivered),
+        let (word, number) = ending.split_once('-').unwrap_or((ending, "0"));
+        let number = u64::from_str_radix(number, 16).ok()?;
+        match word {
+            "added" => Some(Note::Added(number)),
+            "carried" => Some(Note::Carried),
+            "delivered" => Some(Note::Delivered(number)),
+            "spared" => Some(Note::Spared(number)),
             "requested" => Some(Note::Requested),
-            _ => u64::from_str_radix(ending.strip_prefix("added-")?, 16).ok().map(Note::Added),
+            _ => None,
         }
     }
 }
@@ -144,6 +156,10 @@ impl<D: Disk> Store<D> {
                 (Some(blob), "part") => _ = parts.insert(blob),
                 (Some(blob), _) => self.notes.extend(Note::parse(ending).map(|note| (blob, note))),
             }
+        }
+        // The last run may have ended between a rename and its sync, and others will now be told that the blob is here.
+        if !self.whole.is_empty() {
+            self.disk.sync_names()?;
         }
         parts.into_iter().for_each(|blob| self.examine(blob));
         self.is_loaded = true;
@@ -311,22 +327,37 @@ impl<D: Disk> Store<D> {
         String::from_utf8(bytes).ok()
     }
 
-    /// Durably.
+    /// Durably, but for two. A delivery can be asked about again, and that a blob is carried is synced when it becomes whole.
     pub(crate) fn note(&mut self, blob: Blob, note: Note, text: &str) -> io::Result<()> {
         if !self.has_note(blob, note) {
             let mut file = self.disk.open(&note.name(blob), true)?;
             if !text.is_empty() {
                 file.write_all_at(0, text.as_bytes()).and_then(|()| self.disk.sync(&note.name(blob)))?;
             }
-            self.disk.sync_names()?;
+            if !matches!(note, Note::Carried | Note::Delivered(_)) {
+                self.disk.sync_names()?;
+            }
             self.notes.insert((blob, note));
         }
         Ok(())
     }
 
-    /// A crash may bring it back.
+    /// A crash may bring it back, until [`Store::sync`].
     pub(crate) fn forget(&mut self, blob: Blob, note: Note) -> io::Result<()> {
-        if self.notes.remove(&(blob, note)) { self.disk.remove(&note.name(blob)) } else { Ok(()) }
+        if self.has_note(blob, note) {
+            self.disk.remove(&note.name(blob))?;
+            self.notes.remove(&(blob, note));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.disk.sync_names()
+    }
+
+    /// Those of which [it knows](Store::knows), some more than once.
+    pub(crate) fn known(&self) -> impl Iterator<Item = Blob> {
+        self.whole.iter().chain(self.parts.keys()).chain(self.notes.iter().map(|(blob, _)| blob)).copied()
     }
 
     /// Only [`Keeper`](crate::keeper::Keeper) decides that.

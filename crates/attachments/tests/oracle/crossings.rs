@@ -2,8 +2,9 @@
 //!
 //! The judge keeps one path for each file, and applies the office's renames to it as if nobody had been apart.
 
-use crate::fleet::{FOLDERS, Fleet, OPERATOR};
+use crate::fleet::Fleet;
 use crate::play::Counts;
+use crate::tables::{OPERATOR, TABLES};
 use driftline_attachments::catalog::IfTaken;
 use driftline_attachments::keeper::Tariff;
 use rand::seq::IndexedRandom;
@@ -44,6 +45,9 @@ pub fn play(seed: u64, counts: &mut Counts) {
     }
 
     it.come_together(&documents);
+    if it.rng.random() {
+        it.fleet.rest();
+    }
     let expected = BTreeMap::from_iter(it.files.iter().cloned().chain(stays));
     for peer in [OFFICE].into_iter().chain(SHIPS).chain(OTHERS) {
         let mut listed = it.listed(peer);
@@ -135,13 +139,13 @@ impl Crossing<'_> {
     fn come_together(&mut self, documents: &[String]) {
         let mut present = Vec::from_iter([OFFICE].into_iter().chain(OTHERS));
         for (ship, other) in SHIPS.into_iter().zip(OTHERS) {
-            FOLDERS.iter().for_each(|folder| self.fleet.share_table(ship, other, folder));
+            TABLES.into_iter().for_each(|table| self.fleet.share_table(ship, other, table));
             present.extend(self.rng.random_bool(0.5).then_some(ship));
         }
         for _ in 0..60 {
             let [peer, other] = [(); 2].map(|()| *present.choose(&mut self.rng).unwrap());
             match self.rng.random_range(0..10) {
-                0..6 => self.fleet.share_table(peer, other, FOLDERS.choose(&mut self.rng).unwrap()),
+                0..6 => self.fleet.share_table(peer, other, *TABLES[..2].choose(&mut self.rng).unwrap()),
                 6..9 => {
                     let has_followed = self.fleet.follow_moves(peer, documents);
                     self.count("followed by another than its author", has_followed && !SHIPS.contains(&peer));

@@ -1,34 +1,22 @@
 //! Real keepers, on models of the two things that the core gives them: tables, and ordered links in a tree.
 
 use crate::disk::MemoryDisk;
+use crate::tables::{OPERATOR, TABLES, Table, Tables};
 use driftline_attachments::Blob;
-use driftline_attachments::catalog::{Addition, Changes, Contents, Entry, IfTaken, Refusal, Stamp};
-use driftline_attachments::keeper::{Keeper, Tariff};
+use driftline_attachments::catalog::{Addition, Changes, Contents, Entry, IfTaken, Refusal, Stamp, TABLE};
+use driftline_attachments::keeper::{Crew, Keeper, Tariff};
 use driftline_attachments::store::{Disk, Draft, WriteAt};
-use driftline_protocol::api::Rewrite;
+use driftline_protocol::api::{self, Rewrite};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::network::background::{Happening, MAX_MESSAGE_BYTES, Neighbour, Pipe};
 use driftline_protocol::selection::Selection;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-pub const FOLDERS: [&str; 2] = ["ice", "crew"];
-/// The only one.
-pub const OPERATOR: usize = 0;
-
-/// What one peer has of one table: numbers in [`Fleet::lines`].
-#[derive(Clone, Default, PartialEq)]
-pub struct Table {
-    added: BTreeSet<usize>,
-    removed: BTreeSet<usize>,
-}
+use std::collections::{BTreeMap, VecDeque};
 
 pub struct Peer {
     pub keeper: Keeper<MemoryDisk>,
     pub disk: MemoryDisk,
     pub site: usize,
-    /// Only those of the folders that it holds.
-    pub tables: BTreeMap<&'static str, Table>,
 }
 
 pub struct Link {
@@ -45,8 +33,9 @@ pub struct Fleet {
     /// By site.
     pub tariffs: Vec<Tariff>,
     pub links: Vec<Link>,
-    /// Every line that was ever written, with its author.
-    pub lines: Vec<(String, usize)>,
+    pub tables: Tables,
+    /// The entries of the lines that peers have written while the fleet was not waiting for them.
+    pub unawaited: Vec<Entry>,
     /// Of all the messages that have reached each site from another.
     pub site_bytes: Vec<u64>,
     /// The bytes of every blob that was ever uploaded.
@@ -58,12 +47,13 @@ impl Fleet {
     /// It has a peer for each of `sites`, which holds every folder, and no links.
     pub fn new(seed: u64, sites: &[usize], tariffs: Vec<Tariff>) -> Fleet {
         let peer = |&site| {
-            let (disk, tables) = (MemoryDisk::default(), FOLDERS.map(|it| (it, Table::default())).into());
-            Peer { keeper: Keeper::new(disk.clone()), disk, site, tables }
+            let disk = MemoryDisk::default();
+            Peer { keeper: Keeper::new(disk.clone()), disk, site }
         };
         let (peers, site_bytes) = (sites.iter().map(peer).collect(), vec![0; tariffs.len()]);
-        let (rng, (links, lines, contents)) = (SmallRng::seed_from_u64(seed), Default::default());
-        let mut fleet = Fleet { rng, peers, tariffs, links, lines, site_bytes, contents, last_number: 0 };
+        let (rng, tables, (links, unawaited, contents)) =
+            (SmallRng::seed_from_u64(seed), Tables::new(sites.len()), Default::default());
+        let mut fleet = Fleet { rng, peers, tariffs, links, tables, unawaited, site_bytes, contents, last_number: 0 };
         (0..sites.len()).for_each(|peer| fleet.restart(peer, false));
         fleet
     }
@@ -90,6 +80,8 @@ impl Fleet {
 
     /// Its links end, and others take their places.
     pub fn restart(&mut self, peer: usize, is_a_power_cut: bool) {
+        let here = (0..self.peers.len()).filter(|&it| self.peers[it].site == self.peers[peer].site);
+        let crew = Crew { here: here.map(|it| PeerId(it as u16)).collect(), ..Crew::default() };
         let Peer { keeper, disk, .. } = &mut self.peers[peer];
         disk.0.borrow_mut().dies_after = None;
         if is_a_power_cut {
@@ -97,6 +89,7 @@ impl Fleet {
         }
         *keeper = Keeper::new(disk.clone());
         keeper.load();
+        keeper.set_crew(crew);
         for at in 0..self.links.len() {
             if self.links[at].ends.contains(&peer) {
                 (self.links[at].pipe, self.links[at].queues) = (Pipe(self.number()), Default::default());
@@ -187,34 +180,66 @@ impl Fleet {
         assert!((0..200_000).any(|_| !self.deliver()), "the peers never fall silent");
     }
 
-    pub fn standing_lines(&self, table: &Table) -> impl Iterator<Item = (usize, &(String, usize))> {
-        Vec::from_iter(table.added.difference(&table.removed).map(|&number| (number, &self.lines[number]))).into_iter()
+    pub fn read_tables(&mut self, peer: usize) {
+        self.peers[peer].keeper.read_tables(self.tables.readings(peer), self.tables.vantage(peer));
     }
 
-    pub fn read_tables(&mut self, peer: usize) {
-        let lines_of =
-            |table| self.standing_lines(table).map(|(_, (text, by))| (text.clone(), *by == OPERATOR)).collect();
-        let readings = FOLDERS.map(|folder| (folder.to_string(), self.peers[peer].tables.get(folder).map(lines_of)));
-        self.peers[peer].keeper.read_tables(readings.into(), true);
+    /// The tables have changed for this peer.
+    pub fn stir(&mut self, peer: usize) {
+        self.read_tables(peer);
+        self.advance(peer);
     }
 
     /// One table's lines go one way, whatever the others do.
-    pub fn share_table(&mut self, from: usize, to: usize, folder: &str) {
-        let Some(theirs) = self.peers[from].tables.get(folder).cloned() else { return };
-        if let Some(ours) = self.peers[to].tables.get_mut(folder).filter(|ours| **ours != theirs) {
-            ours.added.extend(theirs.added);
-            ours.removed.extend(theirs.removed);
-            self.read_tables(to);
-            self.advance(to);
+    pub fn share_table(&mut self, from: usize, to: usize, table: Table) {
+        self.share_part(from, to, table, usize::MAX);
+    }
+
+    pub fn share_part(&mut self, from: usize, to: usize, table: Table, below: usize) {
+        if self.tables.share(from, to, table, below) {
+            self.stir(to);
         }
     }
 
-    /// Every peer hears all, by way of the operator, which holds every folder.
-    pub fn share_all_tables(&mut self) {
-        let others = 1..self.peers.len();
-        for (from, to) in others.clone().map(|it| (it, OPERATOR)).chain(others.map(|it| (OPERATOR, it))) {
-            FOLDERS.iter().for_each(|folder| self.share_table(from, to, folder));
+    /// These peers hear all that any of them has, by way of the operator, which holds every folder.
+    pub fn share_among(&mut self, others: &[usize]) {
+        for (from, to) in others.iter().map(|&it| (it, OPERATOR)).chain(others.iter().map(|&it| (OPERATOR, it))) {
+            let mut tables = TABLES;
+            tables.shuffle(&mut self.rng);
+            tables.into_iter().for_each(|table| self.share_table(from, to, table));
         }
+    }
+
+    pub fn share_all_tables(&mut self) {
+        self.share_among(&Vec::from_iter(1..self.peers.len()));
+    }
+
+    /// Returns whether there was anything to record.
+    pub fn checkpoint(&mut self, below: [usize; 4]) -> bool {
+        let is_news = self.tables.checkpoint(below);
+        self.stir(OPERATOR);
+        is_news
+    }
+
+    /// As the leader's driver does. Returns whether it wrote anything.
+    pub fn tidy(&mut self) -> bool {
+        let before = self.tables.change_count();
+        if self.tables.is_fit_for_tidying() {
+            self.change(OPERATOR, |changes| {
+                changes.tidy();
+                Ok(())
+            });
+        }
+        self.tables.change_count() > before
+    }
+
+    /// Until every line is stable, and all is tidy.
+    pub fn rest(&mut self) {
+        let is_at_rest = |_| {
+            self.share_all_tables();
+            !(self.checkpoint([usize::MAX; 4]) | self.tidy())
+        };
+        assert!((0..50).any(is_at_rest), "the tables never come to rest");
     }
 
     /// None if it is refused, as by the catalog or for a folder that is not held.
@@ -225,31 +250,28 @@ impl Fleet {
     ) -> Option<(T, Vec<Rewrite>)> {
         // Clocks are wrong, and many things happen in one second.
         let stamp = Stamp { by: PeerId(peer as u16), at: self.number() / 8 + 3 * peer as u64 };
-        let Peer { keeper, tables, .. } = &self.peers[peer];
-        let mut changes = Changes::new(keeper.catalog(), stamp);
+        let mut changes = Changes::new(self.peers[peer].keeper.catalog(), stamp);
         let (outcome, rewrites) = (plan(&mut changes).ok()?, changes.rewrites());
-        rewrites
-            .iter()
-            .all(|it| tables.contains_key(it.table.folder.as_deref().unwrap()))
-            .then_some((outcome, rewrites))
+        rewrites.iter().all(|it| self.tables.holds(peer, it.table.folder.as_deref())).then_some((outcome, rewrites))
     }
 
     fn rewrite(&mut self, peer: usize, rewrites: Vec<Rewrite>) {
-        for Rewrite { table, remove, add, .. } in rewrites {
-            let table = self.peers[peer].tables.get_mut(&*table.folder.unwrap()).unwrap();
-            table.removed.extend(table.added.iter().filter(|&&number| remove.contains(&self.lines[number].0)));
-            table.added.extend(self.lines.len()..self.lines.len() + add.len());
-            self.lines.extend(add.into_iter().map(|text| (text, peer)));
+        if !self.tables.is_in_step(peer) {
+            self.unawaited.extend(rewrites.iter().flat_map(|it| &it.add).filter_map(|line| Entry::parse(line)));
         }
+        // Only a folder's rename can be too large for one change.
+        let in_pieces =
+            rewrites.iter().flat_map(|it| &it.add).any(|line| line.starts_with('M') && line.contains("/\t"));
+        self.tables.rewrite(peer, rewrites, in_pieces);
         self.read_tables(peer);
     }
 
-    /// As a faulty peer would, if it holds the folder.
-    pub fn write_line(&mut self, peer: usize, entry: &Entry) {
-        if let Some(table) = self.peers[peer].tables.get_mut(entry.path.split('/').next().unwrap()) {
-            table.added.insert(self.lines.len());
-            self.lines.push((entry.line(), peer));
-            self.read_tables(peer);
+    /// As a faulty peer would, if it holds the table.
+    pub fn write_line(&mut self, peer: usize, folder: Option<&str>, line: String) {
+        if self.tables.holds(peer, folder) {
+            let table = api::Table { name: TABLE, folder: folder.map(String::from) };
+            self.rewrite(peer, vec![Rewrite { table, remove: Vec::new(), add: vec![line], names: Vec::new() }]);
+            self.advance(peer);
         }
     }
 
@@ -261,7 +283,7 @@ impl Fleet {
     }
 
     fn chosen(&self, peer: usize) -> Selection {
-        Selection::of_folders(self.peers[peer].tables.keys().copied())
+        self.tables.vantage(peer).held
     }
 
     pub fn has_strays(&self, peer: usize) -> bool {

@@ -5,13 +5,16 @@
 mod crossings;
 mod disk;
 mod fleet;
+mod histories;
 mod play;
+mod tables;
 
-use driftline_attachments::Reach;
 use driftline_attachments::catalog::IfTaken;
 use driftline_attachments::keeper::{Progress, Tariff};
+use driftline_attachments::{Blob, Reach};
 use fleet::Fleet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use tables::OPERATOR;
 
 const FREE: Tariff = Tariff { is_metered: false, is_near_budget: false };
 const METERED: Tariff = Tariff { is_metered: true, ..FREE };
@@ -33,7 +36,12 @@ fn play_seeds(play: fn(u64, &mut play::Counts), rare_paths: usize) {
 
 #[test]
 fn no_fault_loses_a_file_or_shows_wrong_bytes() {
-    play_seeds(play::play, 9);
+    play_seeds(play::play, 12);
+}
+
+#[test]
+fn no_emptying_takes_a_listed_file_and_every_safe_is_true() {
+    play_seeds(play::play_emptyings, 9);
 }
 
 #[test]
@@ -118,9 +126,25 @@ fn a_preview_overtakes_a_file_that_is_crossing() {
     assert!(fleet.site_bytes[1] < 600_000, "{}", fleet.site_bytes[1]);
 }
 
+/// The camp holds `ice`, and its file is filed elsewhere. Then the fleet loses a line of its that never left.
+#[test]
+fn an_author_with_some_folders_tells_a_lost_line_from_a_moved_one() {
+    let mut fleet = Fleet::new(0, &[0, 1], vec![FREE; 2]);
+    fleet.tables.seats[1].folders = ["ice"].into();
+    fleet.add(1, "ice/moved", &[&bytes(100)], IfTaken::Refuse, false).unwrap();
+    fleet.share_all_tables();
+    fleet.change(OPERATOR, |changes| changes.rename("ice/moved", None, "crew/moved")).unwrap();
+    fleet.rest();
+    let before = fleet.tables.clone();
+    let lost = fleet.add(1, "ice/lost", &[&bytes(200)], IfTaken::Refuse, false).unwrap();
+    fleet.tables = before;
+    fleet.restart(1, false);
+    assert_eq!(fleet.peers[1].keeper.unlisted(), [lost]);
+}
+
 #[test]
 fn only_an_operators_emptying_deletes_bytes() {
-    for (emptier, is_kept) in [(1, true), (fleet::OPERATOR, false)] {
+    for (emptier, is_kept) in [(1, true), (OPERATOR, false)] {
         let mut fleet = shore_and_ship(FREE);
         let blob = fleet.add(2, "ice/a", &[&bytes(100)], IfTaken::Refuse, false).unwrap().contents.file;
         fleet.change(2, |changes| changes.trash("ice/a", None)).unwrap();
@@ -130,6 +154,50 @@ fn only_an_operators_emptying_deletes_bytes() {
         fleet.change(emptier, |changes| changes.empty(id)).unwrap();
         fleet.share_all_tables();
         fleet.drain();
+        assert!(fleet.peers.iter().all(|peer| peer.keeper.store().is_whole(blob)), "that is not stable yet");
+        fleet.rest();
+        fleet.drain();
         assert!(fleet.peers.iter().all(|peer| peer.keeper.store().is_whole(blob) == is_kept));
     }
+}
+
+/// Three sites, whose file has been everywhere, and which the operator alone knows to be emptied.
+fn just_after_an_emptying() -> (Fleet, Blob) {
+    let mut fleet = Fleet::new(0, &[0, 1, 2], vec![FREE; 3]);
+    fleet.set_links(&[[0, 1], [1, 2]]);
+    let blob = fleet.add(OPERATOR, "ice/a", &[&bytes(100)], IfTaken::Refuse, false).unwrap().contents.file;
+    fleet.change(OPERATOR, |changes| changes.trash("ice/a", None)).unwrap();
+    fleet.rest();
+    fleet.drain();
+    let id = *fleet.peers[OPERATOR].keeper.catalog().trash().keys().next().unwrap();
+    fleet.change(OPERATOR, |changes| changes.empty(id)).unwrap();
+    (fleet, blob)
+}
+
+#[test]
+fn an_old_proof_takes_no_copy_of_bytes_that_were_added_again() {
+    let (mut fleet, blob) = just_after_an_emptying();
+    fleet.rest();
+    fleet.add(1, "ice/b", &[&bytes(100)], IfTaken::Refuse, false).unwrap();
+    fleet.rest();
+    fleet.drain();
+    assert!(fleet.tables.drop_folder(2, "ice"));
+    fleet.restart(2, true);
+    assert!(fleet.peers[2].keeper.store().is_whole(blob));
+}
+
+#[test]
+fn a_copy_that_a_proof_is_about_to_take_makes_nothing_safe() {
+    let (mut fleet, blob) = just_after_an_emptying();
+    fleet.checkpoint([usize::MAX; 4]);
+    fleet.share_among(&[1]);
+    let before = fleet.tables.change_count();
+    fleet.add(1, "ice/b", &[&bytes(100)], IfTaken::Refuse, false).unwrap();
+    fleet.drain();
+    fleet.share_among(&[2]);
+    fleet.checkpoint([before; 4]);
+    assert!(fleet.tidy());
+    fleet.share_among(&[2]);
+    assert!([OPERATOR, 2].iter().all(|&peer| !fleet.peers[peer].keeper.store().is_whole(blob)));
+    assert_eq!(fleet.peers[1].keeper.reach(blob), Some(Reach::ThisPeer));
 }

@@ -2,11 +2,13 @@
 //!
 //! The judge knows only what clients were told, and the bytes that they gave. It trusts no keeper's word for what a disk has.
 
-use crate::fleet::{FOLDERS, Fleet, OPERATOR};
-use driftline_attachments::catalog::{Entry, IfTaken, State};
+use crate::fleet::Fleet;
+use crate::tables::{FOLDERS, OPERATOR, TABLES};
+use driftline_attachments::catalog::{Catalog, Entry, IfTaken, State};
 use driftline_attachments::keeper::{Progress, Tariff};
 use driftline_attachments::store::{Note, Opened};
 use driftline_attachments::{Blob, RANGE_BYTES, Reach};
+use driftline_protocol::selection::Selection;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,28 +29,56 @@ struct Play<'a> {
     emptied: BTreeSet<u64>,
     /// The copies that the story has spoiled, and that nobody has looked at since.
     damaged: BTreeSet<(usize, Blob)>,
+    /// The blobs whose last copies the story has taken, or may have, in a way that no rule can prevent.
+    forfeit: BTreeSet<Blob>,
+    /// By peer: the ids that it has listed since it last lacked a folder.
+    known: Vec<BTreeSet<u64>>,
     counts: &'a mut Counts,
 }
 
+/// With faults of every kind.
 pub fn play(seed: u64, counts: &mut Counts) {
+    play_with(seed, counts, 8, Play::act);
+}
+
+/// With very few blobs, which are moved, emptied and added again all the time, on disks that do not fail.
+pub fn play_emptyings(seed: u64, counts: &mut Counts) {
+    play_with(seed, counts, 1 + seed as usize % 3, Play::act_on_tables);
+}
+
+fn play_with<'a>(seed: u64, counts: &'a mut Counts, blobs: usize, act: fn(&mut Play<'a>)) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let site_count = rng.random_range(2..=4);
     let sites =
         Vec::from_iter((0..site_count).chain((0..rng.random_range(0..=3)).map(|_| rng.random_range(0..site_count))));
     let tariffs = (0..site_count).map(|_| Tariff { is_metered: rng.random_bool(0.3), is_near_budget: false }).collect();
-    let pool = Vec::from_iter((0..8).map(|_| {
+    let pool = Vec::from_iter((0..blobs).map(|_| {
         let ranges = *[0, 0, 1, 1, 2, 3, 5, 9].choose(&mut rng).unwrap() + 70 * u64::from(rng.random_bool(0.01));
         let mut bytes = vec![0; (ranges * RANGE_BYTES + [0, 1, 1024, 9999].choose(&mut rng).unwrap()) as usize];
         rng.fill_bytes(&mut bytes);
         bytes
     }));
-    let (saved, emptied, damaged) = Default::default();
-    let mut play = Play { fleet: Fleet::new(rng.random(), &sites, tariffs), pool, saved, emptied, damaged, counts };
+    let ((saved, emptied, damaged, forfeit), known) = (Default::default(), vec![BTreeSet::new(); sites.len()]);
+    let mut play = Play {
+        fleet: Fleet::new(rng.random(), &sites, tariffs),
+        pool,
+        saved,
+        emptied,
+        damaged,
+        forfeit,
+        known,
+        counts,
+    };
+    for peer in (1..sites.len()).filter(|_| rng.random_bool(0.3)) {
+        play.change_folders(peer);
+    }
     let tree = play.fleet.random_tree();
     play.fleet.set_links(&tree);
-    for _ in 0..150 {
-        play.act();
+    for _ in 0..200 {
+        act(&mut play);
         play.check_nothing_is_lost();
+        play.check_lists();
+        play.check_what_is_called_safe();
     }
     play.heal();
     play.check_the_end();
@@ -82,9 +112,9 @@ impl Play<'_> {
     fn act(&mut self) {
         let count = self.fleet.peers.len();
         let (peer, other) = (self.fleet.rng.random_range(0..count), self.fleet.rng.random_range(0..count));
-        match self.fleet.rng.random_range(0..106) {
+        match self.fleet.rng.random_range(0..130) {
             0..28 => (0..self.fleet.rng.random_range(1..40)).for_each(|_| _ = self.fleet.deliver()),
-            28..46 => self.fleet.share_table(peer, other, FOLDERS[(peer + self.fleet.lines.len()) % 2]),
+            28..46 => self.fleet.share_table(peer, other, TABLES[(peer + self.fleet.tables.change_count()) % 4]),
             46..50 => self.fleet.share_all_tables(),
             50..60 => self.add(peer),
             60..76 => {
@@ -97,7 +127,73 @@ impl Play<'_> {
             84..87 => self.request(peer),
             87..89 => self.damage(peer),
             89..100 => self.fail(peer),
-            _ => self.follow_moves(peer),
+            100..106 => self.follow_moves(peer),
+            _ => self.agree(peer),
+        }
+    }
+
+    fn act_on_tables(&mut self) {
+        let count = self.fleet.peers.len();
+        let (peer, other) = (self.fleet.rng.random_range(0..count), self.fleet.rng.random_range(0..count));
+        let (table, changes) = (*TABLES.choose(&mut self.fleet.rng).unwrap(), self.fleet.tables.change_count());
+        let is_unlisted = self.fleet.peers[peer].keeper.catalog().live().is_empty();
+        match self.fleet.rng.random_range(0..100) {
+            0..14 => (0..self.fleet.rng.random_range(1..40)).for_each(|_| _ = self.fleet.deliver()),
+            14..24 => self.fleet.share_table(peer, other, table),
+            24..27 => self.fleet.share_part(peer, other, table, changes.saturating_sub(other + 1)),
+            27..34 => self.fleet.share_table(OPERATOR, peer, table),
+            34..42 if is_unlisted => self.add(peer),
+            34..36 => self.add(peer),
+            36..48 => self.refile(peer),
+            48..58 => {
+                if let Some((path, _)) = self.listed(OPERATOR) {
+                    self.fleet.change(OPERATOR, |changes| changes.trash(&path, None)).unwrap();
+                }
+                self.empty();
+            }
+            58..64 => self.empty(),
+            64..66 => self.request(peer),
+            66..68 => self.follow_moves(peer),
+            68..70 => self.change_folders(peer),
+            70 => self.fleet.restart(peer, other % 2 == 0),
+            _ => self.agree(peer),
+        }
+    }
+
+    /// What the council does.
+    fn agree(&mut self, peer: usize) {
+        let fleet = &mut self.fleet;
+        match fleet.rng.random_range(0..30) {
+            0 if peer != OPERATOR => {
+                fleet.tables.set_removed(peer, !fleet.tables.seats[peer].is_removed);
+                fleet.stir(OPERATOR);
+            }
+            0..6 => {
+                let changes = fleet.tables.change_count();
+                let below = TABLES.map(|_| changes.saturating_sub(fleet.rng.random_range(0..4)));
+                fleet.checkpoint(below);
+            }
+            6..12 => _ = fleet.tidy(),
+            _ => {
+                for _ in 0..fleet.rng.random_range(1..=3) {
+                    let is_in_contact = |&it: &usize| !fleet.tables.seats[it].is_removed;
+                    fleet.share_among(&Vec::from_iter((1..fleet.peers.len()).filter(is_in_contact)));
+                    fleet.checkpoint([usize::MAX; 4]);
+                }
+                (0..2).for_each(|_| _ = fleet.tidy());
+            }
+        }
+    }
+
+    fn change_folders(&mut self, peer: usize) {
+        let (folder, tables) = (FOLDERS.choose(&mut self.fleet.rng).unwrap(), &mut self.fleet.tables);
+        if peer != OPERATOR {
+            _ = if tables.holds(peer, Some(folder)) {
+                tables.drop_folder(peer, folder)
+            } else {
+                tables.join_folder(peer, folder)
+            };
+            self.fleet.stir(peer);
         }
     }
 
@@ -160,7 +256,8 @@ impl Play<'_> {
         let Some(id) = self.trashed(OPERATOR) else { return };
         let entries = Vec::from_iter(self.fleet.peers[OPERATOR].keeper.catalog().trash()[&id].entries().cloned());
         if self.fleet.rng.random_bool(0.2) {
-            return self.fleet.write_line(1, &Entry { state: State::Emptied, ..entries[0].clone() });
+            let forged = Entry { state: State::Emptied, ..entries[0].clone() };
+            return self.fleet.write_line(1, forged.path.split('/').next(), forged.line());
         }
         // A stray that stayed listed in its old folder too has an id that no client was told.
         for entry in &entries {
@@ -219,6 +316,7 @@ impl Play<'_> {
         inode.synced.clone_from(&inode.now);
         drop(volume);
         self.damaged.insert((peer, blob));
+        self.forfeit.extend(is_spare.then_some(blob));
         self.count(if is_spare { "bytes damaged" } else { "tree damaged" }, true);
     }
 
@@ -232,15 +330,7 @@ impl Play<'_> {
             4 => volume.borrow_mut().fills_unseen = is_on,
             5 => fleet.tariffs[site].is_near_budget = is_on,
             6 | 7 => fleet.links.iter_mut().choose(&mut fleet.rng).into_iter().for_each(|link| link.is_alive = !is_on),
-            8 if peer != OPERATOR => {
-                // The core lets a folder go only once the fleet has its lines.
-                fleet.share_table(peer, OPERATOR, FOLDERS[1]);
-                if fleet.peers[peer].tables.remove(FOLDERS[1]).is_none() {
-                    fleet.peers[peer].tables.insert(FOLDERS[1], Default::default());
-                    fleet.share_table(OPERATOR, peer, FOLDERS[1]);
-                }
-                fleet.read_tables(peer);
-            }
+            8 => return self.change_folders(peer),
             _ => {
                 let mut tree = fleet.random_tree();
                 tree.truncate(tree.len() - usize::from(is_on));
@@ -262,6 +352,80 @@ impl Play<'_> {
         }
     }
 
+    /// For a failure's message.
+    fn story_of(&self, blob: Blob) -> String {
+        let of_peer = |(peer, it): (usize, &crate::fleet::Peer)| {
+            let (notes, catalog) = (Vec::from_iter(it.keeper.store().notes(blob)), it.keeper.catalog());
+            let uses = Vec::from_iter(catalog.uses(blob).map(|it| (it.id, it.state, it.stamp.by.0)));
+            let (has, held) = (has_copy(&self.fleet, peer, blob), &self.fleet.tables.seats[peer].folders);
+            format!("\n{peer} at {} with {held:?}: {has} {notes:x?} {uses:x?} {:x?}", it.site, catalog.orders(blob))
+        };
+        self.fleet.peers.iter().enumerate().map(of_peer).collect()
+    }
+
+    fn is_excused(&self, blob: Blob) -> bool {
+        // A peer that was removed can restore a file that the fleet has rightly deleted.
+        let is_restored = |it: &Entry| self.emptied.contains(&it.id) && it.contents.blobs().any(|it| it == blob);
+        self.forfeit.contains(&blob) || self.fleet.unawaited.iter().any(is_restored)
+    }
+
+    fn blobs_listed_in(&self, catalog: &Catalog) -> BTreeSet<Blob> {
+        let entries = catalog.live().values().chain(catalog.trash().values()).flat_map(|it| it.entries());
+        entries.flat_map(|it| it.contents.blobs()).filter(|&it| it.size() > 0 && !self.is_excused(it)).collect()
+    }
+
+    /// Whatever a member lists, or will once all has arrived, is on some disk. A peer with every folder never loses sight of a file.
+    fn check_lists(&mut self) {
+        let (Fleet { tables, peers, .. }, mut at_rest) = (&self.fleet, Catalog::default());
+        at_rest.read(tables.readings_at_rest(), &Selection::ALL);
+        let members = (0..peers.len()).filter(|&peer| tables.is_in_step(peer)).map(|peer| peers[peer].keeper.catalog());
+        for blob in BTreeSet::from_iter(members.chain([&at_rest]).flat_map(|it| self.blobs_listed_in(it))) {
+            assert!(
+                (0..peers.len()).any(|peer| has_copy(&self.fleet, peer, blob)),
+                "{blob:?} is listed, and on no disk"
+            );
+        }
+        for (peer, known) in self.known.iter_mut().enumerate() {
+            let catalog = peers[peer].keeper.catalog();
+            let files = catalog.live().values().chain(catalog.trash().values()).flat_map(|it| it.entries());
+            let now = BTreeSet::from_iter(files.chain(catalog.emptied()).map(|it| it.id));
+            // One that stayed in its old folder too may prove to have been forestalled, and has an id that no client was told.
+            let is_owed = |id: &&u64| self.saved.contains_key(id) && !self.emptied.contains(id);
+            let sees_all = tables.holds_all(peer) && tables.is_in_step(peer);
+            assert!(!sees_all || known.difference(&now).filter(is_owed).count() == 0, "peer {peer}'s list is short");
+            *known = if sees_all { now } else { BTreeSet::new() };
+        }
+    }
+
+    /// A member that has a listed file's bytes, and does not warn of them, can be wiped with its whole site.
+    fn check_what_is_called_safe(&mut self) {
+        let (Fleet { tables, peers, .. }, mut at_rest, mut is_any_safe) = (&self.fleet, Catalog::default(), false);
+        at_rest.read(tables.readings_at_rest(), &Selection::ALL);
+        let listed = self.blobs_listed_in(&at_rest);
+        for peer in (0..peers.len()).filter(|&peer| tables.is_in_step(peer)) {
+            let keeper = &peers[peer].keeper;
+            let is_its_own =
+                |it: Note| matches!(it, Note::Added(id) if self.saved.contains_key(&id) && !self.emptied.contains(&id));
+            let mut answered_for = self.blobs_listed_in(keeper.catalog());
+            answered_for.extend(listed.iter().filter(|&&blob| keeper.store().notes(blob).any(is_its_own)));
+            for blob in answered_for.into_iter().filter(|&it| keeper.store().is_whole(it) && listed.contains(&it)) {
+                if keeper.reach(blob).is_none_or(|it| it == Reach::AnotherSite) {
+                    let is_elsewhere =
+                        |it: usize| peers[it].site != peers[peer].site && has_copy(&self.fleet, it, blob);
+                    assert!(
+                        (0..peers.len()).any(is_elsewhere),
+                        "peer {peer} calls {blob:?} safe, and no other site has it: {}",
+                        self.story_of(blob)
+                    );
+                    is_any_safe = true;
+                }
+            }
+        }
+        let is_back = listed.iter().any(|&blob| at_rest.orders(blob).iter().any(|it| it.proof.is_some()));
+        self.count("called safe", is_any_safe);
+        self.count("listed again after its proof", is_back);
+    }
+
     fn heal(&mut self) {
         let (tree, fleet) = (self.fleet.random_tree(), &mut self.fleet);
         for peer in &fleet.peers {
@@ -274,7 +438,12 @@ impl Play<'_> {
         let is_whole = fleet.links.len() == tree.len();
         let tree = if is_whole { fleet.links.iter().map(|link| link.ends).collect() } else { tree };
         fleet.set_links(&tree);
-        fleet.settle_strays(OPERATOR, &[]);
+        (1..fleet.peers.len()).for_each(|peer| fleet.tables.set_removed(peer, false));
+        fleet.stir(OPERATOR);
+        for _ in 0..2 {
+            fleet.settle_strays(OPERATOR, &[]);
+            fleet.rest();
+        }
         for peer in &mut fleet.peers {
             while peer.keeper.scrub(None, 64) {}
             peer.keeper.try_again();
@@ -296,7 +465,7 @@ impl Play<'_> {
         self.count("restored after its emptying", entries.iter().any(|it| self.emptied.contains(&it.id)));
 
         for peer in peers.clone() {
-            let is_held = |path: &str| self.fleet.peers[peer].tables.contains_key(path.split('/').next().unwrap());
+            let is_held = |path: &str| self.fleet.tables.holds(peer, path.split('/').next());
             let expected = BTreeMap::from_iter(self.paths_of(OPERATOR).into_iter().filter(|(path, _)| is_held(path)));
             assert_eq!(self.paths_of(peer), expected, "peer {peer} lists other files");
             for entry in entries.iter().filter(|it| it.state == State::Live && is_held(&it.path)) {
@@ -323,16 +492,21 @@ impl Play<'_> {
                         assert!(has_copy(&self.fleet, peer, blob), "{blob:?} has not come to peer {peer} on request");
                         assert_eq!(keeper.progress(blob), Progress::Here);
                     } else {
-                        assert!(
-                            self.emptied.iter().any(|id| self.saved[id].contains(&blob)),
-                            "{blob:?} is missing unreported"
-                        );
+                        assert!(self.is_excused(blob), "{blob:?} is missing");
                     }
                     let is_elsewhere = |it: usize| self.fleet.peers[it].site != site && has_copy(&self.fleet, it, blob);
-                    if peers.clone().filter(|&it| self.fleet.peers[it].site != site).all(is_elsewhere) {
+                    // A copy of bytes that have been emptied before counts only where they are listed.
+                    let catalog = |it: usize| self.fleet.peers[it].keeper.catalog();
+                    let counts = |it| catalog(it).orders(blob).is_empty() || catalog(it).uses(blob).next().is_some();
+                    if peers
+                        .clone()
+                        .filter(|&it| self.fleet.peers[it].site != site)
+                        .all(|it| is_elsewhere(it) && counts(it))
+                    {
                         assert!(
                             keeper.reach(blob).is_none_or(|it| it == Reach::AnotherSite),
-                            "peer {peer} has not heard of {blob:?}"
+                            "peer {peer} has not heard of {blob:?}: {}",
+                            self.story_of(blob)
                         );
                     }
                 }
@@ -345,13 +519,15 @@ impl Play<'_> {
             self.emptied.iter().flat_map(|id| &self.saved[id]).filter(|it| it.size() > 0 && !kept.contains(it)),
         );
         for (peer, &blob) in peers.flat_map(|peer| freed.iter().map(move |&blob| (peer, blob))) {
-            let crate::fleet::Peer { keeper, tables, .. } = &self.fleet.peers[peer];
+            let keeper = &self.fleet.peers[peer].keeper;
             let is_unfinished = |note| matches!(note, Note::Added(id) if !self.saved.contains_key(&id));
-            if tables.len() == FOLDERS.len() && !keeper.store().notes(blob).any(is_unfinished) {
+            if !keeper.store().notes(blob).any(is_unfinished) {
                 assert!(!has_copy(&self.fleet, peer, blob), "peer {peer} keeps {blob:?} after its emptying");
             }
         }
         let has_freed = !freed.is_empty();
         self.count("bytes freed", has_freed);
+        self.count("a peer lacks folders", (0..self.fleet.peers.len()).any(|peer| !self.fleet.tables.holds_all(peer)));
+        assert!(!self.fleet.peers[OPERATOR].keeper.catalog().is_untidy(), "old lines stay for good");
     }
 }

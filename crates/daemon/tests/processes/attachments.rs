@@ -11,26 +11,26 @@ use std::fs;
 use std::path::PathBuf;
 
 /// Writes a file of so many bytes, which differ with `name` and do not compress.
-fn make(station: &Station, name: &str, size: usize) -> Vec<u8> {
+pub fn make(station: &Station, name: &str, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
     blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
     fs::write(station.path(name), &bytes).unwrap();
     bytes
 }
 
-async fn put(station: &Station, path: &str, name: &str, if_taken: IfTaken<'_>) -> anyhow::Result<File> {
+pub async fn put(station: &Station, path: &str, name: &str, if_taken: IfTaken<'_>) -> anyhow::Result<File> {
     attachments::upload(&station.client(), path, fs::File::open(station.path(name)).unwrap(), if_taken).await
 }
 
-async fn files(station: &Station) -> Vec<File> {
+pub async fn files(station: &Station) -> Vec<File> {
     until("the peer lists its files", async || attachments::list(&station.client(), None).await.ok()).await.files
 }
 
-async fn paths(station: &Station) -> Vec<String> {
+pub async fn paths(station: &Station) -> Vec<String> {
     files(station).await.into_iter().map(|file| file.path).collect()
 }
 
-async fn lists(station: &Station, path: &str, check: impl Fn(&File) -> bool) -> File {
+pub async fn lists(station: &Station, path: &str, check: impl Fn(&File) -> bool) -> File {
     let what = format!("{} lists {path} as it should", station.settings.name);
     until(&what, async || files(station).await.into_iter().find(|file| file.path == path && check(file))).await
 }
@@ -40,12 +40,12 @@ async fn bytes_of(station: &Station, file: &File) -> anyhow::Result<Vec<u8>> {
     attachments::download(&station.client(), file, &mut bytes).await.map(|()| bytes)
 }
 
-async fn gets(station: &Station, path: &str, bytes: &[u8]) {
+pub async fn gets(station: &Station, path: &str, bytes: &[u8]) {
     let file = lists(station, path, |file| file.here && file.hash == *blake3::hash(bytes).to_hex()).await;
     assert!(bytes_of(station, &file).await.unwrap() == bytes);
 }
 
-fn on_disk(station: &Station, file: &File) -> PathBuf {
+pub fn on_disk(station: &Station, file: &File) -> PathBuf {
     station.folder.path().join(format!("attachments/{}-{}", file.hash, file.size))
 }
 
@@ -120,6 +120,8 @@ async fn two_replacements_made_apart_are_both_kept() {
 #[tokio::test]
 async fn bytes_go_only_when_an_operator_empties_the_trash_and_a_new_link_brings_them_back() {
     let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    ada.says("voters ada");
+    crate::council::hears_of(&bo, &["ada"]).await;
     let chart = make(&bo, "chart.png", 40_000);
     bo.says("attach ice/core chart.png");
     bo.says("mv ice crew");
@@ -136,6 +138,8 @@ async fn bytes_go_only_when_an_operator_empties_the_trash_and_a_new_link_brings_
 
     bo.stop();
     ada.says("trash empty --yes");
+    // A member that is away could still restore it.
+    ada.says("remove bo");
     until("the bytes have gone", async || (!on_disk(&ada, &file).exists()).then_some(())).await;
     ada.refuses("files cat crew/img/chart.png", "ada has emptied the trash");
     bo.start_at_sea(["ada"]).await;

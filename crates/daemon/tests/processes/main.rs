@@ -3,6 +3,7 @@
 mod api;
 mod attached_files;
 mod attachments;
+mod attachments_emptied;
 mod bill;
 mod captures;
 mod chores;

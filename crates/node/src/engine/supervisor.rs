@@ -393,6 +393,8 @@ fn bytes_of(request: &Request) -> u64 {
 /// Whether a nearly full disk may refuse it. What frees space is let through.
 pub fn needs_room(request: &Request) -> bool {
     use Request::*;
+    // Deleting a file, emptying the trash of it and proving that its bytes may go are the way to free space.
+    let only_adds = |it: &driftline_protocol::api::Rewrite| !it.names.is_empty() && it.remove.is_empty();
     match request {
         InRun { request, .. } => needs_room(request),
         Create { .. }
@@ -408,8 +410,7 @@ pub fn needs_room(request: &Request) -> bool {
         | DecideRevoked { .. }
         | Reopen { .. }
         | Settle { .. } => true,
-        // An operator's may be the way to free space, and so may one that replaces a line, as a move to the trash does.
-        RewriteTables { needs_operator, rewrites } => !needs_operator && rewrites.iter().all(|it| it.remove.is_empty()),
+        RewriteTables { rewrites, .. } => rewrites.iter().any(only_adds),
         // A pack may be the only way to get the edits off a full disk.
         Pack { .. } => false,
         // A filing is a short line, and the way to empty the trash.

@@ -33,3 +33,14 @@ pub struct TableLine {
     /// Without its line end.
     pub text: String,
 }
+
+/// How far the checkpoints have got with a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Firmness {
+    /// None that this peer knows has it.
+    Loose,
+    /// The newest has it.
+    Cut,
+    /// Every member has acknowledged one that has it. Whatever each had written until then is in the newest.
+    Stable,
+}

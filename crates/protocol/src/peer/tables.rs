@@ -2,7 +2,7 @@
 
 use super::replica::Replica;
 use super::{Inspector, Peer};
-use crate::api::{Rejection, Reply, Revision, Rewrite, Table, TableLine};
+use crate::api::{Firmness, Rejection, Reply, Revision, Rewrite, Table, TableLine};
 use crate::change::DocId;
 use crate::hidden;
 use crate::identity::PeerId;
@@ -128,12 +128,26 @@ impl Tables<'_, '_> {
 
     /// In the order in which they stand, which is the same on every peer.
     pub fn lines(&mut self, table: &Table) -> Result<Vec<TableLine>, Rejection> {
+        Ok(self.firm_lines(table)?.into_iter().map(|(line, _)| line).collect())
+    }
+
+    /// The same, each with how firm it is. That changes with the ledger's checkpoints, and not with the table's revision.
+    pub fn firm_lines(&mut self, table: &Table) -> Result<Vec<(TableLine, Firmness)>, Rejection> {
         let peer = &mut *self.0.0;
         let identity = identity(peer, table);
         require_here(peer, &identity)?;
         let Some(doc) = peer.replica.documents.catalog.find(&identity) else { return Ok(Vec::new()) };
         let lines = hidden::lines(&mut peer.env, &mut peer.replica.documents, doc)?.into_iter();
-        Ok(lines.map(|line| TableLine { author: PeerId::author_of(line.id.stream), text: line.text }).collect())
+        let is_alone = peer.is_alone();
+        let firmness = |id| match peer.council.ledger() {
+            // There is nobody to wait for.
+            _ if is_alone => Firmness::Stable,
+            Some(ledger) if ledger.stable().cut.contains(id) => Firmness::Stable,
+            Some(ledger) if ledger.newest().cut.contains(id) => Firmness::Cut,
+            _ => Firmness::Loose,
+        };
+        let told = |hidden::Line { id, text }| (TableLine { author: PeerId::author_of(id.stream), text }, firmness(id));
+        Ok(lines.map(told).collect())
     }
 
     /// Whether this peer is new, or its disk is old, and a neighbour is still bringing it up to date.

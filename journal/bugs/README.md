@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-777 mended, 43 partly mended, 52 open, and 11 that no program can mend.
+795 mended, 43 partly mended, 52 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -117,6 +117,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [Under `mirror`, an older text passed for a choice between wordings](a-checkout-passed-for-a-choice-of-wording.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
+| [A zeroed, cut or half-written file replaced a sound attachment](a-damaged-file-replaced-a-sound-attachment.md) | lost | mended | `a_zeroed_cut_or_unfinished_file_replaces_no_attachment` |
 | [A stale save of a dated file passed for a rotation, and deleted a logger's lines](a-dated-file-passed-for-the-oldest-archive.md) | lost | mended | `a_stale_save_of_a_dated_file_keeps_a_loggers_lines` |
 | [Moving a mirrored file emptied its document](a-moved-file-emptied-its-document.md) | lost | mended | `a_file_that_is_moved_or_packed_by_hand_keeps_its_document` |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
@@ -126,18 +127,22 @@ Tests that are expected to fail have "known issue" in their names.
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
 | [In about one crossing in 1,000, a choice took more than a rival wording](a-rare-choice-takes-more-than-a-rival.md) | lost | mended | `several_changes_by_both_leave_true_sides_and_no_undone_delete` |
 | [After one editor had reloaded, the other's stale save took its line](a-reload-let-a-second-editor-take-a-line.md) | lost | mended | `a_stray_read_between_two_editors_saves_hides_no_conflict` |
+| [A logger lost all later readings when its kept file was removed](a-removed-kept-file-sent-its-logger-into-the-void.md) | lost | mended | `a_logger_is_followed_though_its_kept_file_and_the_bases_are_removed` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [A restored backup lacked attachments that were named like litter](a-restored-backup-lacked-attachments.md) | lost | mended | `a_backup_restores_attachments_that_are_named_like_litter` |
 | [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | mended | `what_a_revocation_unlists_is_told_and_brought_back` |
+| [`mirror` deleted the file that another user's logger had open](a-rotated-log-was-taken-from-its-logger.md) | lost | mended | `a_rotated_log_is_not_taken_from_a_logger_that_cannot_be_seen` |
 | [A second `import --into` replaced the first one's pictures](a-second-card-replaced-the-first-ones-pictures.md) | lost | mended | `a_second_days_card_replaces_no_picture_of_the_first` |
 | [Text that left a file and came back undid a delete made at sea](a-section-that-came-back-undid-a-delete.md) | lost | mended | `a_last_section_that_leaves_a_file_and_comes_back_does_not_undo_anothers_delete_in_silence` |
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
 | [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
+| [An update locked another user's logger out of its file](an-update-locked-another-users-logger-out.md) | lost | mended | `an_update_locks_no_other_users_logger_out` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
 | [`append` dropped its waiting lines when its terminal was closed](append-dropped-its-lines-at-a-hang-up.md) | lost | mended | `an_append_hands_its_lines_back_at_a_hang_up_unless_it_is_to_outlive_that` |
 | [A line that followed a save before its import went with that editor's next save](append-passed-for-part-of-a-save.md) | lost | mended | `a_line_that_follows_a_save_before_its_import_outlasts_that_editors_next_save` |
 | [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
+| [`append` wrote into the trash without a word](append-wrote-into-the-trash-in-silence.md) | lost | mended | `append_says_so_when_its_lines_go_into_the_trash` |
 | [After a write-off, backspaces were done again though the text typed in their place was lost](backspaces-were-done-again-without-their-new-text.md) | lost | mended | `nor_are_backspaces_whose_new_text_was_typed_after_them` |
 | [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
 | [A person deleted one of two equal copies while a peer deleted the other](both-equal-copies-were-deleted.md) | lost | mended | `one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other` |
@@ -160,6 +165,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A move out and back erases a camp's history, and ends its `append`](document-moved-out-is-dropped.md) | lost | mended | `a_document_that_was_moved_in_stays_in_use_when_it_is_moved_out_until_a_folder_is_dropped` |
 | [Moving text with the mouse undid a colleague's edit to it](drag-destroys-a-colleagues-edit.md) | lost | mended | `the line moves with the change` |
 | [A camp dropped the only copy of a folder beside a restored base](drop-took-the-only-copy.md) | lost | mended | `a_camp_keeps_a_folder_until_a_base_that_has_lost_its_disk_has_it_again` |
+| [`edit` deleted what was saved beside its copy](edit-deleted-what-was-saved-beside-its-copy.md) | lost | mended | `edit_keeps_what_was_saved_beside_its_copy` |
 | [A log that was emptied with its copy lost saved edits, with no report](emptied-log-passed-for-a-new-one.md) | lost | mended | `an_emptied_log_loses_nothing_and_with_its_copy_is_a_loss_until_the_next_commit` |
 | [An emptied document was not handed back to a ship that had typed straight on](emptied-text-was-not-handed-back-to-its-typist.md) | lost | mended | `so_does_one_that_wrote_it_and_typed_straight_on_at_sea` |
 | [Emptying the trash, or renaming a folder afterwards, deletes the only copy of a file that is still listed](emptying-took-a-listed-files-only-copy.md) | lost | mended | `no_emptying_takes_a_listed_file_and_every_safe_is_true` |
@@ -184,6 +190,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`import` dropped an entry that took the place of "(none yet)"](import-dropped-a-first-entry.md) | lost | mended | `the_same_change_counts_once` |
 | [`import` dropped an entry from a log that ends in an empty line](import-dropped-an-entry-above-an-empty-line.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
 | [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
+| [`import` overwrote a document that had been filed away](import-overwrote-a-document-that-was-filed-away.md) | lost | mended | `the_next_days_file_overwrites_no_document_that_was_filed_away` |
 | [`import` dropped an entry because the file equalled one of long ago](import-took-a-file-for-a-copy-of-an-old-one.md) | lost | mended | `a_file_that_equals_one_from_before_its_export_is_no_copy_of_that` |
 | [A replaced line came back if the other side added its replacement beside it](import-typed-a-replaced-line-again.md) | lost | mended | `a_line_that_one_side_has_replaced_stays_gone_if_the_other_adds_its_replacement_too` |
 | [A link in a mirrored file's place replaced its document](link-in-a-files-place.md) | lost | mended | `a_link_in_a_files_place_is_named_and_not_read` |
@@ -191,6 +198,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`mirror` assumed too much of inotify, leases and renames](mirror-assumed-too-much-of-the-system.md) | lost | mended | `without_inotify_a_line_that_follows_a_save_stays` |
 | [Under `mirror`, a stale save deleted a colleague's lines](mirror-guessed-what-an-editor-had.md) | lost | mended | `no_line_of_a_colleagues_shows_that_an_editor_had_their_others` |
 | [`mirror` destroyed a file whose bytes its peer only knew of](mirror-took-a-listed-hash-for-a-copy.md) | lost | mended | `a_file_whose_bytes_the_peer_only_knows_of_is_never_destroyed_and_an_import_gives_them` |
+| [`mirror` was silent about a file that no peer has](mirror-was-silent-about-the-only-copy.md) | lost | mended | `a_mirror_names_a_file_whose_document_its_peer_lacks` |
 | [A leader that had joined again without a document pieced it together from a base that was too old](old-base-passed-for-a-missing-one.md) | lost | mended | `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` |
 | [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | mended | `copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
 | [An old emptying deleted a returning ship's new document](old-emptying-took-a-new-document.md) | lost | mended | `an_old_emptying_spares_a_new_document_with_the_same_name_and_text` |
@@ -266,23 +274,28 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
 | [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
+| [A download into a mirror became an empty document, and a file with a long header was refused](a-download-became-an-empty-document.md) | wrong | mended | `a_download_that_begins_as_an_empty_file_becomes_an_attachment` |
 | [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | mended | `attachments_keep_step_with_what_is_done_to_documents` |
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A guest that is cut off in its first catch-up answers searches from the little that has come](a-guest-cut-off-midway-finds-nothing.md) | wrong | mended | `a_guest_whose_host_goes_away_midway_lists_nothing_until_the_rest_has_come` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
+| [`mirror --put-back` put a line under another heading](a-line-was-put-back-under-another-heading.md) | wrong | mended | `a_line_is_put_back_under_its_own_heading` |
 | [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
+| [Mirroring a git clone brought back deleted and renamed documents](a-mirrored-clone-revived-documents.md) | wrong | mended | `a_clone_with_no_bases_revives_no_document_in_silence` |
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [A refused Apply looked like a success](a-refused-apply-looked-like-a-success.md) | wrong | mended | `an Apply that is refused says so, though its conflict has gone` |
 | [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
+| [A renamed attachment lost its file's changes, mode or spelling](a-renamed-attachment-left-its-file-behind.md) | wrong | mended | `a_changed_picture_follows_a_rename_but_replaces_no_twin_of_a_deleted_one` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [A replacement brought back text that a colleague had deleted](a-replacement-undid-a-delete.md) | wrong | mended | `a_paste_is_refused_rather_than_type_over_a_delete_that_it_has_not_seen` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
 | [A rival's line could stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | mended | `a_rivals_line_is_one_conflict_with_the_text_that_was_typed_anew_though_lines_were_added_after_that` |
+| [Under `mirror --encoding`, a rotation garbled the whole log](a-rotation-garbled-a-log-under-an-encoding.md) | wrong | mended | `an_archive_or_a_copy_of_a_file_in_utf_8_is_read_so_whatever_the_loggers_encoding` |
 | [The retry of a saved edit was refused as protected](a-saved-edit-was-called-protected.md) | wrong | mended | `a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receipts` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
@@ -362,6 +375,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
 | [On a full disk, a read showed another's delete, which a power cut then took back](full-disk-shows-what-a-power-cut-takes.md) | wrong | mended | `what_a_full_disk_shows_outlasts_a_power_cut` |
 | [What changed while a folder was dropped is dated before the drop](gap-in-a-history-is-dated-too-early.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
+| [After `git clean -x`, `mirror` undid saves of pictures, revived deleted ones, and marked plain corrections](git-clean-made-a-mirror-forget-its-files.md) | wrong | mended | `a_mirror_whose_bases_are_cleaned_away_goes_on_as_before` |
 | [A removed ship's edit to a document that was given up got no report, and its sound disk was blamed](give-up-blames-a-sound-disk.md) | wrong | mended | `a_removed_peers_edit_is_reported_whenever_its_document_is_given_up` |
 | [`give-up` began a document anew with a scrap, and not with what could be read](give-up-kept-only-a-scrap.md) | wrong | mended | `a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out` |
 | [A give-up was agreed before its successor had left the laptop](give-up-overtook-its-text.md) | wrong | mended | `a_successor_that_is_on_its_way_is_neither_missing_nor_made_empty` |
@@ -617,7 +631,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |
 | [The policy removes a member that is catching up, again and again](policy-outruns-a-catch-up.md) | hang | mended | `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` |
 | [A power cut made a sound disk count as a copy](power-cut-made-a-copy.md) | hang | mended | `a_power_cut_that_loses_the_logs_change_times_makes_no_copy` |
+| [Python could not find a peer that had started on a full disk](python-missed-a-peer-that-started-on-a-full-disk.md) | hang | mended | `test_a_peer_that_could_not_announce_itself_is_found_by_its_settings` |
 | [Python sent a huge append for ever, and waited a minute for a frozen peer](python-waited-past-its-patience.md) | hang | mended | `far_too_much_is_refused_like_a_little_too_much` |
+| [Python's `watch` stalled beside a sound peer](python-watch-stalled-on-a-burst.md) | hang | mended | `test_a_watch_reads_on_while_its_pong_waits_behind_a_burst` |
 | [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser long is previewed all the same, and its boxes tick their own lines` |
 | [An older copy did not reach a damaged leader through a peer that was damaged too](remnant-stops-at-a-damaged-peer.md) | hang | mended | `an_older_copy_passes_through_a_peer_that_is_damaged_too` |
 | [One voter that kept restarting stopped cleanup](restarting-voter-stops-cleanup.md) | hang | mended | `markers_go_while_one_voter_keeps_restarting` |
@@ -675,6 +691,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
 | [A click away from a document was undone if it was renamed or deleted at that moment](a-click-away-from-a-document-was-undone.md) | promise | mended | `a click that leaves a document is not undone by the news that it is in the trash` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
+| [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
@@ -781,6 +798,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
 | [Two crews in reach of each other took four minutes to link](metered-crews-are-slow-to-find-each-other.md) | promise | mended | `a_removed_crew_soon_finds_a_ship_that_comes_into_reach_after_a_long_outage` |
 | [A site stayed metered after its last rule was lifted, while its former gateway was shut](metered-outlives-its-rule.md) | promise | mended | `a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut` |
+| [`mirror` filled the disk every five seconds](mirror-filled-the-disk-again-and-again.md) | promise | mended | `a_mirror_leaves_room_on_its_disk` |
 | [After a start at sea, no new file became a document](mirror-refused-new-files-at-sea.md) | promise | mended | `a_new_file_becomes_a_document_after_a_start_at_sea` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
 | [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |

@@ -19,6 +19,7 @@ import driftline
 from blake3 import blake3
 from driftline.connection import Connection
 from driftline.peer import _patched
+from websockets.sync.client import ClientConnection
 
 PROGRAM = os.environ["DRIFTLINE"]
 
@@ -153,6 +154,28 @@ class Client(unittest.TestCase):
         ada.peer.append("diary", "three\n")
         self.assertIn("🐧\ntwo\nthree\n", texts)
         self.assertEqual(ada.peer.names(), ["diary"])
+
+    def test_a_watch_reads_on_while_its_pong_waits_behind_a_burst(self):
+        ada = Station(self, "ada")
+        ada.peer.append("log", "")
+        ping = ClientConnection.ping
+
+        def behind_a_burst(live):
+            for _ in range(100):
+                ada.peer.append("log", "x\n")
+            return ping(live)
+
+        self.enterContext(mock.patch.object(ClientConnection, "ping", behind_a_burst))
+        self.enterContext(mock.patch("driftline.peer._pause_or_give_up", side_effect=AssertionError("it has stalled")))
+        self.assertIn("x\n" * 100, (it.text for it in ada.peer.watch("log")))
+
+    def test_a_peer_that_could_not_announce_itself_is_found_by_its_settings(self):
+        ada = Station(self, "ada")
+        ada.peer.append("log", "one")
+        address = json.loads((ada.folder / "running.json").read_text())["http"]
+        (ada.folder / "running.json").unlink()
+        (ada.folder / "config.toml").write_text(f'http = "{address}"\n')
+        self.assertEqual(driftline.Peer(ada.folder, patience=0).read("log").text, "one")
 
     def test_patches_in_any_order_give_what_one_by_one_would(self):
         rng = random.Random(1)

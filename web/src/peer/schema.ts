@@ -317,6 +317,7 @@ export interface Created {
   identity: string;
   name: string;
   run: Run;
+  trashed?: boolean;
 }
 
 export interface Device {

@@ -8,6 +8,7 @@ import secrets
 import socket
 import sys
 import time
+import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
@@ -23,6 +24,7 @@ from .errors import NoAnswer, Refused
 LEAST_SILENCE_SECONDS = 5
 MOST_SILENCE_SECONDS = 60
 PIECE_BYTES = 1 << 16
+USUAL_ADDRESS = "127.0.0.1:7700"
 
 
 def usual_folder() -> Path:
@@ -36,6 +38,16 @@ def usual_folder() -> Path:
     return Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share", "driftline")
 
 
+def _address_in(folder: Path) -> str:
+    """A peer that starts on a full disk cannot say where it listens. That is then where its settings say."""
+    try:
+        return str(json.loads((folder / "running.json").read_text())["http"])
+    except (FileNotFoundError, json.JSONDecodeError):
+        with suppress(tomllib.TOMLDecodeError):
+            return str(tomllib.loads((folder / "config.toml").read_text("utf-8-sig")).get("http", USUAL_ADDRESS))
+        raise
+
+
 class Connection:
     """It is never opened again once it has broken, since the next one needs a proof of its own."""
 
@@ -44,8 +56,8 @@ class Connection:
         # A peer may come back with another port or token.
         try:
             self.token = (folder / "api-token").read_text().strip()
-            host, _, port = json.loads((folder / "running.json").read_text())["http"].rpartition(":")
-        except FileNotFoundError as error:
+            host, _, port = _address_in(folder).rpartition(":")
+        except (FileNotFoundError, json.JSONDecodeError) as error:
             raise NoAnswer(f"no peer is running in {folder}") from error
         host = "127.0.0.1" if host in ("0.0.0.0", "[::]") else host
         self.address = f"{host}:{port}"

@@ -7,7 +7,7 @@ import secrets
 import time
 import unicodedata
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeVar
@@ -186,11 +186,23 @@ def _messages(live: ClientConnection, timeout: float) -> Iterator[dict[str, Any]
     """None is a quiet peer's sign of life. It pings only while its caller waits, so a busy caller misses no answer."""
     while True:
         try:
-            yield json.loads(live.recv(PING_SECONDS))
+            message = live.recv(PING_SECONDS)
         except TimeoutError:
-            if not live.ping().wait(timeout):
-                raise NoAnswer("the peer does not answer") from None
-            yield None
+            yield _sign_of_life(live, timeout)
+        else:
+            yield json.loads(message)
+
+
+def _sign_of_life(live: ClientConnection, timeout: float) -> dict[str, Any] | None:
+    """A message, or None for a pong. It reads on, since the pong may come behind more than the queue holds."""
+    pong, deadline = live.ping(), time.monotonic() + timeout
+    while not pong.is_set():
+        if time.monotonic() > deadline:
+            raise NoAnswer("the peer does not answer")
+        with suppress(TimeoutError):
+            message: dict[str, Any] = json.loads(live.recv(PAUSE_SECONDS))
+            return message
+    return None
 
 
 def _path(name: str) -> str:

@@ -77,7 +77,7 @@ impl Input {
         // Like an open file, it stays the same document if it is renamed.
         let path = document_path(&opened.identity);
         let (mut stop, mut last) = (pin!(signal.clone().then(|()| sleep(PAUSE)).fuse()), None);
-        let (mut own_line, mut is_all_saved) = (true, true);
+        let (mut own_line, mut is_all_saved, mut was_trashed) = (true, true, false);
         loop {
             let first = tokio::select! {
                 biased;
@@ -110,7 +110,12 @@ impl Input {
                 let missed = OnceCell::new();
                 let save = async |peer: &Client| save_once(peer, &path, &mut append, last, &missed).await;
                 match patiently(folder, peer, save).await {
-                    Ok(saved) => last = Some(saved.ids),
+                    Ok((saved, is_trashed)) => {
+                        if is_trashed && !was_trashed {
+                            let _ = writeln!(io::stderr(), "warning: {}", in_the_trash(doc));
+                        }
+                        (last, was_trashed) = (Some(saved.ids), is_trashed);
+                    }
                     Err(error) if error.downcast_ref::<Problem>().is_some_and(|it| it.maybe_saved_before) => {
                         let _ = writeln!(io::stderr(), "note: {error}");
                         hand_back(&append.text);
@@ -123,24 +128,29 @@ impl Input {
             if let Some(ending) = ending {
                 ensure!(!is_cut_short, "it was stopped in the middle of a line");
                 ensure!(is_all_saved, "the input that is printed above may not be in {doc}");
+                ensure!(!was_trashed, in_the_trash(doc));
                 return ending.context("cannot read the input");
             }
         }
     }
 }
 
+fn in_the_trash(doc: &str) -> String {
+    format!("{doc} is in the trash, so the lines go there, and are lost if it is emptied; see `driftline trash`")
+}
+
 /// Sends `append` to the peer's present run. If that gives no answer, `append` goes on naming it, so that a later run can
-/// only say what became of it.
+/// only say what became of it. Also returns whether the document is in the trash.
 async fn save_once(
     peer: &Client,
     path: &str,
     append: &mut Append,
     last: Option<Ids>,
     missed: &OnceCell<Instant>,
-) -> Result<Saved> {
+) -> Result<(Saved, bool)> {
     loop {
         // The peer may have come back with an older disk, which lacks the document.
-        let Created { run, .. } = peer.put(path, &()).await?;
+        let Created { run, trashed, .. } = peer.put(path, &()).await?;
         require_the_end(peer, path, last, missed).await?;
         let is_retry = append.run.is_some();
         append.run.get_or_insert(run);
@@ -148,7 +158,7 @@ async fn save_once(
             |problem: &Problem| problem.code == Code::RunEnded && !(is_retry && problem.maybe_saved_before);
         match peer.post(&format!("{path}/append"), append).await {
             Err(error) if error.downcast_ref().is_some_and(is_unsaved) => append.run = None,
-            answer => return answer,
+            answer => return answer.map(|saved| (saved, trashed)),
         }
     }
 }

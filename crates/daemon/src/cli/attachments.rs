@@ -8,7 +8,7 @@ use crate::http::files::{BrokenLink, File, FileReach, FileState, FileSummary, Pa
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_protocol::naming::composed;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// `fetch` stops waiting once nothing has come for so long. The peer goes on trying.
@@ -58,6 +58,7 @@ impl Attach {
                 "{} is a folder; `driftline import` takes those",
                 path.display()
             );
+            ensure!(!is_being_written(path), "cannot attach {}: a program is still writing to it", path.display());
         }
         create(peer, &self.doc, false).await?;
         for path in &self.files {
@@ -68,6 +69,16 @@ impl Attach {
         }
         Ok(())
     }
+}
+
+/// A pipe is read to its end, whoever writes to it.
+fn is_being_written(path: &Path) -> bool {
+    let ask = || {
+        let path = path.canonicalize().ok().filter(|it| it.is_file())?;
+        let folder = cap_std::fs::Dir::open_ambient_dir(path.parent()?, cap_std::ambient_authority()).ok()?;
+        crate::platform::has_writer(&folder, path.file_name()?.as_ref())
+    };
+    ask() == Some(true)
 }
 
 /// The attachment at this path, or else those in the folder of that name.

@@ -31,7 +31,7 @@ pub struct Base {
     pub is_mirrored: bool,
     /// Its file has been in UTF-8, whatever `--encoding` says of others.
     pub is_utf8: bool,
-    /// The last save only added to its end.
+    /// A program has added to the end of this very file, or it has begun a log anew. So it may be open still.
     pub is_log: bool,
     /// The path for which it was written. A file that was kept has another.
     pub place: Option<String>,

@@ -96,6 +96,14 @@ impl Decoding {
         Ok(Decoding::default().of_file(old, usize::MAX)? + &self.of_file(added, were.matches('\0').count())?)
     }
 
+    /// The first line of a file that this encoding would read otherwise than UTF-8 does, if it is valid as that.
+    pub fn first_line_in_utf8(self, bytes: &[u8]) -> Option<&str> {
+        (self.encoding != UTF_8).then_some(())?;
+        let differs = |line: &&[u8]| !line.is_ascii() || !self.encoding.is_ascii_compatible() && !line.is_empty();
+        let line = bytes.split(|byte| b"\r\n".contains(byte)).find(differs)?;
+        str::from_utf8(line).ok().filter(|it| !it.contains('\0'))
+    }
+
     /// Its last character may be cut off.
     pub fn may_begin_a_text(self, bytes: &[u8]) -> bool {
         // In an encoding of single bytes, anything is well formed.

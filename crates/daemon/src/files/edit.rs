@@ -3,7 +3,7 @@
 
 use super::bases::Bases;
 use super::export::Exporter;
-use super::import::{Destination, Importer, Options};
+use super::import::{Destination, Importer, Options, Walk};
 use super::names::Paths;
 use super::saved::Save;
 use super::stamp::{PAUSE, Stamp};
@@ -59,13 +59,24 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<(String, 
             bail!("{error:#}\nYour text is kept in {}, from where `driftline import` brings it in.", kept.display())
         }
     };
-    private.disable_cleanup(false);
+    let others = saved_beside(&session.root, &session.file);
+    for other in &others {
+        warn(&format!("{} is no part of {name}, so it is kept", private.path().join(other).display()));
+    }
+    private.disable_cleanup(!others.is_empty());
     let summary = match (session.has_changed, is_new) {
         (true, _) => format!("Saved {name}."),
         (false, false) => format!("{name} is unchanged."),
         (false, true) => format!("Created {name}, which is empty. If that was a slip, use `driftline rm`."),
     };
     Ok((summary, status))
+}
+
+/// What the editor has saved besides its `file`, as by "Save as". Not so its hidden files, backups and autosaves.
+fn saved_beside(root: &Dir, file: &Path) -> Vec<PathBuf> {
+    let Walk { files, left_out, .. } = Walk::of(root, Path::new(""), None).unwrap_or_default();
+    let all = files.into_iter().chain(left_out.into_iter().map(|it| it.0));
+    all.filter(|it| it != file && !it.to_string_lossy().ends_with(['~', '#'])).collect()
 }
 
 impl Session<'_> {

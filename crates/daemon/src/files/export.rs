@@ -7,7 +7,7 @@ use super::names::document_of;
 use super::saved::end_of_whole_lines;
 use super::versions::{Reads, Versions};
 use super::writes::peek;
-use super::{Outcome, compare, crew, warn};
+use super::{Outcome, compare, crew, has_lost_edits, warn_of_lost_edits};
 use crate::client::Client;
 use crate::http::doc_versions::DocVersion;
 use crate::http::documents::Compared;
@@ -119,11 +119,13 @@ impl Exporter<'_> {
             "it is damaged here, so its file is left as it was"
         );
         let is_in_step = |bytes: Vec<u8>| bases.is_in_step(file, &bytes) && !held.text.as_bytes().starts_with(&bytes);
-        let has_lost_edits = (held.discarded || !held.lacks.is_empty()) && held.confirmed && held.fresh;
-        if self.purpose.is_mirror() && has_lost_edits && peek(root, file).is_ok_and(is_in_step) {
-            let kept = self.path.join(bases.set_aside(file)?);
-            warn(&format!("{name} lacks saved edits that its file had, so that file is kept as {}", kept.display()));
-            old = None;
+        if self.purpose.is_mirror() && has_lost_edits(&held) && peek(root, file).is_ok_and(is_in_step) {
+            old.take_if(|old| !bases.may_be_written_to(file, old));
+            let kept = match &mut old {
+                Some(old) => bases.set_a_copy_aside(file, old, &mut held)?,
+                None => bases.set_aside(file)?,
+            };
+            warn_of_lost_edits(name, &self.path.join(kept));
         }
         let was_mirrored = old.as_ref().is_some_and(|old| old.is_mirrored);
         let mut new = Base {

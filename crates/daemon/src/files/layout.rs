@@ -6,12 +6,11 @@
 use super::base::{Base, digest};
 use super::bases::is_kept;
 use super::export::Exporter;
-use super::import::Walk;
+use super::import::{WAIT_OR_REPLACE_ONE, Walk};
 use super::names::{Paths, composed, document_of};
 use super::writes::peek;
-use super::{compare, note};
+use super::{compare, folders, note};
 use crate::http::doc_versions::DocVersion;
-use crate::platform::permission_bits;
 use anyhow::{Context, Result};
 use driftline_node::hex;
 use driftline_node::problem::Problem;
@@ -25,6 +24,8 @@ pub struct Layout {
     files: HashMap<String, io::Result<PathBuf>>,
     /// What could not be done. Each concerns one file, and names it.
     pub troubles: Vec<String>,
+    /// The same for files that no document here stands for. To try again would not help.
+    pub strays: Vec<String>,
 }
 
 /// A file that has a base in this fleet.
@@ -88,8 +89,16 @@ impl Exporter<'_> {
         let wanted = HashSet::<_>::from_iter(moving.iter().map(|it| &names[&it.identity]));
         for it in &spare {
             let is_second = names.contains_key(&it.identity);
-            if is_second || self.purpose.is_mirror() || wanted.contains(&it.name) {
-                layout.try_to("remove", &it.file, self.retire(it, is_second).await);
+            if !(is_second || self.purpose.is_mirror() || wanted.contains(&it.name)) {
+                continue;
+            }
+            let has_failed = layout.try_to("remove", &it.file, self.retire(it, is_second).await).is_none();
+            if !has_failed && !is_second && self.purpose.is_mirror() && self.is_untouched(&it.file) {
+                layout.strays.push(format!(
+                    "{} is not in step, and may be the only copy of its text, since this peer lacks its document or some of \
+                     its edits; {WAIT_OR_REPLACE_ONE}",
+                    it.file.display()
+                ));
             }
         }
 
@@ -116,6 +125,18 @@ impl Exporter<'_> {
         }
         self.move_all(documents, &moving, &mut layout).await;
 
+        if self.purpose.is_mirror() {
+            let seen = HashSet::<_>::from_iter(known.iter().map(|it| &it.file).chain(layout.files.values().flatten()));
+            let is_foreign = |file: &&PathBuf| {
+                !seen.contains(file) && matches!(self.bases.get(file), Ok(Some(base)) if base.fleet != self.fleet)
+            };
+            let foreign = walk.files.iter().filter(is_foreign).filter(|file| self.is_untouched(file));
+            let strays = Vec::from_iter(foreign.map(|file| {
+                format!("{} is from another fleet, and is not in step; `driftline import` brings it in", file.display())
+            }));
+            layout.strays.extend(strays);
+        }
+
         // Files have been kept or moved since the first walk.
         let walk = if spare.is_empty() && moving.is_empty() { walk } else { self.walk()? };
         let planned = || layout.files.values().flatten();
@@ -124,7 +145,10 @@ impl Exporter<'_> {
             self.bases.detach_all_but(walk.files.iter().chain(planned())).context("cannot tidy the bases")?;
         }
         let needed = HashSet::<_>::from_iter(planned().flat_map(|file| file.ancestors()));
-        spare.iter().chain(&moving).for_each(|it| self.remove_empty_folders(&it.file, &needed));
+        spare
+            .iter()
+            .chain(&moving)
+            .for_each(|it| folders::remove_empty(&self.root, &it.file, |it| needed.contains(it)));
         Ok(layout)
     }
 
@@ -210,16 +234,5 @@ impl Exporter<'_> {
 
     fn is_untouched(&self, file: &Path) -> bool {
         peek(&self.root, file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes))
-    }
-
-    /// Those above a `file` that is gone. One that was made private stays, since it would come back open to all.
-    fn remove_empty_folders(&self, file: &Path, needed: &HashSet<&Path>) {
-        let bits = |folder: &Path| self.root.metadata(Path::new(".").join(folder)).map_or(0, |it| permission_bits(&it));
-        for (folder, outer) in file.ancestors().skip(1).zip(file.ancestors().skip(2)) {
-            let is_private = bits(outer) & !bits(folder) & 0o055 != 0;
-            if needed.contains(folder) || is_private || self.root.remove_dir(folder).is_err() {
-                break;
-            }
-        }
     }
 }

@@ -12,6 +12,7 @@ pub mod decoding;
 mod diff;
 mod edit;
 mod export;
+mod folders;
 mod import;
 mod layout;
 mod lines;
@@ -66,6 +67,15 @@ pub async fn all_documents(peer: &Client) -> Result<Vec<DocVersion>> {
 async fn compare(peer: &Client, name: &str, base: Option<&Base>) -> Result<Compared> {
     let earlier = base.map(|base| base.edition.clone());
     peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier, runs: true }).await
+}
+
+/// Whether it lacks edits of the base that it was compared with, though this peer has caught up.
+fn has_lost_edits(held: &Compared) -> bool {
+    (held.discarded || !held.lacks.is_empty()) && held.confirmed && held.fresh
+}
+
+fn warn_of_lost_edits(name: &str, kept: &std::path::Path) {
+    warn(&format!("{name} lacks saved edits that its file had, so that file is kept as {}", kept.display()));
 }
 
 /// Prints a line on standard error. A closed terminal or a full disk there must not end the work.

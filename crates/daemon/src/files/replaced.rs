@@ -9,7 +9,8 @@ use crate::http::documents::Saved;
 use anyhow::{Context, Result};
 use cap_std::fs::Dir;
 use driftline_node::hex;
-use driftline_node::ids::Patch;
+use driftline_node::ids::{Ids, Patch};
+use driftline_text::Id;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::io;
@@ -31,6 +32,8 @@ pub struct Replaced {
     pub lines: Vec<String>,
     /// The first line that the save has in their place.
     pub by: Option<String>,
+    /// The last character of the line above them, which the save has kept. Reports of 0.10.0 lack it.
+    pub below: Option<Id>,
 }
 
 impl Report {
@@ -54,15 +57,21 @@ impl Report {
         read().with_context(|| format!("cannot read the bases of {}", folder.display()))
     }
 
-    /// Inserts its lines above the one that replaced them, or at the end if that is gone. It deletes nothing.
+    /// Inserts its lines where they stood, or at the end if that place is gone. It deletes nothing.
     pub async fn put_back(&self, folder: &Path, peer: &Client) -> Result<()> {
         let bases = Bases::open(&Dir::open_ambient_dir(folder, cap_std::ambient_authority())?)?;
         let held = compare(peer, &self.identity, None).await?;
         let [text] = Lines::of([&held.text]);
-        let at = text.all.iter().position(|it| Some(it.words) == self.replaced.by.as_deref()).unwrap_or(text.count());
         let (end, lines) = (text.usual_end().unwrap_or("\n"), &self.replaced.lines);
+        let above = self.replaced.below.and_then(|id| position_of(id, &held.runs));
+        let below = above.and_then(|above| (0..=text.count()).find(|&line| text.position(line) > above));
+        // A line that stands several times, as in a form, marks no place.
+        let mut by = (0..text.count()).filter(|&line| Some(text.all[line].words) == self.replaced.by.as_deref());
+        let by = by.next().filter(|&first| first == 0 && self.replaced.below.is_none() || by.next().is_none());
+        let at = below.or(by).unwrap_or(text.count());
         // As after an earlier try that was never answered.
-        let is_back = text.all[at.saturating_sub(lines.len())..at].iter().map(|it| it.words).eq(lines);
+        let first = below.unwrap_or(at.saturating_sub(lines.len()));
+        let is_back = text.all[first..].iter().take(lines.len()).map(|it| it.words).eq(lines);
         if !is_back {
             let lead = if at == text.count() && text.is_open() { end } else { "" };
             let patch = Patch(text.position(at), 0, [lead, &lines.join(end), end].concat());
@@ -72,4 +81,8 @@ impl Report {
         }
         Ok(self.store(&bases, None)?)
     }
+}
+
+fn position_of(id: Id, runs: &[Ids]) -> Option<usize> {
+    runs.iter().flat_map(|Ids(run)| (0..run.len).map(|offset| run.start.plus(offset))).position(|it| it == id)
 }

@@ -1,6 +1,6 @@
 //! Reading and editing documents.
 
-use super::names::{Filed, file, name_and_identity};
+use super::names::{Filed, name_and_identity};
 use super::people::Claim;
 use super::roles::Caller;
 use super::{Answer, App, Body};
@@ -67,15 +67,22 @@ pub struct Created {
     pub identity: String,
     /// The peer's present run, for an edit to name.
     pub run: RunTag,
+    /// It is in the trash, where only its identity leads.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trashed: bool,
 }
 
 /// Create a document, if it is missing
 #[utoipa::path(put, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Created)))]
 pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Created> {
     super::files::require_no_file(&app, &name).await?;
-    let Filed { name, identity } = file(&app, Request::Create { doc: name }).await?.remove(0);
+    let known = match app.engine.request(Request::Create { doc: name }).await? {
+        Reply::Filed(mut docs) => docs.remove(0),
+        other => unreachable!("a creation was answered with {other:?}"),
+    };
+    let (trashed, Filed { name, identity }) = (known.is_trashed, known.into());
     let run = app.engine.glance(|node| Ok(RunTag(node.peer.run()))).await?;
-    Ok(Json(Created { name, identity, run }))
+    Ok(Json(Created { name, identity, run, trashed }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

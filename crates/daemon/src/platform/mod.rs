@@ -1,5 +1,7 @@
 //! What the commands need that differs between Unix and Windows. The node has [its own](driftline_node::platform).
 
+#[cfg(unix)]
+mod access;
 #[cfg(target_os = "linux")]
 mod changes;
 #[cfg(target_os = "linux")]
@@ -21,7 +23,7 @@ pub use unix::*;
 pub use windows::*;
 #[cfg(not(target_os = "linux"))]
 pub use writers::{Changes, Notices, make_room_for_notices, unnoticed};
-pub use writers::{Tripwire, has_writer};
+pub use writers::{Tripwire, has_writer, has_writer_of};
 
 use std::collections::HashSet;
 use std::path::PathBuf;

@@ -1,5 +1,6 @@
 //! Linux and macOS.
 
+use super::access::{ACCESS_LIST, MAX_BYTES};
 use crate::cli::service::Manager;
 use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
 use driftline_node::Folder;
@@ -169,7 +170,24 @@ pub fn has_other_names(file: &Metadata) -> bool {
     file.nlink() > 1
 }
 
+/// Whether `path` leads to this open `file`.
+pub fn leads_to(root: &Dir, path: &Path, file: &cap_std::fs::File) -> bool {
+    file.metadata().is_ok_and(|it| Some(it.ino()) == file_number(root, path))
+}
+
+/// Whether it has been removed, and is only open still.
+pub fn has_no_name(file: &Metadata) -> bool {
+    file.nlink() == 0
+}
+
+/// What this user may still write to the volume of `file`. Some file systems give no size at all.
+pub fn free_bytes_beside(file: &cap_std::fs::File) -> Option<u64> {
+    let volume = rustix::fs::fstatvfs(file).ok().filter(|volume| volume.f_blocks > 0)?;
+    Some(volume.f_bavail.saturating_mul(volume.f_frsize))
+}
+
 /// Gives `file` the mode and the access list of the `old`, and its group, owner and other attributes as far as this user may.
+/// It fails rather than lock out anyone who could write to the old one.
 pub fn make_like(file: &cap_std::fs::File, root: &Dir, old: &Path) -> io::Result<()> {
     let it = root.metadata(old)?;
     let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(it.uid()), Some(it.gid()))
@@ -177,14 +195,12 @@ pub fn make_like(file: &cap_std::fs::File, root: &Dir, old: &Path) -> io::Result
     if it.is_file() {
         super::unnoticed(old, || root.open(old).map_or(Ok(()), |old| copy_attributes(&old, file)))?;
     }
-    file.set_permissions(it.permissions())
+    file.set_permissions(it.permissions())?;
+    super::access::keep_writers(file, &it)
 }
 
 fn copy_attributes(old: &cap_std::fs::File, new: &cap_std::fs::File) -> io::Result<()> {
     use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
-    const ACCESS_LIST: &[u8] = b"system.posix_acl_access";
-    /// Of all names, and of one value, on Linux.
-    const MAX_BYTES: usize = 64 << 10;
     let _unless_its_folder_gave_it_none = fremovexattr(new, ACCESS_LIST);
     let (mut names, mut value) = (vec![0u8; MAX_BYTES], vec![0u8; MAX_BYTES]);
     let len = flistxattr(old, &mut names[..]).unwrap_or(0);

@@ -19,6 +19,10 @@ pub fn has_writer(_: &Dir, _: &Path) -> Option<bool> {
     None
 }
 
+pub fn has_writer_of(_: &cap_std::fs::File) -> Option<bool> {
+    None
+}
+
 pub enum Tripwire {}
 
 impl Tripwire {

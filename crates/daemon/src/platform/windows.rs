@@ -171,6 +171,21 @@ pub fn has_other_names(_: &Metadata) -> bool {
     false
 }
 
+/// A file that a program has open keeps its name here.
+pub fn leads_to(root: &Dir, path: &Path, _: &cap_std::fs::File) -> bool {
+    root.exists(path)
+}
+
+pub fn has_no_name(_: &Metadata) -> bool {
+    false
+}
+
+/// What this user may still write to the volume of `file`.
+pub fn free_bytes_beside(file: &cap_std::fs::File) -> Option<u64> {
+    let name: std::ffi::OsString = std::os::windows::ffi::OsStringExt::from_wide(&name_of(file).ok()?);
+    driftline_node::platform::free_bytes(Path::new(&name).parent()?)
+}
+
 pub fn create_private_folder(root: &Dir, folder: &Path) -> io::Result<()> {
     root.create_dir(folder)
 }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 /// Whether any program has `file` open for writing. None if the system does not tell. Of another user's file it tells
 /// only that a write has not been followed by a close.
 pub fn has_writer(root: &Dir, file: &Path) -> Option<bool> {
-    unnoticed(file, || refuses_a_lease(root, file)).or_else(|| is_left_open(file).then_some(true))
+    unnoticed(file, || has_writer_of(&root.open(file).ok()?)).or_else(|| is_left_open(file).then_some(true))
 }
 
 /// NFS or SMB.
@@ -19,18 +19,19 @@ pub(super) fn is_on_a_network(volume: &rustix::fs::StatFs) -> bool {
     [0x6969, 0xff53_4d42, 0xfe53_4d42].contains(&(volume.f_type as u32))
 }
 
+/// The same for a file that is open for reading, and may have no name.
 #[allow(unsafe_code, reason = "the standard library lacks these calls")]
-fn refuses_a_lease(root: &Dir, file: &Path) -> Option<bool> {
+pub fn has_writer_of(file: &cap_std::fs::File) -> Option<bool> {
     const F_SETSIG: libc::c_int = 10;
-    let file = root.open(file).ok()?;
     // Those grant a lease only while their server has given them one.
-    (!is_on_a_network(&rustix::fs::fstatfs(&file).ok()?)).then_some(())?;
-    // A lease is refused while there is a writer, and ends when `file` is closed. If one comes in between, this process
+    (!is_on_a_network(&rustix::fs::fstatfs(file).ok()?)).then_some(())?;
+    // A lease is refused while there is a writer. If one comes before it is given up, this process
     // gets a signal, so that is made one which is ignored.
-    // SAFETY: both calls take only numbers, and the descriptor is open.
+    // SAFETY: the calls take only numbers, and the descriptor is open.
     let is_leased = unsafe {
         libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
             && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) == 0
+            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_UNLCK) == 0
     };
     if is_leased {
         Some(false)

@@ -306,7 +306,7 @@ pub async fn keep_a_copy(station: &mut Station) {
     station.start().await;
 }
 
-async fn put_the_copy_back(station: &mut Station) {
+pub async fn put_the_copy_back(station: &mut Station) {
     station.stop();
     fs::remove_dir_all(station.path("peer")).unwrap();
     copy(station, "old", "peer");

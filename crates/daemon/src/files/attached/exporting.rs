@@ -4,12 +4,15 @@ use super::{Attached, Attachment, Manner};
 use crate::attachments::download;
 use crate::files::bases::{draft_of, folder_of, kept_name};
 use crate::files::names::Paths;
-use crate::files::{Bases, Outcome};
-use crate::platform::{has_writer, rename_to_new, sync_folder};
+use crate::files::{Bases, Outcome, folders};
+use crate::platform::{free_bytes_beside, has_writer, rename_to_new, sync_folder};
 use anyhow::{Context, Result, ensure};
 use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
+
+/// As much as the peer leaves when it stores an attachment.
+const KEPT_FREE_BYTES: u64 = 64 << 20;
 
 impl Attached<'_> {
     /// Each attachment, with the file that it has or is to get.
@@ -67,6 +70,9 @@ impl Attached<'_> {
         self.root.create_dir_all(folder_of(file))?;
         let _or_it_is_not_there = self.root.remove_file(draft);
         let mut written = bases.create_like(draft, file)?;
+        // A mirror tries again and again, and its disk is mostly the peer's, which refuses all edits while that is full.
+        let needed = attachment.size + if self.manner == Manner::Mirror { KEPT_FREE_BYTES } else { 0 };
+        ensure!(free_bytes_beside(&written).is_none_or(|free| free >= needed), "the disk has no room for its file");
         download(self.peer, attachment, &mut written).await?;
         Ok(tokio::task::spawn_blocking(move || written.sync_all()).await??)
     }
@@ -97,7 +103,7 @@ impl Attached<'_> {
                 let Some(hash) = hash else { return Ok(Outcome::Unchanged) };
                 let outcome = self.remove_or_keep(&self.step_aside(file)?, file, Some(&hash)).await?;
                 self.records.forget(file)?;
-                let _as_far_as_they_are_empty = file.ancestors().skip(1).try_for_each(|it| self.root.remove_dir(it));
+                folders::remove_empty(self.root, file, |_| false);
                 anyhow::Ok(outcome)
             };
             results.push(tidy.await.with_context(|| format!("cannot remove {}", file.display())));
@@ -106,7 +112,7 @@ impl Attached<'_> {
     }
 
     /// A rename over a file, or its removal, would destroy a save of this moment.
-    fn step_aside(&self, file: &Path) -> io::Result<PathBuf> {
+    pub(super) fn step_aside(&self, file: &Path) -> io::Result<PathBuf> {
         let aside = kept_name(file);
         rename_to_new(self.root, file, &aside).map(|()| aside)
     }

@@ -14,12 +14,13 @@ impl Attached<'_> {
     /// a file that no export has written: a camera's card has the same names each day.
     pub async fn import(&self, file: &Path, name: &str, has_named_a_folder: bool) -> Result<Outcome> {
         ensure!(has_writer(self.root, file) != Some(true), "a program is still writing to it");
-        let size = self.root.metadata(file)?.len();
-        require_size(size)?;
+        require_size(self.root.metadata(file)?.len())?;
         let hash = self.hash_of(file).await?.context("it is gone")?;
         let record =
             self.records.get(file).filter(|it| !has_named_a_folder || it.name == name || it.is_from_an_export());
-        let name = record.as_ref().map_or(name, |it| &it.name);
+        let changed = record.as_ref().filter(|it| it.is_from_an_export() && !it.hashes.contains(&hash));
+        let renamed = changed.and_then(|it| self.new_name_of(it));
+        let name = renamed.or(record.as_ref().map(|it| &it.name)).map_or(name, |it| it);
         let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
         let there = self.listed.get(name);
         let (same, mut original) = (there.filter(|it| it.hash == hash), self.originals.of(&hash));
@@ -50,11 +51,8 @@ impl Attached<'_> {
         } else if bases.contains(&hash) {
             ensure!(self.known.contains(&hash), "this peer does not have {name}; {WAIT_OR_REPLACE_ONE}");
             return Ok(Outcome::Unchanged);
-        } else {
-            ensure!(
-                there.is_none_or(|it| it.size == 0) || size > 0,
-                "it is empty, as after a save on a full disk; `import --replace` brings it in all the same"
-            );
+        } else if let Some(there) = there {
+            self.require_whole(file, there).await?;
         }
         let stored = match send(replaces.map_or(IfTaken::Refuse, |it| IfTaken::Replace(it))).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NameTaken) => {
@@ -69,8 +67,12 @@ impl Attached<'_> {
         };
         let Attachment { path, hash, .. } = stored;
         // Under its old name, so that the next export gives it the colleague's bytes.
-        self.records.set(file, name, &[&hash])?;
+        self.records.write(file, name, &[&hash], record.as_ref().is_some_and(|it| it.is_from_an_export()))?;
+        let was_deleted = self.manner == Manner::Mirror && self.trashed.contains(&(path.clone(), hash));
         Ok(match path == name {
+            true if there.is_none() && (changed.is_some() || was_deleted) => Outcome::Warning(format!(
+                "{name} had been renamed or deleted, and is an attachment again; if it should not be, use `driftline rm`"
+            )),
             true => Outcome::Changed,
             false => Outcome::Warning(format!("somebody else has changed {name} too, so yours is kept as {path}")),
         })

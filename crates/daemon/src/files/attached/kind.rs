@@ -7,7 +7,7 @@ use crate::files::decoding::Decoding;
 use crate::platform::unnoticed;
 use cap_std::fs::Dir;
 use std::collections::HashSet;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 /// Some of these can be valid text, as an SVG is and a PDF may be, but two edits of one cannot be merged.
@@ -15,8 +15,9 @@ const OF_ATTACHMENTS: &str = "png jpg jpeg gif webp avif heic bmp tif tiff ico s
     doc docx xls xlsx ppt pptx odt ods odp dwg dxf stl step stp mp3 wav ogg flac m4a mp4 mov webm mkv avi \
     zip gz tgz xz bz2 zst 7z rar tar iso bin exe ttf otf woff woff2";
 const OF_TEXT: &str = "md markdown txt text log csv tsv rst adoc org tex json yaml yml toml ini xml html htm";
-/// Of a file with another ending, this much is looked at.
+/// A file with another ending is read up to its first NUL, which may follow a header of text, and this much further.
 const SAMPLE_BYTES: u64 = 8192;
+const LONGEST_HEADER_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Kind {
@@ -40,17 +41,25 @@ impl Sorter {
         } else if Records::exists(root, file) || self.attachments.contains(name) {
             true
         } else {
-            !self.documents.contains(name) && by_ending(file).unwrap_or_else(|| self.is_binary(root, file))
+            !self.documents.contains(name) && by_ending(file).unwrap_or_else(|| is_binary(root, file, self.decoding))
         };
         if is_attachment { Kind::Attachment } else { Kind::Document }
     }
+}
 
-    /// Either sign alone is that of a text: one that a crash has zeroed, or one in another encoding.
-    fn is_binary(&self, root: &Dir, file: &Path) -> bool {
-        let mut sample = Vec::new();
-        let _or_its_import_says_why = unnoticed(file, || root.open(file)?.take(SAMPLE_BYTES).read_to_end(&mut sample));
-        sample.contains(&0) && !self.decoding.may_begin_a_text(&sample)
-    }
+/// Either sign alone is that of a text: one that a crash has zeroed, or one in another encoding.
+pub fn is_binary(root: &Dir, file: &Path, decoding: Decoding) -> bool {
+    let mut sample = Vec::new();
+    let _or_its_import_says_why = unnoticed(file, || {
+        let mut file = BufReader::new(root.open(file)?);
+        (&mut file).take(LONGEST_HEADER_BYTES).read_until(0, &mut sample)?;
+        file.take(SAMPLE_BYTES).read_to_end(&mut sample)
+    });
+    sample.contains(&0) && !decoding.may_begin_a_text(&sample)
+}
+
+pub fn goes_by_its_bytes(file: &Path) -> bool {
+    by_ending(file).is_none()
 }
 
 fn by_ending(file: &Path) -> Option<bool> {
@@ -73,6 +82,7 @@ mod tests {
             ("plan.SVG", &b"<svg/>"[..], Kind::Attachment),
             ("hull.f3d", b"PK\0\xff", Kind::Attachment),
             ("firmware", b"\x7fELF\0\xff", Kind::Attachment),
+            ("sky.fits", &[&[b' '; 86_400][..], b"\0\xff\0"].concat(), Kind::Attachment),
             ("cast.csv", b"1,2", Kind::Attachment),
             ("old.svg", b"<svg/>", Kind::Document),
             ("plan.md", b"\0\xff", Kind::Document),

@@ -1,6 +1,6 @@
 //! The attachments of a mirrored folder. They are kept in step beside its documents, which must not wait for a large one.
 
-use super::{Attached, Attachment, Kind, Manner, Sorter};
+use super::{Attached, Attachment, Kind, Manner, Records, Sorter};
 use crate::attachments::list;
 use crate::cli::words::count;
 use crate::client::Client;
@@ -56,6 +56,10 @@ impl Mirror {
         let mut sorter = self.sorter.borrow_mut();
         (sorter.documents, sorter.attachments) = (documents, attachments);
         Ok(())
+    }
+
+    pub fn note_documents(&self, names: HashSet<String>) {
+        self.sorter.borrow_mut().documents = names;
     }
 
     /// Takes the attachments out of the `files` that a look has found. It has no need to ask about one that `is_text`.
@@ -118,7 +122,9 @@ impl Mirror {
                     }
                     tokio::time::sleep(2 * PAUSE).await;
                     let is_to_retry = !memory.failures.is_empty() && began.elapsed() > TIME_TO_RETRY;
-                    if !is_at_rest || is_to_retry || self.stamps(&open()?, memory) != last {
+                    let root = open()?;
+                    let has_lost_records = memory.exported.keys().next().is_some_and(|it| !Records::exists(&root, it));
+                    if !is_at_rest || is_to_retry || has_lost_records || self.stamps(&root, memory) != last {
                         return anyhow::Ok(());
                     }
                 }
@@ -159,6 +165,9 @@ impl Mirror {
     ) -> Result<()> {
         let mut attached = Attached::open(peer, root, true, Manner::Mirror).await?;
         let (mut results, mut refused) = (Vec::new(), HashSet::new());
+        // As after `git clean -x`. Such a file is looked at again, and so gets a new record.
+        memory.exported.retain(|file, _| Records::exists(root, file));
+        memory.imported.retain(|file, _| Records::exists(root, file));
         memory.imported.retain(|file, stamp| still.get(file) == Some(&Some(*stamp)) || restless.contains(file));
         for (file, stamp) in still.iter().filter_map(|(file, stamp)| Some((file, (*stamp)?))) {
             if memory.imported.get(file) != Some(&stamp) {
@@ -179,6 +188,7 @@ impl Mirror {
             attached = Attached::open(peer, root, true, Manner::Mirror).await?;
         }
         self.sorter.borrow_mut().attachments = attached.listed.keys().cloned().collect();
+        attached.follow_renames().await;
         let (mut exported, mut absent) = (HashMap::new(), 0);
         for (attachment, file) in attached.lay_out() {
             let export = async {

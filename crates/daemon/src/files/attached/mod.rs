@@ -3,14 +3,16 @@
 //! A file is overwritten or removed only if this peer holds its very bytes, listed or in the trash. So the
 //! [records](records) only tell who has changed what, and one that is lost costs a refusal or a second copy.
 
+mod damage;
 mod exporting;
 mod importing;
 mod kind;
 mod mirror;
 mod originals;
 mod records;
+mod renames;
 
-pub use kind::{Kind, Sorter};
+pub use kind::{Kind, Sorter, goes_by_its_bytes, is_binary};
 pub use mirror::Mirror;
 pub use originals::ORIGINALS;
 pub(super) use records::Records;
@@ -50,6 +52,8 @@ pub struct Attached<'a> {
     known: HashSet<String>,
     /// Those of them whose bytes are on this peer. Of any other, a file in the folder may be the last copy.
     held: HashSet<String>,
+    /// The path and the hash of each file in the trash.
+    trashed: HashSet<(String, String)>,
 }
 
 impl Attached<'_> {
@@ -63,7 +67,8 @@ impl Attached<'_> {
         let known = all.clone().map(|(hash, _)| hash.clone()).collect();
         let held = all.filter(|&(_, is_here)| is_here).map(|(hash, _)| hash.clone()).collect();
         let listed = files.into_iter().map(|it| (it.path.clone(), it)).collect();
-        Ok(Attached { peer, root, manner, records, originals: Originals::find(root), listed, is_complete, known, held })
+        let (trashed, originals) = (trash.into_iter().map(|it| (it.path, it.hash)).collect(), Originals::find(root));
+        Ok(Attached { peer, root, manner, records, originals, listed, is_complete, known, held, trashed })
     }
 
     /// None if there is no such file. On another thread, so that a mirror's documents do not wait for it.

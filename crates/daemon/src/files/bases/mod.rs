@@ -9,7 +9,7 @@ mod replacing;
 mod syncs;
 
 pub use in_step::Idle;
-pub use replacing::{Replaced, draft_of, has_a_kept_name, is_a_draft, is_kept, kept_name};
+pub use replacing::{Replaced, draft_of, has_a_kept_name, is_a_draft, is_kept, is_recent, kept_name};
 
 use super::base::Base;
 use super::crew;
@@ -49,6 +49,8 @@ pub struct Bases {
     pub(super) root: Dir,
     /// The files that have bases, once an import has needed to know.
     pub(super) files_by_identity: OnceLock<HashMap<String, Vec<PathBuf>>>,
+    /// The files that have been in UTF-8, by the first line that shows it, once an import has needed to know.
+    pub(super) files_in_utf8: OnceLock<HashMap<String, PathBuf>>,
     dir: Dir,
     lock: Option<std::fs::File>,
     notes: OnceLock<in_step::Notes>,
@@ -92,6 +94,7 @@ impl Bases {
             dir: root.open_dir(BASES)?,
             lock: None,
             files_by_identity: OnceLock::new(),
+            files_in_utf8: OnceLock::new(),
             notes: OnceLock::new(),
             syncs: Default::default(),
         })
@@ -196,12 +199,7 @@ impl Bases {
                 change(|| self.dir.rename(own_draft(), &self.dir, key(to, kind)))?;
             }
             self.sync()?;
-            if !self.root.exists(&folder) {
-                change(|| self.root.create_dir_all(&folder))?;
-                // A private folder that is renamed stays private.
-                let _as_far_as_it_can =
-                    self.root.set_permissions(&folder, self.root.metadata(folder_of(from))?.permissions());
-            }
+            super::folders::create_like(&self.root, to, from)?;
             change(|| rename_to_new(&self.root, from, to))
         };
         give_bases().inspect_err(|_| drop(self.forget(&new)))?;
@@ -265,6 +263,19 @@ impl Bases {
     /// Of the entry that has the base of `file`.
     pub fn stamp_of(&self, file: &Path) -> Option<Stamp> {
         Stamp::of(&self.dir, self.key(file, "base").as_ref())
+    }
+
+    /// The base of `file` as it is stored, unless that takes more than so many bytes.
+    pub fn packed(&self, file: &Path, most: usize) -> Option<Vec<u8>> {
+        let key = self.key(file, "base");
+        (self.dir.metadata(&key).ok()?.len() <= most as u64)
+            .then(|| self.dir.read(&key).ok())?
+            .filter(|it| it.len() <= most)
+    }
+
+    /// None if it is damaged, or from a later version.
+    pub fn unpacked(packed: &[u8]) -> Option<Base> {
+        Base::from_bytes(&packing::unpack(packed)?)
     }
 
     pub fn reports(&self) -> io::Result<Vec<Report>> {
@@ -363,7 +374,7 @@ impl Bases {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             packed => packed?,
         };
-        let base = packing::unpack(&packed).and_then(|bytes| Base::from_bytes(&bytes));
+        let base = Bases::unpacked(&packed);
         base.map(Some).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "it is damaged, or from a later version"))
     }
 

@@ -8,6 +8,7 @@ use crate::files::base::{Base, digest};
 use crate::files::probe::{change, swap};
 use crate::files::saved::end_of_whole_lines;
 use crate::files::writes::peek;
+use crate::http::documents::Compared;
 use crate::platform::{
     create_private_folder, creating, exchange, file_number, has_other_names, has_writer, rename_to_new,
 };
@@ -43,6 +44,13 @@ pub fn has_a_kept_name(file: &Path) -> bool {
 /// A document may have such a name too.
 pub fn is_kept(file: &Path, base: &Base) -> bool {
     has_a_kept_name(file) && base.place.as_deref().is_some_and(|place| Path::new(place) != file)
+}
+
+/// Whether it has been written to within a month.
+pub fn is_recent(file: &cap_std::fs::Metadata) -> bool {
+    const A_MONTH_IN_SECONDS: u64 = 31 * 86_400;
+    let age = file.modified().ok().and_then(|time| time.into_std().elapsed().ok());
+    age.is_none_or(|age| age.as_secs() < A_MONTH_IN_SECONDS)
 }
 
 impl Bases {
@@ -123,13 +131,23 @@ impl Bases {
         self.detach(file).map(|()| kept)
     }
 
+    /// The same for a file that a program may go on writing to, and whose `base` has edits that the document, as it is
+    /// `held`, has lost. A copy of that text is set aside, and the file's later lines are imported like any others.
+    pub fn set_a_copy_aside(&self, file: &Path, base: &mut Base, held: &mut Compared) -> io::Result<PathBuf> {
+        let kept = kept_name(file);
+        let mut copy = self.create_like(&kept, file)?;
+        let written = change(|| copy.write_all(base.text.as_bytes())).and_then(|()| copy.sync_all());
+        written.inspect_err(|_| drop(self.root.remove_file(&kept)))?;
+        self.sync_folder(&folder_of(file))?;
+        (base.edition, held.lacks, held.discarded, held.older_text) = (held.edition.clone(), Vec::new(), false, None);
+        self.accept(file, base).map(|()| kept)
+    }
+
     /// By a program that does not look for it under its name. Where the system does not tell, any file may be that is
     /// not of Driftline's own making.
     pub fn may_be_written_to(&self, file: &Path, base: &Base) -> bool {
-        const A_MONTH_IN_SECONDS: u64 = 31 * 86_400;
         let Ok(it) = self.root.symlink_metadata(file) else { return false };
-        let age = it.modified().ok().and_then(|time| time.into_std().elapsed().ok());
-        let is_recent = age.is_none_or(|age| age.as_secs() < A_MONTH_IN_SECONDS);
+        let is_recent = is_recent(&it);
         // Outside a mirror, hard links are those of a backup's snapshots.
         has_writer(&self.root, file).unwrap_or(is_recent && base.is_log)
             || is_recent && base.is_mirrored && has_other_names(&it)

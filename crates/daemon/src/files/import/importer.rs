@@ -13,12 +13,14 @@ use crate::files::rotation::{self, AwaitsItsArchive};
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
-use crate::files::{Outcome, compare, note, warn};
+use crate::files::{Outcome, compare, has_lost_edits, note, warn, warn_of_lost_edits};
 use crate::http::conflicts::Conflict;
 use crate::http::documents::{Compared, Edition};
+use crate::platform::file_number;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::ids::RevisionTag;
 use driftline_node::problem::{Code, Problem};
+use driftline_protocol::naming::pinned;
 use std::path::Path;
 
 /// A file with no base names no edits, so only a peer that is confirmed can tell which of its lines are new.
@@ -72,7 +74,12 @@ impl Importer<'_> {
             }
             None => self.add(save, unused_id).await,
         }?;
-        kept.map_or(Ok(()), |base| self.with_bases(|bases| bases.remove_if_spent(self.file, &base).map(drop)))?;
+        // A mirror removes it by itself, once it has learnt of this import.
+        if let Some(base) =
+            kept.filter(|_| !self.options.is_mirror && !self.bases.is_some_and(Bases::may_have_a_mirror))
+        {
+            self.with_bases(|bases| bases.remove_if_spent(self.file, &base).map(drop))?;
+        }
         Ok(outcome)
     }
 
@@ -175,7 +182,7 @@ impl Importer<'_> {
     async fn update(&self, mut base: Base, save: &Save, id: Option<String>) -> Result<Outcome> {
         let (name, bytes) = (self.name, &save.bytes[..]);
         base.is_mirrored |= self.options.is_mirror;
-        let held = match compare(self.destination.peer, &base.document(self.name), Some(&base)).await {
+        let mut held = match compare(self.destination.peer, &base.document(self.name), Some(&base)).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
                 bail!("this peer does not have {name} yet; {}", warnings::WAIT_OR_REPLACE_ONE)
             }
@@ -199,6 +206,16 @@ impl Importer<'_> {
             self.with_bases(|bases| bases.detach(self.file))?;
             return self.add(save, None).await;
         }
+        if base.text.is_empty() && self.give_way_to_an_attachment(&held).await? {
+            let news = format!("{} was empty when it became a document, and is no text", self.file.display());
+            ensure!(self.options.is_mirror, "{news}; that empty document is in the trash now, so import it again");
+            return Ok(Outcome::Warning(format!("{news}, so it becomes an attachment")));
+        }
+        let is_a_loggers = |bases: &&Bases| base.is_start_of(bytes) && bases.may_be_written_to(self.file, &base);
+        if let Some(bases) = self.bases.filter(|_| self.options.is_mirror && has_lost_edits(&held)).filter(is_a_loggers)
+        {
+            warn_of_lost_edits(name, &bases.set_a_copy_aside(self.file, &mut base, &mut held)?);
+        }
         let rotation =
             |text: &str| rotation::of(self.bases.filter(|_| base.is_mirrored)?, self.file, &base, text, save);
         let mut contents = self.as_meant(bytes, Some(&base), &base.text).or_else(|error| {
@@ -207,6 +224,9 @@ impl Importer<'_> {
             self.past_a_hole(bytes, Some(&base)).filter(is_expected).ok_or(error)
         })?;
         let rotation = rotation(&contents.text);
+        let is_another_file =
+            |bases: &Bases| save.former_file.is_some_and(|it| Some(it) != file_number(&bases.root, self.file));
+        base.is_log = rotation.is_some() || base.is_log && !self.bases.is_some_and(is_another_file);
         base.versions = base.all_versions();
         base.versions.iter_mut().for_each(|versions| versions.note(save.reads));
         if contents.text == base.text {
@@ -336,6 +356,21 @@ impl Importer<'_> {
             "the document {name} differs from this salvaged file, and what it lacks may have been deleted on purpose; \
              copy what should stay, or overwrite the document with --replace"
         );
+        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
+        let (fleet, peer) = (self.destination.fleet.id.clone(), self.destination.key.clone());
+        if self.options.is_mirror
+            && found.is_none()
+            && vacated.is_none()
+            && let Some(earlier) = self.find(&pinned(name)).await.ok().flatten()
+        {
+            if !save.is_new_work && !bytes.is_empty() && earlier.text.as_bytes() == bytes {
+                // As in a clone of a git repository, which has no bases. The file follows its document from here on.
+                note(&warnings::older_copy(self.file, earlier.name.as_deref()));
+                let base = Base { fleet, peer, is_mirrored: true, is_utf8: true, ..Base::of(&earlier) };
+                return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
+            }
+            warn(&warnings::vacated(self.file, earlier.name));
+        }
         let held = match found {
             Some(held) => held,
             None if is_first_text || self.destination.is_confirmed || self.expects_no_edits() => {
@@ -343,14 +378,12 @@ impl Importer<'_> {
             }
             None => bail!(UNCONFIRMED),
         };
-        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
-        let (fleet, peer) = (self.destination.fleet.id.clone(), self.destination.key.clone());
         if self.options.is_mirror && held.text.len() > bytes.len() && held.text.as_bytes().starts_with(bytes) {
             // The export gives it the rest. With a base it can do so whatever becomes of the document meanwhile.
             if !save.is_unfinished && contents.text.as_bytes() == bytes {
                 let start = Base { text: contents.text, digest: contents.digest, ..Base::of(&held) };
                 let versions = Some(vacated.unwrap_or_default().versions_before(&start));
-                let base = Base { fleet, peer, versions, is_mirrored: true, ..start };
+                let base = Base { fleet, peer, versions, is_mirrored: true, is_log: true, ..start };
                 self.with_bases(|bases| bases.accept(self.file, &base))?;
             }
             return Ok(Outcome::Unchanged);
@@ -394,7 +427,10 @@ impl Importer<'_> {
         match base {
             Some(base) if base.text.as_bytes() == bytes => Ok(base.text.clone()),
             Some(base) if base.is_utf8 => self.options.decoding.of_file_that_was_utf8(bytes, &base.text),
-            _ => self.options.decoding.of_file(bytes, nuls),
+            _ => match self.model_in_utf8(bytes) {
+                Some(model) => self.options.decoding.of_file_that_was_utf8(bytes, &model.text),
+                None => self.options.decoding.of_file(bytes, nuls),
+            },
         }
     }
 
@@ -404,7 +440,8 @@ impl Importer<'_> {
         let converted = with_line_ends_of(made_from, &text).inspect(|_| {
             note(&format!("{} keeps its own line ends, and not its file's; --replace would change them", self.name))
         });
-        Ok(Contents::of(converted.unwrap_or(text), bytes))
+        let contents = Contents::of(converted.unwrap_or(text), bytes);
+        Ok(Contents { is_utf8: contents.is_utf8 || self.model_in_utf8(bytes).is_some(), ..contents })
     }
 
     fn past_a_hole(&self, bytes: &[u8], base: Option<&Base>) -> Option<Contents> {

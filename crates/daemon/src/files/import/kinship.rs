@@ -1,13 +1,16 @@
 //! Whether a file is still that of its base's document. A base is found by its path, where a new file may stand by now.
 
 use super::{Importer, Walk};
+use crate::client::document_path;
+use crate::files::attached::{goes_by_its_bytes, is_binary};
 use crate::files::base::Base;
-use crate::files::bases::is_kept;
+use crate::files::bases::{Bases, has_a_kept_name, is_kept};
 use crate::files::names::{composed, document_of};
 use crate::files::warn;
 use crate::http::documents::Compared;
 use anyhow::{Result, bail};
-use driftline_protocol::naming::{parts_of, pinned};
+use driftline_protocol::naming::pinned;
+use serde::de::IgnoredAny;
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
@@ -20,15 +23,17 @@ impl Importer<'_> {
         if is_kept(self.file, base) {
             return Ok(false);
         }
-        let is_bound_elsewhere = self.options.into.is_some()
-            && parts_of(&held.identity).0 != name
-            && !self.bases.is_some_and(|bases| bases.is_from_an_export(self.file));
+        // As on an instrument's card, which has a file of the same name each day.
+        let is_only_imported = !self.bases.is_some_and(|bases| bases.is_from_an_export(self.file));
+        let is_bound_elsewhere = self.options.into.is_some() && is_only_imported;
         let cause = if let Some(own) = self.file_in_the_place_of(held) {
             format!("the file of {now} is {}", own.display())
         } else if is_bound_elsewhere {
             format!("it went to {now} before, and --into says otherwise")
         } else if are_unrelated(&base.text, text) {
             format!("it has nothing of {now}, whose file had that path")
+        } else if is_only_imported && !base.is_mirrored && !has_most_of(&base.text, text) {
+            format!("it has little of {now}, where it went before")
         } else if let Some(other) = self.other_files_of(held).next() {
             bail!("{} is a file of {now} too; remove one of them, or export again", other.display())
         } else {
@@ -37,6 +42,38 @@ impl Importer<'_> {
         self.require_writable()?;
         warn(&format!("{file} is taken for a new file, since {cause}"));
         self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
+    }
+
+    /// A download begins as an empty file. If it has since turned out to be no text, and its document is still empty, that
+    /// goes to the trash and the file loses its base. Returns whether it has.
+    pub(super) async fn give_way_to_an_attachment(&self, held: &Compared) -> Result<bool> {
+        let is_no_text =
+            |bases: &Bases| goes_by_its_bytes(self.file) && is_binary(&bases.root, self.file, self.options.decoding);
+        let is_its_own = held.name.as_deref().is_none_or(|it| it == self.name && held.text.is_empty());
+        if self.options.is_edit || !is_its_own || has_a_kept_name(self.file) || !self.bases.is_some_and(is_no_text) {
+            return Ok(false);
+        }
+        self.require_writable()?;
+        if held.name.is_some() {
+            self.destination.peer.delete::<IgnoredAny>(&document_path(&held.identity)).await?;
+        }
+        self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
+    }
+
+    /// The base of a file that has been in UTF-8, and that these `bytes` are a copy of, as a log's archive is. They begin
+    /// to differ from ASCII with the same line.
+    pub(super) fn model_in_utf8(&self, bytes: &[u8]) -> Option<Base> {
+        let (bases, decoding) = (self.bases?, self.options.decoding);
+        let line = decoding.first_line_in_utf8(bytes)?;
+        let all = bases.files_in_utf8.get_or_init(|| {
+            let files = Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default().files;
+            let with_its_line = |file: PathBuf| {
+                let base = bases.get(&file).ok()?.filter(|it| it.is_utf8)?;
+                Some((decoding.first_line_in_utf8(base.text.as_bytes())?.to_owned(), file))
+            };
+            files.into_iter().filter_map(with_its_line).collect()
+        });
+        bases.get(all.get(line)?).ok()?
     }
 
     /// The document that a salvaged file is from, if that has been renamed or deleted since.

@@ -75,7 +75,7 @@ impl Importer<'_> {
                 versions: file.versions.as_ref().filter(|_| is_last).or(base.versions.as_ref()).cloned(),
                 is_mirrored: base.is_mirrored,
                 is_utf8: base.is_utf8 || file.is_utf8,
-                is_log: text.starts_with(&base.text),
+                is_log: base.is_log || text.starts_with(&base.text),
                 place: base.place.clone(),
                 digest: if is_last { file.digest } else { digest(&text) },
                 text,

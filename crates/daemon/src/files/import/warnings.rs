@@ -50,7 +50,7 @@ pub fn erased(name: &str, base: Option<&Base>, held: &Compared, file: &str) -> O
 pub fn overruled(name: &str, lines: &[String]) -> Option<String> {
     (!lines.is_empty()).then(|| {
         format!(
-            "others have changed {name} since your editor may have loaded it, so your save does not undo that for {}; \
+            "{name} has been changed since your editor may have loaded it, so your save does not undo that for {}; \
              if it should, settle that with `driftline conflicts`",
             quoted(lines)
         )
@@ -75,6 +75,12 @@ pub fn vacated(file: &Path, now: Option<String>) -> String {
         "{} makes a new document, since the one that it was {fate}; if you meant to change that, do it there",
         file.display()
     )
+}
+
+/// `now` is the name of the document that says just what the file does, unless that is in the trash.
+pub fn older_copy(file: &Path, now: Option<&str>) -> String {
+    let fate = now.map_or("is in the trash".into(), |name| format!("is now called {name}"));
+    format!("{} is a copy of a document that {fate}, so it follows that and makes no new one", file.display())
 }
 
 fn quoted(lines: &[impl AsRef<str>]) -> String {

@@ -5,8 +5,10 @@
 
 mod file;
 mod files;
+mod lifelines;
 mod listing;
 mod lookout;
+mod spare_bases;
 
 use super::attached;
 use super::bases::{Announcement, BASES, has_a_kept_name, is_kept};
@@ -28,9 +30,11 @@ use driftline_node::Folder;
 use file::File;
 use files::Files;
 use futures_util::{StreamExt, stream};
+use lifelines::Lifelines;
 use listing::Listing;
 use lookout::Lookout;
-use std::cell::RefCell;
+use spare_bases::SpareBases;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -57,6 +61,8 @@ pub struct Watch {
     lookout: Lookout,
     listing: Listing,
     writes: Writes,
+    lifelines: Lifelines,
+    spare_bases: SpareBases,
     attachments: Rc<attached::Mirror>,
     /// By identity: the name that each document had at the last look, and its file if it could be given one.
     documents: HashMap<String, (String, Option<PathBuf>)>,
@@ -66,6 +72,8 @@ pub struct Watch {
     notes: HashSet<String>,
     /// The same for the last layout, and when that was made.
     troubles: (HashSet<String>, Instant),
+    /// Those of that layout which need no retry.
+    strays: HashSet<String>,
     /// The folder had no bases at the start, and has not been filled yet.
     is_new: bool,
     has_looked: bool,
@@ -93,6 +101,9 @@ impl Watch {
             lookout,
             listing,
             writes: Writes::new(),
+            lifelines: Lifelines::default(),
+            spare_bases: SpareBases::default(),
+            strays: HashSet::new(),
             attachments: Rc::new(attached::Mirror::new(decoding)),
             documents,
             owners,
@@ -100,7 +111,7 @@ impl Watch {
             troubles: (troubles, Instant::now()),
             is_new,
             has_looked,
-            has_a_stray_file: false,
+            has_a_stray_file: true,
             announcement: None,
             patience: TIME_TO_FINISH,
         })
@@ -135,7 +146,12 @@ impl Watch {
 
     /// Returns at once if the last look has left anything for the next.
     async fn wait_for_news(&mut self, peer: &Client) {
-        if !self.files.awake.is_empty() || self.walk.is_none() || self.has_a_stray_file || !self.troubles.0.is_empty() {
+        if !self.files.awake.is_empty()
+            || !self.lifelines.is_empty()
+            || self.walk.is_none()
+            || self.has_a_stray_file
+            || !self.troubles.0.is_empty()
+        {
             return;
         }
         let Watch { lookout, listing, writes, path, .. } = self;
@@ -182,18 +198,22 @@ impl Watch {
             self.root = open_root(&self.path)?;
             warn(&format!("{} has gone, so the folder is taken up anew", self.path.join(BASES).display()));
             (self.files, self.documents, self.owners, self.lookout) = Default::default();
+            let _or_those_files_are_taken_up_without = std::mem::take(&mut self.spare_bases).give_back(&self.root);
         }
         let noticed = self.notice_saves(self.is_new || !has_bases).inspect_err(|_| self.lookout.scan_next_time());
         noticed.with_context(|| format!("cannot read {}", self.path.display()))?;
+        self.lifelines.relay(&self.root);
         let imported = self.import_saves(peer).await;
         self.writes.forget(|path| {
             self.files.get(path).is_some_and(|file| file.is_imported && Stamp::of(&self.root, path) == file.stamp)
         });
+        self.lifelines.follow(&self.root, self.files.awake.keys());
         imported?;
         self.remove_spent_files()?;
         self.export_changes(peer).await?;
         self.is_new = false;
         self.listing.mark_as_seen();
+        self.spare_bases.renew(&self.root, self.files.awake.iter().map(|(path, file)| (path, file.stamp)));
         self.files.put_to_sleep(|path, file| {
             let document = self.owners.get(path).and_then(|identity| self.listing.get(identity));
             document.is_none_or(|it| file.version == Some(it.version))
@@ -329,7 +349,7 @@ impl Watch {
         });
         let destination = &Destination::take_turn(&self.folder, peer).await?;
         let (options, bases) = (&self.options, &Bases::open(&self.root)?);
-        let writes = &RefCell::new(&mut self.writes);
+        let (writes, has_a_stray_file) = (&RefCell::new(&mut self.writes), Cell::from_mut(&mut self.has_a_stray_file));
         let import = async |(path, file, tripwire): &mut (&PathBuf, &mut File, Option<Tripwire>), may_wait: bool| {
             let path = *path;
             let (mut is_whole, old_base) = (false, bases.stamp_of(path));
@@ -348,6 +368,8 @@ impl Watch {
                 && file.tell(outcome)
             {
                 if bases.stamp_of(path) != old_base {
+                    // It may have been found to be of a document that has another name by now, or to be no text.
+                    has_a_stray_file.update(|it| it || file.was_found && old_base.is_none() || !bases.knows(path));
                     // An export may follow in this look.
                     file.reads = writes.borrow_mut().has_a_new_base(path);
                 }
@@ -481,6 +503,10 @@ impl Watch {
         for (path, file) in self.files.awake.iter_mut().filter(|(path, _)| !self.owners.contains_key(*path)) {
             file.is_imported &= exporter.bases.knows(path);
         }
+        self.attachments.note_documents(self.listing.all.iter().map(|it| it.name.clone()).collect());
+        let strays = HashSet::from_iter(layout.strays);
+        strays.difference(&self.strays).for_each(|stray| warn(stray));
+        self.strays = strays;
         let troubles = HashSet::from_iter(layout.troubles);
         troubles.difference(&self.troubles.0).for_each(|trouble| warn(trouble));
         self.troubles = (troubles, Instant::now());

@@ -175,7 +175,11 @@ impl Versions {
             let reported = gone.clone().filter(is_reported).filter_map(line_of_base);
             let reported = Vec::from_iter(reported.map(|at| old.all[at].words.to_owned()));
             let by = new.all.get(typed.start).map(|it| it.words.into());
-            replaced.extend((!reported.is_empty()).then_some(Replaced { lines: reported, by }));
+            if !reported.is_empty() {
+                let above = lines.last().and_then(|&(_, at): &(Line, Option<usize>)| at);
+                let below = above.and_then(|at| base.1.id_at(old.position(at + 1) - 1));
+                replaced.push(Replaced { lines: reported, by, below });
+            }
             for line in gone {
                 match line_of_base(line) {
                     Some(at) if fates[line] != Fate::Stays => {

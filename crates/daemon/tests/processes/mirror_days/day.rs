@@ -27,6 +27,8 @@ pub struct Day<'a> {
     watch: Option<Watch>,
     /// Draws stray readers, rotations and a full inotify. It is apart from the desk's, so that old seeds keep their stories.
     weather: SmallRng,
+    /// Draws `git clean -x`, on the days that have it.
+    cleanings: Option<SmallRng>,
     /// In the place of the watch, the `mirror` of the program that `MIRROR` names.
     other_program: Option<Running>,
     _home: tempfile::TempDir,
@@ -112,12 +114,18 @@ impl<'a> Day<'a> {
         let scene = Rc::new(Scene { desk: desk.into(), surprise, told, is_blind, is_a_share });
         probe::attach(scene.clone());
         let weather = SmallRng::seed_from_u64(!seed);
-        let mut day = Day { station, peer, scene, watch: None, weather, other_program: None, _home: home };
+        let mut day =
+            Day { station, peer, scene, watch: None, weather, cleanings: None, other_program: None, _home: home };
         day.begin_document(&name, 6).await;
         day.read_documents(false).await.unwrap();
         day.settle().await.unwrap();
         day.at_desk(|desk| desk.load(0, &name));
         day
+    }
+
+    pub fn with_cleanings(&mut self) -> &mut Self {
+        self.cleanings = Some(SmallRng::seed_from_u64(self.weather.random()));
+        self
     }
 
     pub fn story(&self) -> String {
@@ -148,7 +156,8 @@ impl<'a> Day<'a> {
     }
 
     pub async fn live(&mut self, has_weather: bool) -> Result<(), String> {
-        let has_faults = self.draw(2) == 0;
+        // Only a running mirror can follow a logger whose file has no name.
+        let has_faults = self.draw(2) == 0 && self.cleanings.is_none();
         let [strays, blinks, rotations, shares] = [[0.0, 0.1, 0.8], [0.0, 0.0, 0.15], [0.0, 0.0, 0.1], [0.0, 0.0, 0.5]]
             .map(|shares| if has_weather { shares[self.weather.random_range(0..3)] } else { 0.0 });
         self.scene.is_a_share.set(self.weather.random_bool(shares));
@@ -159,6 +168,9 @@ impl<'a> Day<'a> {
             }
             if self.weather.random_bool(rotations) {
                 self.rotate().await?;
+            }
+            if self.cleanings.as_mut().is_some_and(|it| it.random_bool(0.2)) {
+                self.clean().await?;
             }
             if self.weather.random_bool(blinks) {
                 self.set_blind(!self.scene.is_blind.get());
@@ -248,6 +260,28 @@ impl<'a> Day<'a> {
         if self.draw(2) == 0 {
             self.at_desk(|desk| desk.append(&name));
         }
+        self.settle().await.map(drop)
+    }
+
+    /// Removes the bases and the kept files, if that takes no line with it that is only there.
+    async fn clean(&mut self) -> Result<(), String> {
+        self.at_desk(Desk::finish_save);
+        self.settle().await?;
+        self.settle().await?;
+        self.at_desk(|desk| {
+            let has_its_text = |name: &String| {
+                let shown = desk.judge.documents.values().find(|it| it.name.as_ref() == Some(name));
+                desk.read(name).as_ref() == shown.map(|it| &it.text)
+            };
+            if desk.judge.awaited.is_empty() && desk.names.iter().all(has_its_text) {
+                desk.story.push("git clean -x".into());
+                fs::remove_dir_all(desk.folder.join(".driftline-bases")).unwrap();
+                let entries = ["", "hut"].into_iter().flat_map(|it| fs::read_dir(desk.folder.join(it))).flatten();
+                let kept =
+                    entries.map(|it| it.unwrap().path()).filter(|it| it.to_string_lossy().contains("saved-during"));
+                kept.for_each(|it| fs::remove_file(it).unwrap());
+            }
+        });
         self.settle().await.map(drop)
     }
 

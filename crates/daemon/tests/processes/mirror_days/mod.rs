@@ -60,6 +60,11 @@ fn nor_beside_stray_readers_rotations_a_full_inotify_or_on_a_share() {
     for_each_seed(120, async |day| day.live(true).await);
 }
 
+#[test]
+fn nor_when_the_bases_and_the_kept_files_are_cleaned_away() {
+    for_each_seed(60, async |day| day.with_cleanings().live(false).await);
+}
+
 /// Each of these has found a fault that takes a kill, a full disk or a pause at one very moment.
 #[tokio::test]
 async fn days_that_once_went_wrong_go_well() {

@@ -30,7 +30,7 @@ The peer hands over a journal a megabyte at a time, straight into that file. The
 - A chapter is never cut within a moment, or a gap could show a text that nobody saw. So a wipe or a new base is in memory whole, once as steps and once encoded.
 - A shelf knew a batch that was shelved twice by its number. The pieces of a batch flip that number's low bits, so the first has the bytes that earlier builds wrote, and nothing is converted.
 
-The table's follower now peaks at 69 MiB.
+The table's follower now peaks at 69 to 73 MiB.
 
 ## Not dying twice
 

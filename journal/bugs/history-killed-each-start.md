@@ -10,7 +10,7 @@
 
 **Cause.** A journal went to history whole and became one chapter. Shelving and reading loaded all of a document's records at once.
 
-**Fix.** All of that now goes [a megabyte at a time](../history-under-strain.md). The follower peaks at 69 MiB, where it took 304.
+**Fix.** All of that now goes [a megabyte at a time](../history-under-strain.md). The follower peaks at 69 to 73 MiB, where it took 304.
 A long frame of an earlier build is still loaded whole, but only if the system has the memory, and not soon after a kill during that.
 
 **Cost.** Each chapter takes a checksum of the text.

@@ -40,6 +40,10 @@ const MOST_STAMPS: usize = 32_000;
 const STAMPS_WAIT: Duration = Duration::from_secs(3);
 /// For so long, by the fleet's age, an operator can undo the erasure of another who turns out to be a thief.
 const WITHHELD_SECONDS: u64 = 7 * 86_400;
+/// A clean stop writes what waits in memory if that leaves so much free, which is a little above where the peer stops taking edits.
+const LAST_KEPT_FREE_BYTES: u64 = 20 << 20;
+/// Between two tries to expire chapters for which memory is short.
+const EXPIRY_PAUSE_MS: u64 = 3_600_000;
 /// Between two tries after a failure.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -433,6 +437,7 @@ impl Recorder {
                 back_to_an_erasure(it, later).map(|it| it.bytes() as u64).sum::<u64>()
             });
             if !self.headroom.admits(Work::Tidying, 3 * bytes, 3 * bytes, (self.clock)()) {
+                self.next_expiry_ms = self.intake.timeline.latest() + EXPIRY_PAUSE_MS;
                 continue;
             }
             let kept =
@@ -690,7 +695,10 @@ impl Recorder {
         let fits = || self.shelves.folder.free_bytes().is_none_or(|free| free > 2 * self.intake.new_bytes);
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
         let unwritten = self.intake.unwritten_bytes() as u64;
-        let may_write = if must_erase { fits() } else { unwritten == 0 || self.shelves.folder.has_room(unwritten) };
+        let fits_at_last =
+            || self.shelves.folder.free_bytes().is_some_and(|free| free >= LAST_KEPT_FREE_BYTES + unwritten);
+        let has_room = || unwritten == 0 || self.shelves.folder.has_room(unwritten) || is_last && fits_at_last();
+        let may_write = if must_erase { fits() } else { has_room() };
         if !may_write {
             return Err(io::ErrorKind::StorageFull.into());
         } else if unwritten > 0 {
@@ -701,7 +709,7 @@ impl Recorder {
         }
         let is_due =
             must_erase || self.intake.new_bytes > most_bytes || self.shelving_at().is_some_and(|due| now >= due);
-        let may_shelve = is_due && {
+        let may_shelve = is_due && (must_erase || !is_last || self.shelves.folder.has_room(0)) && {
             let bytes = self.intake.memory_to_read();
             self.headroom.admits(Work::Tidying, bytes, bytes, now)
         };

@@ -98,15 +98,7 @@ impl Desk {
     fn shown(&self) -> Shown {
         let copy = Recording::of(&self.base.0, &self.journal, self.base.1);
         let (reach, erasure) = (Index(self.base.1.0 + 1), self.erasure.clone());
-        Shown {
-            doc: "log".into(),
-            copy,
-            next: None,
-            reach,
-            erasure,
-            may_predate_orders: false,
-            is_for_an_erasure: false,
-        }
+        Shown { doc: "log".into(), copy, next: None, reach, erasure, may_predate_orders: false }
     }
 
     fn compact_untold(&mut self, changes: usize) {
@@ -525,7 +517,6 @@ fn a_cleanup_is_written_as_it_comes_and_shelved_once_it_is_over() {
             reach: Index(0),
             erasure: Erasure::default(),
             may_predate_orders: false,
-            is_for_an_erasure: false,
         };
         let now_ms = recorder.time_of(started);
         recorder.take(now_ms, Note::Shown(shown.into()));

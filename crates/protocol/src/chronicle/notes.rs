@@ -96,8 +96,6 @@ pub struct Shown {
     pub erasure: Erasure,
     /// The disk may lack an order that this peer has carried out, and so may show what that erased.
     pub may_predate_orders: bool,
-    /// It is told because an order is due.
-    pub is_for_an_erasure: bool,
 }
 
 /// What is to be forgotten of one document. Each order is named by numbers that are the same at every start.

@@ -109,7 +109,6 @@ fn shown(env: &Env, documents: &Documents, doc: DocId, copy: Recording, next: Op
         reach: next.as_ref().unwrap_or(&copy).level,
         copy,
         next,
-        is_for_an_erasure: false,
         erasure: env.chronicler.erasures.get(&doc).cloned().unwrap_or_default(),
         may_predate_orders: env.disk_age.may_be_old() || !documents.progress.has_caught_up(),
     }

@@ -8,7 +8,7 @@ mod traces;
 
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
-use crate::chronicle::{Erasure, Note, Shown};
+use crate::chronicle::{Erasure, Note};
 use crate::documents::{Documents, Visible, may_compact, shown_now, shows, tips_of_visible};
 use crate::env::Env;
 use crate::first::First;
@@ -214,7 +214,7 @@ impl Eraser {
                     && env.chronicler.is_attached()
                     && let Some(shown) = shown_now(env, documents, doc)
                 {
-                    env.chronicler.tell(Note::Shown(Shown { is_for_an_erasure: true, ..shown }.into()));
+                    env.chronicler.tell(Note::Shown(shown.into()));
                 }
             }
             let ordered = Ordered {

@@ -147,7 +147,7 @@ impl Life {
 
     fn tell_of_the_erasure(&mut self, doc: usize) {
         if !self.docs[doc].erasure.due.is_empty() {
-            let shown = Shown { is_for_an_erasure: true, ..self.docs[doc].shown(self.now) };
+            let shown = self.docs[doc].shown(self.now);
             self.note(Note::Shown(shown.into()));
         }
     }

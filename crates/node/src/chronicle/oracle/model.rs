@@ -94,6 +94,6 @@ impl Model {
         self.tellings.push((now_ms, self.told));
         let (doc, copy, reach, erasure) =
             (self.name.clone(), self.store.recording(), self.store.level, self.erasure.clone());
-        Shown { doc, copy, next: None, reach, erasure, may_predate_orders: false, is_for_an_erasure: false }
+        Shown { doc, copy, next: None, reach, erasure, may_predate_orders: false }
     }
 }

@@ -133,7 +133,7 @@ fn tell_a_wipe(chronicle: &mut Chronicle, doc: &str) -> Shown {
     copy.start = chronicle.stash(base.snapshot_fast(), Need::Versions);
     copy.is_incomplete = copy.start.is_none();
     let (doc, reach, erasure) = (doc.into(), Index(1), Erasure::default());
-    let shown = Shown { doc, copy, next: None, reach, erasure, may_predate_orders: false, is_for_an_erasure: false };
+    let shown = Shown { doc, copy, next: None, reach, erasure, may_predate_orders: false };
     chronicle.take(Note::Shown(shown.clone().into()));
     let copy = Recording::of(&Document::new(), &[], Index(1));
     Shown { copy, ..shown }
@@ -184,6 +184,20 @@ fn a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so() {
     desk.compact(1);
     assert_eq!((desk.recorder.is_failing(), desk.recorder.take_loss()), (false, false));
     assert_eq!(desk.past().versions().next().unwrap().authors, [Some(PeerId(2))]);
+}
+
+#[test]
+fn a_clean_stop_on_a_tight_disk_writes_what_has_waited() {
+    let (mut desk, drive) = (Desk::new(25, "Day 1.\n", 1 << 30), super::super::oracle::drive::Drive::default());
+    let started = Reading { wall_ms: desk.now, uptime_ms: 0 };
+    let open = || Recorder::open(Rc::new(drive.clone()), Box::new(Instant::now), 1 << 30, started).unwrap();
+    (desk.recorder, drive.state().free_bytes) = (open(), Some(30 << 20));
+    desk.edit(1, 0, 7, "");
+    desk.compact(1);
+    assert!(desk.recorder.is_failing());
+    desk.recorder.write(true);
+    desk.recorder = open();
+    assert_eq!(desk.past().versions().map(|it| it.deleted).sum::<u64>(), 7);
 }
 
 #[test]

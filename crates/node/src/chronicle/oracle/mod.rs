@@ -61,6 +61,12 @@ fn known_issue_a_time_can_go_unanswered_though_an_answer_is_owed() {
     live(876_009_047, false);
 }
 
+#[test]
+#[should_panic(expected = "and now None")]
+fn known_issue_after_damage_a_listed_version_can_go_though_it_is_owed() {
+    live(248_082_794, false);
+}
+
 /// Each needs several faults at once, which the first thousand seeds do not draw.
 #[test]
 fn lives_that_once_failed_hold() {

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-795 mended, 44 partly mended, 54 open, and 11 that no program can mend.
+802 mended, 43 partly mended, 54 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -70,7 +70,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [A file whose folder was arriving was said not to exist](python-download-denied-a-file-that-was-arriving.md) | wrong | partly mended | `a_download_keeps_its_target_private_and_waits_for_the_whole_list` |
-| [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | partly mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -580,6 +579,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Reports blamed an old copy on a peer that never had one](write-off-was-blamed-on-an-old-copy.md) | wrong | mended | `an_edit_just_after_a_write_off_is_not_blamed_on_an_old_copy` |
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
 | [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
+| [To delete a text with many conflicts took gigabytes](deleting-many-conflicts-takes-gigabytes.md) | crash | mended | `to_delete_replace_or_restore_a_text_costs_the_same_for_each_of_its_conflicts` |
 | [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |
 | [The history of a small document killed a small laptop at each start](history-killed-each-start.md) | crash | mended | `a_table_that_is_written_anew_is_recorded_shelved_and_read_a_few_megabytes_at_a_time` |
 | [A colleague's large document killed a small laptop at each start](large-document-killed-each-start.md) | crash | mended | `a_long_text_is_kept_in_slices_and_leads_a_reader_past_a_gap` |
@@ -593,6 +593,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
+| [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [`bring-back` waited for good if the holder had dropped the folder](bring-back-waited-for-a-dropped-folder.md) | hang | mended | `holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_back` |
 | [A camp that restored the council forked from another camp in reach](camp-forked-from-a-running-camp.md) | hang | mended | `camps_with_unlike_folders_and_checkpoints_exchange_each_folder_over_few_links` |
 | [Camps stayed for good beneath a hub that had been revoked](camps-stay-with-a-revoked-hub.md) | hang | mended | `camps_leave_a_hub_that_was_revoked_while_they_were_the_majority_with_it` |
@@ -615,6 +616,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `import_is_quadratic_beside_a_long_word` |
 | [A large return, or reading its reports, stops the peer for many seconds](large-return-stops-the-peer.md) | hang | mended | `the_reports_of_many_documents_read_their_bundle_once` |
 | [A removed ship changed its parent every half minute, and never got a ledger that came in chunks](ledger-in-chunks-passed-for-idle.md) | hang | mended | `the_first_seeds_pass` |
+| [At sea, each line that was written above other text made every later key slower](lines-above-a-footer-grow-slower.md) | hang | mended | `a_line_above_a_footer_or_under_a_heading_costs_the_same_however_many_are_there` |
 | [A large paste filled the logs of a nearly full disk, and could never be flushed](logged-paste-could-not-be-flushed.md) | hang | mended | `a_commit_goes_past_the_logs_if_they_would_leave_no_room_to_flush_it` |
 | [A lone voter waited for a restoration that it did not need](lone-voter-waited-for-a-needless-restoration.md) | hang | mended | `a_voter_that_was_put_back_unnoticed_is_named_in_the_roster_before_it_is_left_alone` |
 | [One long line froze the editor](long-line-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
@@ -628,6 +630,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
 | [One edit within the limits froze the peer for minutes](one-edit-froze-the-peer.md) | hang | mended | `the_patches_of_an_edit_share_one_budget` |
+| [One late edit made a peer stand still, again and again](one-late-edit-stops-a-peer.md) | hang | mended | `a_late_edit_is_reviewed_in_bounded_pieces` |
 | [One paste spent the disk's reserve, and a full disk refused what would free it](one-paste-spent-the-reserve.md) | hang | mended | `a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
@@ -644,6 +647,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
 | [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
+| [A second replace-all stopped the peer for half a minute](second-replace-all-stops-a-peer.md) | hang | mended | `a_second_replace_all_costs_the_same_for_each_row` |
+| [A large conflict that had been settled made later edits take seconds](settled-conflict-slows-later-edits.md) | hang | mended | `a_settled_conflict_does_not_slow_later_edits` |
 | [With short contacts, a ship never left a dead parent](ship-never-leaves-a-dead-parent.md) | hang | mended | `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` |
 | [A ship stays cut off if only its partial laptop can reach the shore](site-cut-off-behind-a-full-laptop.md) | hang | mended | `a_ship_with_most_of_the_fleet_joins_the_shore_by_a_laptop_that_lacks_folders` |
 | [A small file that could not be put right ended the start](small-file-ended-a-start-on-a-full-disk.md) | hang | mended | `a_file_that_cannot_be_put_right_is_read_from_its_spare_until_it_can` |
@@ -870,6 +875,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A returning ship sent back the markers that it had just fetched, ahead of its one line](returning-ship-sent-the-markers-back.md) | promise | mended | `a_returning_ship_does_not_send_back_the_markers_that_it_has_just_fetched` |
 | [Shipmates showed different texts if a revoked peer's edit was stranded aboard, and the fleet had it](revoked-peers-delivered-edit-keeps-shipmates-apart.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_the_fleet_has_the_edit_before` |
 | [A revoked peer's text stayed on an old copy, so that peers in contact showed different texts](revoked-text-stays-on-an-old-copy.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` |
+| [A rolling log of 5 kB filled its author's memory](rolling-log-fills-the-memory.md) | promise | mended | `a_rolling_log_takes_no_more_memory_as_it_goes_on` |
 | [A scenario failed now and then on an `unchecked` that was true](scenarios-refute-a-true-unchecked.md) | promise | mended | `cleanup_need_not_wait_for_a_removed_peer_to_look_at_its_last_edits` |
 | [A seal was removed in a fleet at rest](seal-was-removed-in-a-fleet-at-rest.md) | promise | mended | `rigs/lab/src/fuzz/storm/administration.rs` |
 | [Seals make a fast typist's keystrokes many times dearer](seals-make-each-keystroke-dear.md) | promise | mended | `so_is_typing_in_a_text_that_has_no_white_space` |

@@ -112,6 +112,8 @@ pub struct Thresholds {
     pub group_streams: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub prioritised_docs: usize,
+    /// A conflict with so many seals has no sides, and an edit there leaves a fence: see `seals/fences.rs`. All peers have the same.
+    pub crowded_seals: usize,
     /// What it takes from other peers at most.
     pub limits: Limits,
 }
@@ -177,6 +179,7 @@ impl Thresholds {
         claim_spans: 200,
         group_streams: 256,
         prioritised_docs: 8,
+        crowded_seals: 64,
         limits: Limits::USUAL,
     };
 
@@ -204,6 +207,7 @@ impl Thresholds {
         claim_spans: 4,
         group_streams: 2,
         prioritised_docs: 1,
+        crowded_seals: 3,
         limits: Limits::TINY,
     };
 

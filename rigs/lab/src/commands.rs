@@ -80,6 +80,10 @@ pub struct Fuzz {
     // The only seeds with imports and settlements. Off, since it takes the place of the usual faults. Run it after a change to
     // `seals`. See journal/proof-in-conflicts.md.
     crossings: bool,
+    /// Runs corrections and crossings in turn, with so low a budget for seals that most conflicts which are edited get a fence.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "logs", "readers", "folders", "bad_disks", "shrink"])]
+    // Off, since it takes the place of the usual faults. Run it after a change to `seals`. See journal/a-budget-for-seals.md.
+    fences: bool,
     /// Has people and programs add entries to one log, through outages. None may conflict, split or run into another.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "readers", "folders", "bad_disks", "shrink"])]
     // Off, since it takes the place of the usual faults. Run it after a change to `seals`. See journal/log-entries.md.
@@ -175,6 +179,7 @@ impl Fuzz {
             _ if self.corrections => fuzz::run_corrections,
             _ if self.deletions => fuzz::run_deletions,
             _ if self.crossings => fuzz::run_crossings,
+            _ if self.fences => fuzz::run_fences,
             _ if self.logs => fuzz::run_logs,
             _ if self.parcels => fuzz::run_parcels,
             _ if self.readers => fuzz::run_readers,

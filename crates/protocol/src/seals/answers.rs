@@ -6,8 +6,8 @@ use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::passage::{Origin, Run, stand_in_a_row, stand_in_order};
 use super::retyping::{Gone, dispute_over_the_end};
-use super::seal::{Bounds, Demand, Seal, Verdict};
-use super::text::{Text, covers, touch};
+use super::seal::{Bounds, Demand, Key, Seal, Verdict};
+use super::text::{IdSet, Text, covers, touch};
 use super::twins::AddedLines;
 use super::{latest, moves, neighbours, pairs, strays, wording};
 use crate::change::Index;
@@ -27,6 +27,10 @@ const MOST_SIDES: usize = 3;
 const MOST_LATE_AUTHORS: usize = 4;
 /// So many wordings that have been corrected since are brought up to date, though they call for nothing as they are.
 const MOST_CORRECTED: usize = 8;
+/// After so many [steps](super::text::Meter), the older wordings wait for the review's next piece.
+const MOST_STEPS: usize = 500_000;
+/// For each run of two wordings that are made one.
+const STEPS_TO_JOIN_A_RUN: usize = 8;
 
 /// One of this peer's wordings that still has a place in the text.
 struct Candidate<'a> {
@@ -55,24 +59,31 @@ pub struct Response {
     pub replaced: Vec<usize>,
     /// The wordings that it need keep no longer.
     pub spent: Vec<Seal>,
+    /// The [key](Seal::key) of the newest wording that it has not come to.
+    pub rest: Option<Key>,
 }
 
 /// Each of the author's `kept` wordings comes with a checkpoint that has its edit. Answers wait until no seal can be mended.
+///
+/// It goes on `from` the [`Response::rest`] of the last call.
 pub fn respond(
     text: Text,
     seals: &[&Seal],
     clashes: &[Clash],
     kept: &[(Index, Seal)],
+    from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
     let mending = neighbours::mend(text, seals, clashes, kept);
     if mending.seals.is_empty() {
-        let mut response = due(text, seals, clashes, kept, &is_crew);
-        response.new.extend(strays::marks(text, seals, &response.new, kept, is_crew));
+        let mut response = due(text, seals, clashes, kept, from, &is_crew);
+        if response.rest.is_none() {
+            response.new.extend(strays::marks(text, seals, &response.new, kept, is_crew));
+        }
         return response;
     }
     let (replaced, new) = mending.seals.into_iter().unzip();
-    Response { new, replaced, spent: mending.wordings }
+    Response { new, replaced, spent: mending.wordings, rest: None }
 }
 
 /// Those of the `kept` wordings that the readers of `seals` lack.
@@ -81,6 +92,7 @@ fn due(
     seals: &[&Seal],
     clashes: &[Clash],
     kept: &[(Index, Seal)],
+    from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
     let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals));
@@ -120,6 +132,11 @@ fn due(
         };
         let at = clashes.partition_point(|clash| clash.extent.end < candidate.extent.start);
         let clash = clashes.get(at).filter(|clash| touch(&clash.extent, &candidate.extent));
+        // Nobody reads the sides of a crowded conflict, but a wording that sticks out of one has more to mark.
+        if clash.is_some_and(|it| covers(&it.extent, &candidate.extent) && it.is_crowded(text, seals)) {
+            return None;
+        }
+        text.charge(seals.len());
         let sticks_out = || candidate.has_a_garbled_word_outside(text, &clashes[at..]);
         let is_needed = |clash: &&Clash| {
             candidate.has_an_unbounded_rival(text, clash, seals) && sticks_out()
@@ -176,11 +193,18 @@ fn due(
     let mut marked = Vec::from_iter(clashes.iter().map(|clash| clash.extent.clone()));
     // Its author has seen every prompt edit, so no third peer takes it for a rival.
     let objection = |seal| Seal { is_answer: false, seen: UNCUT, follows: Vec::new(), ..seal };
-    for (cut, ours) in kept
+    let (began, mut rest) = (text.steps(), None);
+    let in_order = LazyCell::new(|| in_order(kept));
+    let end = from.and_then(|from| kept.iter().position(|(_, it)| it.key() == from)).map_or(kept.len(), |at| at + 1);
+    for (cut, ours) in kept[..end]
         .iter()
         .rev()
         .filter(|(cut, it)| it.seen != UNCUT && (may_object(*cut) || !clashes.is_empty() || it.is_gone_from(text)))
     {
+        if text.steps() - began > MOST_STEPS && Some(ours.key()) != from {
+            rest = Some(ours.key());
+            break;
+        }
         // Few come so far, and to bring one up to date takes a pass through the others.
         let is_corrected = |spare: &mut Range<usize>| {
             let is_near = |place: Range<usize>| intact.iter().any(|(_, theirs)| pairs::are_near(&place, theirs));
@@ -192,8 +216,8 @@ fn due(
         let may_be_due = consider(ours, *cut, &given, &marked).is_some() || is_corrected(&mut spare);
         // Joined with later edits, it would pass for an ordinary wording from which someone has deleted those words.
         let has_lost_a_copy = || ours.passage.runs.iter().any(|run| ours.may_have_gone_as_spare(text, run));
-        let latest =
-            may_be_due.then(|| if has_lost_a_copy() { ours.clone() } else { up_to_date(ours, *cut, kept, seals) });
+        let latest = may_be_due
+            .then(|| if has_lost_a_copy() { ours.clone() } else { up_to_date(text, ours, *cut, &in_order, seals) });
         let new = latest.and_then(|it| consider(&it, *cut, &given, &marked)).map(|due| match due {
             Due::Answer(seal, at) => {
                 given[at] += 1;
@@ -210,13 +234,14 @@ fn due(
     }
     let mut bridges = Vec::<Seal>::new();
     let ends = kept.iter().filter(|(_, it)| it.seen != UNCUT && it.bounds.has_cut_the_end);
-    for (cut, ours) in ends.filter(|_| !clashes.is_empty() && !is_crowded) {
+    for (cut, ours) in ends.filter(|_| !clashes.is_empty() && !is_crowded && rest.is_none()) {
         let bridge = Candidate::of(text, ours, *cut).and_then(|it| it.bridge(text, clashes, seals));
         bridges.extend(bridge.filter(|new| bridges.iter().all(|it| it.passage.right != new.passage.right)));
     }
     let lines = LazyCell::new(|| moves::Lines::of(text));
     marked.extend(due.iter().filter(|(_, it)| !it.is_answer).filter_map(|(_, it)| it.place(text)));
-    for (cut, swap) in kept.iter().filter(|(cut, it)| it.seen != UNCUT && may_object(*cut) && !intact.is_empty()) {
+    let swaps = kept.iter().filter(|_| !intact.is_empty() && rest.is_none());
+    for (cut, swap) in swaps.filter(|(cut, it)| it.seen != UNCUT && may_object(*cut)) {
         let Some(deleted) = moves::deleted_by(swap) else { continue };
         let rivals = Vec::from_iter(intact.iter().filter(|(theirs, _)| may_have_crossed(swap, *cut, theirs)));
         if !rivals.is_empty() {
@@ -229,26 +254,41 @@ fn due(
         }
     }
     let (spent, new): (_, Vec<_>) = due.into_iter().rev().unzip();
-    Response { new: [new, bridges].concat(), spent, ..Response::default() }
+    Response { new: [new, bridges].concat(), spent, rest, ..Response::default() }
 }
 
-/// `ours`, which lies in this `cut`, with those of its author's later edits that crossed the same `seals`.
-fn up_to_date(ours: &Seal, cut: Index, kept: &[(Index, Seal)], seals: &[&Seal]) -> Seal {
+/// In the order of their edits. Each start begins a stream, and those come in the order in which they were kept.
+fn in_order(kept: &[(Index, Seal)]) -> Vec<&Seal> {
+    let mut streams = Vec::from_iter(kept.iter().map(|(_, it)| it.edit.stream));
+    streams.dedup();
+    let mut all = Vec::from_iter(kept.iter().map(|(_, it)| it));
+    all.sort_by_cached_key(|seal| (streams.iter().position(|&it| it == seal.edit.stream), seal.edit));
+    all
+}
+
+/// `ours`, which lies in this `cut`, with those of its author's later edits that crossed the same `seals`. It is among the
+/// wordings that are `in_order`.
+fn up_to_date(text: Text, ours: &Seal, cut: Index, in_order: &[&Seal], seals: &[&Seal]) -> Seal {
     let rivals = Vec::from_iter(seals.iter().filter(|seal| {
         may_have_crossed(ours, cut, seal)
             || is_an_objection(seal) && seal.author() != ours.author() && !has_met(ours, seal)
     }));
-    // Each start begins a stream, and those come in the order in which they were kept.
-    let mut streams = Vec::from_iter(kept.iter().map(|(_, it)| it.edit.stream));
-    streams.dedup();
-    let order = |seal: &Seal| (streams.iter().position(|&it| it == seal.edit.stream), seal.edit);
-    let own = kept.iter().map(|(_, it)| it).filter(|it| it.demand != Demand::Swap && order(it) > order(ours));
-    let mut later = Vec::from_iter(own);
-    later.sort_by_key(|it| order(it));
-    later.into_iter().fold(ours.clone(), |ours, later| {
-        let is_informed = || rivals.iter().any(|theirs| has_met(later, theirs));
-        latest::after(&ours, later).filter(|_| !is_informed()).unwrap_or(ours)
-    })
+    let later = in_order.rsplit(|it| it.edit == ours.edit).next().unwrap_or_default();
+    let named = |seal: &Seal| IdSet::of(seal.all_runs().map(|run| run.ids));
+    let (mut ours, mut ids) = (ours.clone(), named(ours));
+    let most = text.steps() + MOST_STEPS;
+    for later in later.iter().filter(|it| it.demand != Demand::Swap).take_while(|_| text.steps() <= most) {
+        let runs = later.all_runs().count();
+        text.charge(1 + runs / 8);
+        let shares_an_end = std::iter::zip(ours.has_text_ends(), later.has_text_ends()).any(|(had, has)| had && has);
+        if shares_an_end || later.all_runs().any(|run| ids.touches(run.ids)) {
+            text.charge(STEPS_TO_JOIN_A_RUN * (runs + ours.all_runs().count()) + rivals.len());
+            if let Some(both) = latest::after(&ours, later).filter(|_| !rivals.iter().any(|it| has_met(later, it))) {
+                (ids, ours) = (named(&both), both);
+            }
+        }
+    }
+    ours
 }
 
 /// Whether a wording whose edit lies in this `cut` may need a seal of its own. One that no checkpoint has was published, and

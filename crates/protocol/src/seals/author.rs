@@ -4,17 +4,18 @@ use super::afterwards;
 use super::changed::Changed;
 use super::crossing::A_WORD;
 use super::early::{self, Early};
+use super::fencing::{Aim, Fencing};
 use super::kept::{OwnWordings, UNCUT};
-use super::notes::{Begun, Note, settled};
+use super::notes::{Begun, Note};
 use super::passage::Origin;
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::seal::{Demand, Seal};
-use super::sealing::{Sealed, Sealing, Word, needs_distant_seals, sketch_of_edit};
+use super::sealing::{Sealed, Sealing, Word, ids_near, needs_distant_seals};
+use super::searching::settled;
 use super::sittings::Sentences;
-use super::sketch::Sketch;
-use super::text::Text;
-use super::{copies, disputes, dormant, entering};
+use super::text::{Text, touch};
+use super::{copies, disputes, dormant, entering, fences};
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, Patches, shows};
@@ -27,12 +28,11 @@ use crate::time::Time;
 use driftline_text::{Id, Span, Splice};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// If a document has more, the older ones are published.
 const MOST_PENDING: usize = 1000;
-/// To hold a key against so many published seals takes no longer than to pick those near it.
-const FEW_PUBLISHED: usize = 16;
 /// The characters within so many of an edit are listed for it, at most. Any others take longer to find.
 const WIDEST_MARGIN: usize = 160;
 /// With pending seals in more documents than this, as in an import, a pass through them all is followed by a rest.
@@ -44,6 +44,7 @@ const FEW_DOCUMENTS: usize = 16;
 const MOST_SEEN: usize = 8;
 /// How long after an edit its document's published seals stay parsed.
 const READING_KEPT: Duration = Duration::from_secs(30);
+const UNDO_SECONDS: u64 = 24 * 3600;
 const SAME_TURN: Duration = Duration::from_millis(100);
 
 /// What a client says of its edit.
@@ -174,7 +175,7 @@ impl Author {
     /// See [`copies::before_an_edit`]. It reads no text unless two peers' settlements or restores are on record.
     fn equal_copies(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> Vec<[Vec<Span>; 2]> {
         let read = reading(&mut self.published, env, documents, doc);
-        let mut settlers = read.seals.iter().filter(|(_, it)| it.demand == Demand::Settled).map(|(_, it)| it.author());
+        let mut settlers = read.settlers();
         if settlers.next().is_none_or(|first| settlers.all(|it| it == first)) {
             return Vec::new();
         }
@@ -203,21 +204,22 @@ impl Author {
         }
         let read = reading(&mut self.published, env, documents, doc);
         let changed = Changed::by(&patches.splices);
+        let aim = match intent {
+            Intent::Settling(wording) => Aim::Settles(wording),
+            Intent::Undoing(_) | Intent::Restoring => Aim::GoesBack,
+            _ => Aim::GoesOn,
+        };
+        // An undo reaches back no further than its page's session.
+        let oldest_fence =
+            if matches!(intent, Intent::Restoring) { 0 } else { env.wall.unix_seconds.saturating_sub(UNDO_SECONDS) };
         // Two who tick one box mean one tick, as two who restore one text mean one copy.
         let is_tick = matches!(intent, Intent::Plain)
             && changed.replaces_one()
             && look_at(env, documents, doc, |text| copies::ticks_a_box(text, &changed, &patches.splices))?;
         let intent = if is_tick { Intent::Restoring } else { intent };
-        let sketch = match read.seals.len() > FEW_PUBLISHED {
-            true => look_at(env, documents, doc, |text| sketch_of_edit(text, &changed))?,
-            false => Sketch::ALL,
-        };
-        let (mut lines, mut published) = read.counting_near(documents, doc, &sketch);
-        if published.len() < read.seals.len()
-            && look_at(env, documents, doc, |text| needs_distant_seals(text, &changed, &published))?
-        {
-            (lines, published) = read.counting(documents, doc);
-        }
+        let Met { lines, seals: met, fencing, is_inside } = meet(env, documents, doc, read, &changed, aim)?;
+        let unfenced = Vec::from_iter((0..met.len()).filter(|at| fencing.spared.binary_search(at).is_err()));
+        let published = Vec::from_iter(unfenced.iter().map(|&at| met[at]));
         let is_near = |(_, own): &(usize, &Own)| changed.0.iter().any(|it| own.may_touch(&it.old));
         let (near, own): (Vec<_>, Vec<_>) =
             pending.seals.iter().enumerate().filter(is_near).map(|(at, own)| (at, &own.seal)).unzip();
@@ -228,17 +230,18 @@ impl Author {
         let goes_back = matches!(intent, Intent::Undoing(_) | Intent::Restoring);
         let may_bring_back = goes_back || changed.0.iter().any(|it| it.old.len() + it.new.len() > 1);
         let replaces = changed.0.iter().any(|it| !it.old.is_empty() && !it.new.is_empty());
-        let brought = (may_bring_back && !read.notes.is_empty()).then(|| Changed(changed.0.clone()));
+        let may_bring_back = may_bring_back && !is_inside && !read.notes.is_empty();
         let sitting = near.iter().find_map(|&at| pending.seals[at].noted.as_ref());
         let sitting = sitting.filter(|_| changed.deletes_at_most_a_key());
-        let mut noted = sitting.cloned().unwrap_or_default();
+        let mut noted = sitting.map(|it| it.to_vec()).unwrap_or_default();
         // Only a delete can take a sitting into another sentence.
-        let altered = match read.seals.is_empty() || sitting.is_some() && changed.types_a_key() {
+        let altered = match read.seals.is_empty() || is_inside || sitting.is_some() && changed.types_a_key() {
             true => Vec::new(),
             false => notes_of_a_sitting(env, documents, doc, read, &changed, &mut noted)?,
         };
-        let before =
-            |text: Text| Sealing::before(text, changed, &own, &published, matches!(intent, Intent::Settling(_)));
+        let before = |text: Text| {
+            Sealing::before(text, Changed(changed.0.clone()), &own, &published, matches!(intent, Intent::Settling(_)))
+        };
         let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
         let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now);
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
@@ -251,7 +254,7 @@ impl Author {
 
         let (seen, now) = (documents.shown(doc).index, env.now);
         pending.catch_up(documents, doc);
-        let last_seen = last_seen(documents, doc, intent, &published);
+        let last_seen = last_seen(documents, doc, intent, met.iter().copied().chain(read.newest()));
         // A seal that takes the place of one of these answers for a late edit, though its own may be prompt.
         let is_uncut = |edit: Span| documents.is_ours(edit) && !is_in_a_cut(documents, edit);
         let uncut = Vec::from_iter(published.iter().map(|seal| !seal.bounds.is_early && is_uncut(seal.edit.into())));
@@ -271,31 +274,46 @@ impl Author {
                 seal.bounds.names_the_seen = true;
             }
             new.extend(checked.into_iter().filter_map(Result::err));
-            let mut woken = match (intent, &brought) {
-                (Intent::Settling(wording), _) => settled(text, wording, &read.notes),
-                (_, Some(changed)) => {
-                    let standing = published.iter().enumerate().filter(|(at, _)| !removed.contains(at));
-                    let standing = standing.map(|(_, seal)| *seal).chain(&new);
-                    let (lines, disputes) = dormant::wake(text, changed, &read.notes, goes_back, standing, ids);
+            let edit = ids.start.plus(ids.len - 1);
+            let fenced = fencing.after(text, &changed, &met, aim, edit, seen);
+            new.extend(fenced.new);
+            let mut woken = match intent {
+                Intent::Settling(wording) => settled(text, wording, &read.notes),
+                _ if may_bring_back => {
+                    let spared = (0..met.len()).filter(|at| met[*at].is_fence() && !fenced.removed.contains(at));
+                    let standing = published.iter().enumerate().filter(|(at, _)| removed.binary_search(at).is_err());
+                    let standing = standing.map(|(_, seal)| *seal).chain(spared.map(|at| met[at])).chain(&new);
+                    let (lines, mut disputes) =
+                        dormant::wake(text, &changed, &read.notes, goes_back, standing.clone(), ids);
+                    let ended = read.notes.iter().map(|(_, it)| it);
+                    let ended =
+                        ended.filter(|it| matches!(aim, Aim::GoesBack) && it.seal.is_fence() && oldest_fence <= it.at);
+                    if ended.clone().next().is_some() {
+                        let marked = standing.chain(&disputes).filter_map(|it| it.disputed(text)).collect();
+                        disputes.extend(fences::put_back(text, &changed, ended, &marked, edit));
+                    }
                     new.extend(disputes);
                     lines
                 }
                 _ => BTreeSet::new(),
             };
-            let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
-            let earlier = continued.iter().map(|own| &own.seal).chain(removed.iter().map(|&at| published[at]));
+            let taken = pending.take(|at, _| continued.binary_search_by_key(&at, |(it, _)| near[*it]).is_ok());
+            let continued = Vec::from_iter(taken.into_iter().zip(continued.into_iter().map(|(_, place)| place)));
+            let earlier = continued.iter().map(|(own, _)| &own.seal).chain(removed.iter().map(|&at| published[at]));
             entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids));
             // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let count = pending.seals.len();
-            let disputed = add_pending(pending, new, &continued, intent, [is_late, replaces], [now, due]);
+            let disputed = add_pending(text, pending, new, continued, intent, [is_late, replaces], [now, due]);
             noted.extend(disputed.iter().map(|seal| seal.edit));
+            let noted = Arc::<[Id]>::from(noted);
             pending.seals[count..].iter_mut().for_each(|own| own.noted = Some(noted.clone()));
             pending.follow_own(text);
-            let altered = altered.into_iter().map(|note| note.left_by(ids.start.plus(ids.len - 1), seen));
-            let notes = altered.chain(self.begun.due(text, doc, dormant)).collect();
+            let altered = altered.into_iter().map(|note| note.left_by(edit, seen));
+            let notes = altered.chain(self.begun.due(text, doc, dormant)).chain(fenced.notes).collect();
             let notes = dormant::news(&read.notes, &mut woken, notes);
-            (removed, disputed, woken, notes)
+            let removed = removed.into_iter().map(|at| unfenced[at]).chain(fenced.removed);
+            (removed.map(|at| lines[at]).collect(), disputed, woken, notes)
         };
         if let Ok((removed, disputed, woken, notes)) =
             look_at(env, documents, doc, |text| text.focus(around.new, after))
@@ -304,7 +322,8 @@ impl Author {
             pending.typists = Some(PeerSet::default());
             pending.save(&mut env.store, doc);
             dormant::rewrite(editor, doc, &read.notes, woken, &notes);
-            publish(editor, doc, removed.iter().map(|&at| lines[at]).collect(), &disputed);
+            disputed.iter().filter(|it| it.is_fence()).for_each(|_| editor.env.counts.bump("fence put up"));
+            publish(editor, doc, removed, &disputed);
         }
         Ok((revision, ids))
     }
@@ -502,6 +521,55 @@ fn reading<'a>(
     read
 }
 
+/// The published seals that an edit may affect, and what it does about those that it cannot pay for.
+struct Met<'a> {
+    lines: Vec<Id>,
+    seals: Vec<&'a Seal>,
+    fencing: Fencing,
+    /// It lies well inside a fence, and affects none.
+    is_inside: bool,
+}
+
+fn meet<'a>(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    read: &'a Published,
+    changed: &Changed,
+    aim: Aim,
+) -> Result<Met<'a>, Rejection> {
+    let fences = read.fences(documents, doc);
+    if !fences.is_empty()
+        && let Some(fencing) = look_at(env, documents, doc, |text| Fencing::inside(text, changed, &fences, aim))?
+    {
+        return Ok(Met { lines: Vec::new(), seals: Vec::new(), fencing, is_inside: true });
+    }
+    if read.seals.is_empty() {
+        return Ok(Met { lines: Vec::new(), seals: Vec::new(), fencing: Fencing::default(), is_inside: false });
+    }
+    let ids = look_at(env, documents, doc, |text| Vec::from_iter(ids_near(text, changed)))?;
+    // A settlement that keeps the passage changes nothing, and has seen all.
+    let (mut lines, mut seals) = if changed.0.is_empty() {
+        read.counting(documents, doc)
+    } else {
+        read.counting_near(env, documents, doc, &ids)
+    };
+    let is_in_a_conflict =
+        !seals.is_empty() && look_at(env, documents, doc, |text| needs_distant_seals(text, changed, &seals))?;
+    if is_in_a_conflict && seals.len() < read.seals.len() {
+        (lines, seals) = read.counting(documents, doc);
+    }
+    let mut fencing = Fencing::default();
+    if is_in_a_conflict || !fences.is_empty() || seals.len() >= env.thresholds.crowded_seals {
+        fencing = look_at(env, documents, doc, |text| Fencing::before(text, changed, &seals, aim, false))?;
+    }
+    if fencing.needs_all_seals {
+        (lines, seals) = read.counting(documents, doc);
+        fencing = look_at(env, documents, doc, |text| Fencing::before(text, changed, &seals, aim, true))?;
+    }
+    Ok(Met { lines, seals, fencing, is_inside: false })
+}
+
 /// See [`Sentences::notes`].
 fn notes_of_a_sitting(
     env: &mut Env,
@@ -514,7 +582,7 @@ fn notes_of_a_sitting(
     let Some(sentences) = look_at(env, documents, doc, |text| Sentences::changed_by(text, changed))? else {
         return Ok(Vec::new());
     };
-    let (_, seals) = published.counting_near(documents, doc, &sentences.sketch());
+    let (_, seals) = published.counting_near(env, documents, doc, &sentences.ids);
     look_at(env, documents, doc, |text| sentences.notes(text, changed, &seals, noted))
 }
 
@@ -529,14 +597,19 @@ fn is_in_a_cut(documents: &Documents, ids: Span) -> bool {
 
 /// The last edits of others that `doc` shows, for a seal that is published though this peer may be in contact. No checkpoint need
 /// have them yet, and their authors would take it for a rival.
-fn last_seen(documents: &Documents, doc: DocId, intent: Intent, published: &[&Seal]) -> Vec<Id> {
+fn last_seen<'a>(
+    documents: &Documents,
+    doc: DocId,
+    intent: Intent,
+    published: impl Iterator<Item = &'a Seal>,
+) -> Vec<Id> {
     if matches!(intent, Intent::Plain | Intent::Entry) {
         return Vec::new();
     }
     let is_cut = |tip: &Id| documents.shown(doc).cut.contains(*tip);
     let tips = documents.catalog[doc].journal.tips.iter().copied();
     // Compaction empties the journal, but a seal still names its edit.
-    let tips = tips.chain(published.iter().map(|seal| seal.edit));
+    let tips = tips.chain(published.map(|seal| seal.edit));
     let mut seen =
         Vec::from_iter(tips.filter(|&tip| !documents.is_ours(tip.into()) && shows(documents, doc, First(tip.into()))));
     seen.retain(|tip| matches!(intent, Intent::Settling(_) | Intent::Restoring) || !is_cut(tip));
@@ -549,16 +622,20 @@ fn last_seen(documents: &Documents, doc: DocId, intent: Intent, published: &[&Se
 
 /// The `new` seals of one edit take the place of those that it has `continued`. Returns those that are broken from the start.
 fn add_pending(
+    text: Text,
     pending: &mut Pending,
     new: Vec<Seal>,
-    continued: &[Own],
+    mut continued: Vec<(Own, Range<usize>)>,
     intent: Intent,
     [is_late, replaces]: [bool; 2],
     [now, due]: [Time; 2],
 ) -> Vec<Seal> {
     let is_late = is_late
         || matches!(intent, Intent::Settling(_) | Intent::Undoing(_) | Intent::Restoring)
-        || continued.iter().any(|own| own.is_late);
+        || continued.iter().any(|(own, _)| own.is_late);
+    let doubt = continued.iter().map(|(own, _)| own.doubt).max().flatten();
+    let goes_on = continued.iter().any(|(own, _)| own.early == Early::Sent);
+    continued.retain(|(own, _)| !own.trace.is_empty());
     let mut disputed = Vec::new();
     for seal in new {
         match (&seal.demand, intent) {
@@ -575,9 +652,11 @@ fn add_pending(
         let is_imported = matches!(intent, Intent::Late(_)) && !is_bare;
         let is_record = seal.demand == Demand::Settled;
         let mut own = Own::new(seal, now, if is_record { now } else { due }, is_late || is_imported || is_record);
-        continued.iter().for_each(|it| own.trace.merge(&it.trace));
-        own.doubt = continued.iter().map(|it| it.doubt).max().flatten();
-        let goes_on = continued.iter().any(|it| it.early == Early::Sent);
+        // A trace is of one passage. An edit that also writes elsewhere must not leave a copy there.
+        let place = (!continued.is_empty() && own.seal.demand != Demand::Swap).then(|| own.seal.place(text)).flatten();
+        let earlier = continued.iter().filter(|(_, was)| place.as_ref().is_some_and(|it| touch(it, was)));
+        earlier.for_each(|(earlier, _)| own.trace.merge(&earlier.trace));
+        own.doubt = doubt;
         if matches!(intent, Intent::Plain) && early::is_a_correction(&own.seal, replaces, goes_on) {
             own.early = Early::Due;
         }

@@ -16,6 +16,9 @@ pub struct Changed(pub Vec<Stretch>);
 
 impl Changed {
     pub fn by(splices: &[Splice]) -> Changed {
+        if splices.len() > 1 && splices.is_sorted_by(|a, b| b.position + b.deleted < a.position) {
+            return Changed::from_right_to_left(splices);
+        }
         let mut all = Vec::<Stretch>::new();
         for Splice { position, deleted, inserted } in splices {
             let (mut new, added) = (*position..position + deleted, inserted.chars().count());
@@ -35,6 +38,21 @@ impl Changed {
             all.splice(met, [Stretch { old, new: new.start..new.end + added - deleted }]);
         }
         Changed(all)
+    }
+
+    /// Of splices that do not touch. Taken in their own order, each would move all the others.
+    fn from_right_to_left(splices: &[Splice]) -> Changed {
+        let stretch = |(added, gone): &mut (usize, usize), Splice { position, deleted, inserted }: &Splice| {
+            let (start, len) = (position + *added - *gone, inserted.chars().count());
+            (*added, *gone) = (*added + len, *gone + deleted);
+            Some(Stretch { old: *position..position + deleted, new: start..start + len })
+        };
+        Changed(splices.iter().rev().scan((0, 0), stretch).filter(|it| it.old.len() + it.new.len() > 0).collect())
+    }
+
+    /// How many characters it deletes and inserts.
+    pub fn size(&self) -> usize {
+        self.0.iter().map(|it| it.old.len() + it.new.len()).sum()
     }
 
     /// Whether it deletes nothing, and adds no more than one character in any place.

@@ -87,6 +87,11 @@ fn may_have_deleted(text: Text, seal: &Seal) -> Range<usize> {
 }
 
 impl Clash {
+    /// Whether it has a [fence](super::fences), or so many seals that nobody works out its sides.
+    pub fn is_crowded(&self, text: Text, seals: &[&Seal]) -> bool {
+        self.seals.len() >= text.crowd() || self.seals.iter().any(|&at| seals[at].bounds.has_pegs)
+    }
+
     /// Each author's wording for all of its extent, in the order in which they were published.
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
         self.quotations(text, seals).iter().map(Quotation::side).collect()
@@ -94,8 +99,12 @@ impl Clash {
 
     /// Those, and what choosing each would do.
     pub fn choices(&self, text: Text, seals: &[&Seal]) -> Choices {
+        if self.is_crowded(text, seals) {
+            return Choices { sides: Vec::new(), results: Vec::new(), later: Vec::new() };
+        }
         let parties = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
         let since = Since::of(&parties, seals);
+        text.charge(seals.len());
         let parties = Vec::from_iter(parties.into_iter().filter(|seal| !seal.only_marks()));
         text.for_judging(self.seals.len(), |text| {
             Choices::of(text, self.extent.clone(), &parties, &self.quotations(text, seals), &since)

@@ -4,11 +4,14 @@
 
 use super::sketch::Sketch;
 use crate::change::Change;
-use driftline_text::{Edit, Span, StreamId, Version};
+use driftline_text::{Edit, Id, Span, StreamId, Version};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// In characters.
 pub const A_WORD: u64 = 10;
+/// A trace with no more stretches than these keeps them all.
+const FEW_DELETES: usize = 64;
 
 /// How another's change has met an edit. The later is the worse.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,9 +87,26 @@ pub struct Trace {
     most_at_once: u64,
     /// The last of the others who have deleted from its words since.
     pub other_deleter: Option<StreamId>,
+    /// What it had deleted up to this edit, which no checkpoint had.
+    older: Option<Arc<(Id, Version)>>,
 }
 
 impl Trace {
+    pub fn is_empty(&self) -> bool {
+        self.deleted.is_empty() && self.clock.is_none() && self.other_deleter.is_none()
+    }
+
+    /// A passage that is edited without a pause never proves prompt. So its trace forgets the deletes that a checkpoint has, as
+    /// their own seals would have. Its last is this `edit`.
+    pub fn note_checkpoint(&mut self, edit: Id, is_cut: impl Fn(Id) -> bool) {
+        if let Some(older) = self.older.take_if(|it| is_cut(it.0)) {
+            self.deleted = self.deleted.without(&older.1);
+        }
+        if self.older.is_none() && self.deleted.spans().nth(FEW_DELETES).is_some() {
+            self.older = Some(Arc::new((edit, self.deleted.clone())));
+        }
+    }
+
     pub fn add(&mut self, own: &Change) {
         self.deleted.extend(own.targets());
         self.most_at_once = self.most_at_once.max(own.targets().map(|ids| ids.len).sum());
@@ -98,6 +118,7 @@ impl Trace {
         self.clock = self.clock.max(other.clock);
         self.most_at_once = self.most_at_once.max(other.most_at_once);
         self.other_deleter = self.other_deleter.or(other.other_deleter);
+        self.older = self.older.take().or_else(|| other.older.clone());
     }
 
     pub fn has_replaced(&self) -> bool {

@@ -8,11 +8,12 @@ use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
 use super::kept::UNCUT;
+use super::nearby::choices_of_each;
 use super::notes::{self, Cause, Note};
 use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, common_words, covers, ends_word, hull};
-use super::wording;
+use super::{fences, wording};
 use crate::api::{self, Side};
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -23,8 +24,15 @@ use std::ops::Range;
 const LONGEST_WORDING_BYTES: usize = 64 << 10;
 const MOST_SIDES_CARRIED: usize = 6;
 const LONGEST_SIDE_OF_A_REMNANT: usize = 64;
+/// A conflict is compared with all that replaces it. Those inside one stretch are *swept* instead, if there are more than a few
+/// and that would read more characters than these.
+const MOST_COMPARED: usize = 256 << 10;
+const FEW_IN_A_STRETCH: usize = 8;
 
 pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
+    if sides.is_empty() && fences::is_scattered(text, &range) {
+        return fences::around(text, range, edit);
+    }
     for side in sides.iter_mut().filter(|side| side.text.len() > LONGEST_WORDING_BYTES) {
         side.text.replace_range(side.text.floor_char_boundary(LONGEST_WORDING_BYTES).., "…");
         side.is_partial = true;
@@ -107,7 +115,13 @@ fn unproved_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> Vec<Stri
     denied.difference(&written).map(|&at| words[at].1.clone()).collect()
 }
 
+fn share_a_word(old: &str, new: &str) -> bool {
+    let new = BTreeSet::from_iter(new.split_whitespace());
+    old.split_whitespace().any(|word| new.contains(word))
+}
+
 /// A conflict that an edit is about to touch.
+#[derive(Default)]
 pub struct Touched {
     seals: Vec<usize>,
     sides: Vec<Side>,
@@ -131,6 +145,8 @@ pub struct Touched {
     note: Option<Note>,
     /// Unless the edit deletes nothing of it, or is one more key that does.
     cut: Option<Cause>,
+    /// It is one of many that one stretch deletes. Only the first of those has `words` and `new`, which are that stretch's.
+    is_swept: bool,
 }
 
 impl Touched {
@@ -144,14 +160,26 @@ impl Touched {
         matter: impl Fn(&Range<usize>) -> bool,
     ) -> Vec<Touched> {
         let seals = &Vec::from_iter(among.iter().map(|&at| seals[at]));
-        let touched = conflicts::find(text, seals).into_iter().filter(|it| matter(&it.extent));
-        let describe = |clash: Clash| {
+        let mut touched = conflicts::find(text, seals);
+        touched.retain(|it| matter(&it.extent));
+        let note = |Clash { extent, seals: parties }: &Clash, sides| {
+            let seal = dispute(text, extent.start..extent.start, sides, seals[parties[0]].edit, UNCUT);
+            Note::of(text, extent.clone(), seal)
+        };
+        let sweep = |clash: &Clash, sides, first_of: Option<&Stretch>| Touched {
+            seals: clash.seals.iter().map(|&at| among[at]).collect(),
+            words: first_of.map(|it| [String::new(), text.slice(it.old.clone()), String::new()]).unwrap_or_default(),
+            new: first_of.map(|it| it.new.clone()).unwrap_or_default(),
+            note: Some(note(clash, sides)),
+            is_swept: true,
+            ..Touched::default()
+        };
+        let describe = |clash: &Clash, sides: Vec<Side>| {
             let (Range { start, end }, Stretch { old, new }) =
                 (clash.extent.clone(), changed.around(clash.extent.clone()));
             let replaces =
                 |it: &Stretch| it.new.len() > 1 && !it.old.is_empty() && it.old.start < end && start < it.old.end;
             let parties = Vec::from_iter(clash.seals.iter().map(|&at| seals[at]));
-            let sides = clash.choices(text, seals).carried();
             let deleted =
                 Version::from_iter(changed.touching(&clash.extent).iter().flat_map(|it| text.ids(it.old.clone())));
             let (ids, garbled) = (text.ids(start..end), garbled_words(text, start..end, &parties));
@@ -175,10 +203,8 @@ impl Touched {
             Touched {
                 mark: needs_a_mark
                     .then(|| dispute(text, start..end, Vec::new(), parties[0].edit, UNCUT).without_context()),
-                note: (is_settling || !changed.types_a_key()).then(|| {
-                    Note::of(text, start..end, dispute(text, start..start, sides.clone(), parties[0].edit, UNCUT))
-                        .of_the_first_cut(is_first)
-                }),
+                note: (is_settling || !changed.types_a_key())
+                    .then(|| note(clash, sides.clone()).of_the_first_cut(is_first)),
                 cut: if is_settling { Some(Cause::Choice) } else { cut },
                 is_a_key,
                 ids,
@@ -192,9 +218,23 @@ impl Touched {
                     .iter()
                     .any(|it| replaces(it) && text.is_whole_lines(it.old.clone())),
                 seals: clash.seals.iter().map(|&at| among[at]).collect(),
+                is_swept: false,
             }
         };
-        touched.map(describe).collect()
+        let stretch_around = |Clash { extent, .. }: &Clash| {
+            changed.touching(extent).first().filter(|it| it.old.start < extent.start && extent.end < it.old.end)
+        };
+        let (mut sides, mut all) = (choices_of_each(text, seals, &touched).map(|it| it.carried()), Vec::new());
+        for group in touched.chunk_by(|a, b| stretch_around(a) == stretch_around(b)) {
+            let mut stretch = stretch_around(&group[0]).filter(|it| {
+                group.len() > FEW_IN_A_STRETCH && group.len() * (it.old.len() + it.new.len()) > MOST_COMPARED
+            });
+            let is_swept = stretch.is_some();
+            for (clash, sides) in group.iter().zip(&mut sides) {
+                all.push(if is_swept { sweep(clash, sides, stretch.take()) } else { describe(clash, sides) });
+            }
+        }
+        all
     }
 
     /// The seals that go, those that come, and the note that the edit leaves.
@@ -202,6 +242,11 @@ impl Touched {
     /// A conflict's extent follows from the characters that its seals name, and people who are apart may each delete some of those.
     /// So once one is deleted, the passage gets a seal that marks whatever is left of it.
     pub fn after(mut self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> (Vec<usize>, Vec<Seal>, Option<Note>) {
+        if self.is_swept {
+            let is_typed_anew = !self.new.is_empty() && share_a_word(&self.words[1], &text.slice(self.new.clone()));
+            let mark = is_typed_anew.then(|| dispute(text, self.new, Vec::new(), edit, seen));
+            return (self.seals, Vec::from_iter(mark), self.note.map(|it| it.left_by(edit, seen)));
+        }
         let (mark, note, cut) = (self.mark.take(), self.note.take(), self.cut);
         let (is_left, is_deleted) = (self.is_left(text), self.new.is_empty());
         let is_the_last_key = !is_left && self.words[1].contains(|c: char| !c.is_whitespace());
@@ -248,9 +293,8 @@ impl Touched {
         sides.truncate(MOST_SIDES_CARRIED);
         // Text that has nothing of the old is its author's own.
         let old = [&*before, &merged, &after].concat();
-        let shares_a_word =
-            || !BTreeSet::from_iter(old.split_whitespace()).is_disjoint(&now.split_whitespace().collect());
-        if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && shares_a_word()) {
+        if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && share_a_word(&old, &now))
+        {
             let left = conflicts::find(text, &parties);
             // It reads as one side had it, though that side is known only in part, or the edit has gone beyond the passage.
             let mut sealed = parties

@@ -6,10 +6,11 @@
 use super::changed::Changed;
 use super::disputes::dispute;
 use super::kept::{KEPT_SECONDS, OwnWordings, UNCUT};
-use super::notes::{Note, find};
+use super::notes::Note;
 use super::passage::Run;
 use super::published::{Editor, Published, companion};
-use super::seal::{Demand, Seal};
+use super::seal::Seal;
+use super::searching::find;
 use super::text::{Text, covers};
 use crate::change::DocId;
 use crate::hidden;
@@ -31,8 +32,7 @@ pub fn wake<'a>(
 ) -> (BTreeSet<Id>, Vec<Seal>) {
     let mut found = find(text, changed, notes, goes_back);
     if !found.is_empty() {
-        let disputes = standing.filter(|seal| matches!(seal.demand, Demand::Disputed(_)));
-        let marked = Vec::from_iter(disputes.filter_map(|seal| seal.passage.remains(text)));
+        let marked = Vec::from_iter(standing.filter_map(|seal| seal.disputed(text)));
         found.retain(|found| !marked.iter().any(|it| covers(it, &found.place)));
     }
     let edit = ids.start.plus(ids.len - 1);
@@ -59,14 +59,16 @@ pub fn news(notes: &[(Id, Note)], gone: &mut BTreeSet<Id>, new: Vec<Note>) -> Ve
 pub fn rewrite(editor: &mut Editor, doc: DocId, notes: &[(Id, Note)], mut gone: BTreeSet<Id>, new: &[Note]) {
     let new = Vec::from_iter(new.iter().map(Note::write));
     let mut bytes: usize = new.iter().map(String::len).sum();
-    for (line, note) in notes.iter().rev().filter(|_| !new.is_empty()) {
+    // One that is of a fence stands for many, so those go last.
+    let newest = |of_fences: bool| notes.iter().rev().filter(move |(_, it)| it.seal.is_fence() == of_fences);
+    for (line, note) in newest(true).chain(newest(false)).filter(|_| !new.is_empty()) {
         bytes += note.write().len();
         gone.extend((bytes > MOST_BYTES).then_some(line));
     }
     let Some(companion) = companion(editor.documents, doc).filter(|_| gone.len() + new.len() > 0) else { return };
     let Editor { env, documents, recovery } = editor;
     env.counts.add("conflict noted", new.len() as u64);
-    if hidden::rewrite(env, documents, recovery, companion, |line| gone.contains(&line.id), &new).is_err() {
+    if hidden::replace(env, documents, recovery, companion, &gone, &new).is_err() {
         env.counts.bump("seal not written");
     }
 }

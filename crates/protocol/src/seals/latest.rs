@@ -9,6 +9,9 @@ use super::seal::{Bounds, Demand, Seal};
 use driftline_text::{Id, Version};
 use std::ops::Range;
 
+/// On each side. Or else a wording would grow by each later one beside it, and then by those beside that.
+const MOST_CONTEXT_RUNS: usize = 48;
+
 /// `ours` as it would be had it been made after the edit of `later`. None if that makes no difference that can be told.
 pub fn after(ours: &Seal, later: &Seal) -> Option<Seal> {
     let is_shared = |it: &Run| later.all_runs().any(|run| overlap(run.ids, it.ids));
@@ -48,7 +51,11 @@ pub fn after(ours: &Seal, later: &Seal) -> Option<Seal> {
         |range, origins: &Origins| Vec::from_iter(slice(&runs, range).into_iter().flat_map(|it| origins.divide(it)));
     let found = |range| part(range, &Origins::default());
     let (left, right) = (range.start.saturating_sub(1)..range.start, range.end..range.end + 1);
-    let context = [found(0..left.start), found(right.end..len)];
+    let mut context = [found(0..left.start), found(right.end..len)];
+    let spare = context.each_ref().map(|side| side.len().saturating_sub(MOST_CONTEXT_RUNS));
+    context[0].drain(..spare[0]);
+    context[1].truncate(MOST_CONTEXT_RUNS);
+    let has_text_ends = [0, 1].map(|side| has_text_ends[side] && spare[side] == 0);
     let passage = Passage { left: found(left).pop(), runs: part(range, &origins), right: found(right).pop() };
     let is_later = ours.bounds.is_later || later.bounds.is_later;
     let bounds = Bounds { has_text_ends, has_cut_its_last_line: ours.has_cut_a_line(), is_later, ..ours.bounds };

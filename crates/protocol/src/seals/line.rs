@@ -137,6 +137,7 @@ pub fn write(seal: &Seal) -> String {
         is_entry,
         is_later,
         is_early,
+        has_pegs,
     } = seal.bounds;
     let flags = [
         seal.was_unique,
@@ -150,6 +151,7 @@ pub fn write(seal: &Seal) -> String {
         is_entry,
         is_later,
         is_early,
+        has_pegs,
     ];
     let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
     out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
@@ -201,6 +203,7 @@ pub fn read(line: &str) -> Option<Seal> {
         is_entry,
         is_later,
         is_early,
+        has_pegs,
     ] = std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
@@ -220,6 +223,7 @@ pub fn read(line: &str) -> Option<Seal> {
             is_entry,
             is_later,
             is_early,
+            has_pegs,
         },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })

@@ -33,7 +33,7 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
         kept.iter().filter(|(_, it)| it.seen != UNCUT && matches!(it.demand, Demand::Swap | Demand::Lines)),
     );
     let (mut mending, mut gone, mut left) = (Mending::default(), Vec::new(), Vec::new());
-    for clash in clashes.iter().filter(|_| !swaps.is_empty()) {
+    for clash in clashes.iter().filter(|it| !swaps.is_empty() && !it.seals.iter().any(|&at| seals[at].is_fence())) {
         let broken = clash.seals.iter().filter(|&&at| !seals[at].is_answer);
         let mend = |seal| moved_over(text, seal, &swaps).filter(|_| !have_changed_one_line(text, seal, seals, kept));
         let mended = Vec::from_iter(broken.map(|&at| Some((at, mend(seals[at])?))));

@@ -1,15 +1,13 @@
 //! What is left of a conflict that has gone: a line of the companion, by which its passage is known if that comes back.
 
-use super::changed::{Changed, Stretch};
 use super::crossing::overlap;
 use super::line;
 use super::seal::{Demand, Seal};
-use super::text::{Text, covers, touch};
+use super::text::Text;
 use crate::api::Side;
 use crate::change::{DocId, Index};
 use crate::time::Wall;
 use driftline_text::{Id, Span};
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// No seal's line begins with it.
@@ -19,9 +17,9 @@ const REACH: usize = 500;
 /// So does a longer text that has none at all.
 const LONGEST_BARE_TEXT: usize = 200;
 /// In bytes. Where text runs on, a note has at least so much of it on each side of the passage.
-const LEAST_CONTEXT: usize = 16;
+pub const LEAST_CONTEXT: usize = 16;
 /// In bytes, of the text before a passage by which its place is told from others that read alike.
-const LEAD: usize = 256;
+pub const LEAD: usize = 256;
 /// Longer sides are left out of a note.
 const MOST_BYTES_OF_SIDES: usize = 8 << 10;
 /// The same while the conflict still stands, and has them itself.
@@ -42,10 +40,10 @@ pub enum Cause {
 #[derive(Clone)]
 pub struct Note {
     /// In bytes: of its sentence before the passage, of the passage, and of the rest.
-    lens: [usize; 3],
+    pub lens: [usize; 3],
     /// Of the first two, of the last two, and of the [`LEAD`].
-    checksums: [u32; 3],
-    cause: Cause,
+    pub checksums: [u32; 3],
+    pub cause: Cause,
     /// When it was written, in seconds.
     pub at: u64,
     /// A dispute that has its sides, and no passage. Its edit is the one that left the note.
@@ -115,6 +113,12 @@ impl Note {
             is_first: false,
             seal: Seal { passage: Default::default(), context: Default::default(), ..seal },
         }
+    }
+
+    /// Of a `fence` that has ended. It knows its place by the pegs, and has their checksum in place of the text's.
+    pub fn of_a_fence(fence: Seal) -> Note {
+        let checksums = [crc32fast::hash(line::write(&fence).as_bytes()); 3];
+        Note { lens: [0; 3], checksums, cause: Cause::Cut, at: 0, seal: fence, ids: Vec::new(), is_first: false }
     }
 
     pub fn of_the_first_cut(self, is_first: bool) -> Note {
@@ -190,31 +194,9 @@ impl Note {
             is_first: false,
         })
     }
-
-    /// The bytes of each place in `all` that has its passage, and whether all of its sentence is there or only one end.
-    fn places(&self, all: &str, edges: &[usize]) -> Vec<(Range<usize>, bool)> {
-        let [before, words, after] = self.lens;
-        let has = |side: usize, start: usize| {
-            let part = [start.checked_sub(before).map(|it| it..start + words), Some(start..start + words + after)];
-            let is_at_an_edge = |it: &Range<usize>| {
-                let (at, may_run_on) = ([it.start, it.end][side], [before, after][side] >= LEAST_CONTEXT);
-                at <= all.len() && (is_edge(all, at) || may_run_on && is_landmark(all, at))
-            };
-            let part = part[side].clone().filter(is_at_an_edge).and_then(|it| all.get(it));
-            part.is_some_and(|it| crc32fast::hash(it.as_bytes()) == self.checksums[side])
-        };
-        // The passage alone says too little, if there was more to its sentence.
-        let is_telling = [before > 1 || after <= 1 || self.cause == Cause::Key, after > 1].map(|it| it && words > 0);
-        let starts = edges.iter().flat_map(|edge| [Some(edge + before), edge.checked_sub(words + after)]).flatten();
-        let place = |start: usize| {
-            let [head, tail] = [0, 1].map(|side| has(side, start));
-            (head && (tail || is_telling[0]) || tail && is_telling[1]).then_some((start..start + words, head && tail))
-        };
-        starts.filter(|&it| all.get(it..it + words).is_some()).filter_map(place).collect()
-    }
 }
 
-fn lead(start: usize) -> Range<usize> {
+pub fn lead(start: usize) -> Range<usize> {
     start.saturating_sub(LEAD)..start
 }
 
@@ -230,13 +212,8 @@ pub fn sentences_around(text: Text, range: &Range<usize>) -> Option<Range<usize>
     (!has_no_edge()).then_some(all)
 }
 
-/// Where what a note knows of a text may begin and end, in rising order.
-fn edges(text: &str) -> Vec<usize> {
-    (0..=text.len()).filter(|&at| is_edge(text, at) || is_landmark(text, at)).collect()
-}
-
 /// Whether a line or a sentence begins or ends at this byte.
-fn is_edge(text: &str, at: usize) -> bool {
+pub fn is_edge(text: &str, at: usize) -> bool {
     matches!(
         text.as_bytes().split_at(at),
         ([] | [.., b'\n'] | [.., b'.' | b'!' | b'?', b' '], _)
@@ -248,61 +225,7 @@ fn is_edge(text: &str, at: usize) -> bool {
 }
 
 /// About one place in 32 is, by the bytes before it alone. Those stand in for edges where text runs on. Stored notes depend on them.
-fn is_landmark(text: &str, at: usize) -> bool {
+pub fn is_landmark(text: &str, at: usize) -> bool {
     let hash = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes).wrapping_mul(0x9e37_79b9);
     text.is_char_boundary(at) && text.as_bytes()[..at].last_chunk().is_some_and(|it| hash(it) >> 27 == 0)
-}
-
-/// The lines of the notes whose passage someone has just chosen as this `wording`.
-pub fn settled(text: Text, wording: &Range<usize>, notes: &[(Id, Note)]) -> BTreeSet<Id> {
-    let changed = Changed(vec![Stretch { old: wording.clone(), new: wording.clone() }]);
-    let is_kept = |note: &&(Id, Note)| !find(text, &changed, std::slice::from_ref(note), true).is_empty();
-    notes.iter().filter(is_kept).map(|(line, _)| *line).collect()
-}
-
-/// A passage that an edit has brought back.
-pub struct Found<'a> {
-    pub line: Id,
-    pub note: &'a Note,
-    pub place: Range<usize>,
-    /// All of its sentence is there, and not only one end.
-    pub is_whole: bool,
-}
-
-/// The passages of these `notes` that an edit has brought back.
-///
-/// An edit that `goes_back` may bring half of the sentence, since keys may have deleted the rest before they reached the passage.
-pub fn find<'a>(text: Text, changed: &Changed, notes: &'a [(Id, Note)], goes_back: bool) -> Vec<Found<'a>> {
-    let Some(longest) = notes.iter().map(|(_, it)| it.lens.iter().sum::<usize>()).max() else { return Vec::new() };
-    let around = changed.surroundings(longest + LEAD).new;
-    let all = text.slice(around.clone());
-    let edges = edges(&all);
-    let mut found = Vec::<Found>::new();
-    for (line, note) in notes.iter().rev() {
-        let mut places = note.places(&all, &edges);
-        let is_in_place = |it: &Range<usize>| crc32fast::hash(&all.as_bytes()[lead(it.start)]) == note.checksums[2];
-        // An empty passage would be found at every line's end.
-        places.retain(|(it, is_whole)| (*is_whole || goes_back) && (!it.is_empty() || is_in_place(it)));
-        places.sort_by_cached_key(|(it, is_whole)| (!is_whole, !is_in_place(it)));
-        let back = places.into_iter().find_map(|(bytes, is_whole)| {
-            let start = around.start + all[..bytes.start].chars().count();
-            let place = start..start + all[bytes.clone()].chars().count();
-            let is_in_it = |it: &Range<usize>| place.is_empty() || it.start < place.end && place.start < it.end;
-            // To delete the space beside a passage can end its conflict.
-            let is_as_it_was = goes_back && is_whole && is_in_place(&bytes);
-            let brings_it = |it: &Stretch| {
-                !it.old.is_empty() || is_as_it_was || is_in_it(&it.new) && (goes_back || note.cause != Cause::Choice)
-            };
-            let has_its_ends = || note.cause == Cause::Key || text.without_half_words(place.clone()) == place;
-            let is_back = changed.0.iter().any(|it| touch(&it.new, &place) && brings_it(it))
-                && (place.is_empty() || is_whole || has_its_ends())
-                && found.iter().all(|it| it.place != place || is_whole && !it.is_whole);
-            is_back.then_some(Found { line: *line, note, place, is_whole })
-        });
-        found.extend(back);
-    }
-    // The others are of the same conflict in another state.
-    let whole = Vec::from_iter(found.iter().filter(|it| it.is_whole).map(|it| it.place.clone()));
-    found.retain(|it| it.is_whole || !whole.iter().any(|whole| covers(whole, &it.place)));
-    found
 }

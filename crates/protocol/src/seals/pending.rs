@@ -26,6 +26,7 @@ use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Id, Span, StreamId, Version};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long after the last key a late edit's seal is published.
@@ -44,6 +45,8 @@ const SPARE_LINES: usize = 64;
 const MOST_TRACED: usize = 64;
 /// In a longer passage, a rival's wording that comes at once is live typing.
 const LONGEST_WORD: usize = 24;
+/// To move a seal's place by more shifts than these takes longer than to find it anew.
+const MOST_FOLLOWED: usize = 500;
 const UNKNOWN: usize = usize::MAX;
 
 /// Whether a peer has the prompt edits of others to a document.
@@ -104,7 +107,7 @@ pub struct Own {
     lacks_context: bool,
     pub trace: Trace,
     /// The edits of the seals whose conflicts its [sitting](super::sittings) has left a note of. None once that has ended.
-    pub noted: Option<Vec<Id>>,
+    pub noted: Option<Arc<[Id]>>,
     /// Of the changes that have come since it last took any in.
     crossing: Crossing,
 }
@@ -467,7 +470,10 @@ impl Pending {
 
     /// A new checkpoint has come. The seals that it proves crossed are late, as they were before they took anything in.
     pub fn note_checkpoint(&mut self, now: Time, index: Index, is_cut: impl Fn(Id) -> bool) {
-        self.seals.iter_mut().for_each(|own| own.note_checkpoint(index, is_cut(own.seal.edit)));
+        for own in &mut self.seals {
+            own.note_checkpoint(index, is_cut(own.seal.edit));
+            own.trace.note_checkpoint(own.seal.edit, &is_cut);
+        }
         for seal in self.suspects.convict(is_cut) {
             let meant = self.take(|_, own| own.wording().key() == seal.key()).pop().map(Own::into_wording);
             self.seals.push(Own { meant, ..Own::new(seal, now, now, true) });
@@ -479,7 +485,8 @@ impl Pending {
         let revision = documents.catalog[doc].revision;
         let since = self.revision.replace(revision).zip(documents.views.get(doc));
         let shifts = since.and_then(|(since, view)| view.history.shifts_since(since, revision));
-        let Some(shifts) = shifts.filter(|shifts| !shifts.iter().any(|it| it.displaces)) else {
+        let is_cheap = |shifts: &Vec<_>| shifts.len().min(self.seals.len()) <= MOST_FOLLOWED;
+        let Some(shifts) = shifts.filter(|shifts| is_cheap(shifts) && !shifts.iter().any(|it| it.displaces)) else {
             return self.seals.iter_mut().for_each(|own| (own.place, own.is_touched) = (None, true));
         };
         for shift in shifts {

@@ -1,25 +1,31 @@
 //! The seals that every peer has: one line each, in the document's hidden companion.
 
+use super::index::Index;
 use super::line;
 use super::notes::Note;
-use super::seal::Seal;
-use super::sketch::Sketch;
-use super::text::Text;
+use super::seal::{Demand, Seal};
+use super::sealing::may_affect;
+use super::text::{IdSet, Meter, Text};
 use crate::api::{Rejection, Revision};
 use crate::change::DocId;
 use crate::documents::{self, Documents, Shift, shows};
 use crate::env::Env;
 use crate::first::First;
 use crate::hidden;
+use crate::identity::PeerId;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
-use driftline_text::{Document, Id};
-use std::collections::BTreeSet;
+use driftline_text::{Document, Id, Span};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+/// To hold a key against so many seals takes no longer than to pick those near it.
+const FEW_PUBLISHED: usize = 16;
 const REST_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
 const BYTES_FOR_A_SECONDS_REST: u64 = 20_000;
+const STEPS: &str = "steps for seals";
 pub const LONGEST_REST: Duration = Duration::from_secs(60);
 
 /// What it takes to make a change.
@@ -33,10 +39,13 @@ pub struct Editor<'a> {
 #[derive(Default)]
 pub struct Published {
     pub seals: Vec<(Id, Seal)>,
-    /// One for each of those.
-    sketches: Vec<Sketch>,
+    /// Of those. Only edits need it.
+    index: OnceCell<Index>,
     /// Where each one's line stood in the companion, at `revision`.
     places: Vec<Range<usize>>,
+    /// The fences among those, once more, and the authors of the settlements and restores.
+    fences: Vec<(Id, Seal)>,
+    settlers: BTreeMap<Id, PeerId>,
     /// The conflicts that have gone, oldest first, and where their lines stood.
     pub notes: Vec<(Id, Note)>,
     note_places: Vec<Range<usize>>,
@@ -99,8 +108,13 @@ impl Published {
                 Some(gone)
             };
             let gone = drop_deleted(&mut self.places)?;
-            self.seals.drain(gone.clone());
-            self.sketches.drain(gone);
+            if let Some(index) = self.index.get_mut() {
+                index.remove(gone.clone(), self.seals[gone.clone()].iter().map(|(_, seal)| seal));
+            }
+            for (line, _) in self.seals.drain(gone) {
+                self.fences.retain(|it| it.0 != line);
+                self.settlers.remove(&line);
+            }
             self.notes.drain(drop_deleted(&mut self.note_places)?);
             new.iter_mut().for_each(|it| *it = moved(it.start)..moved(it.end));
             new.push(start..start + inserted);
@@ -125,23 +139,58 @@ impl Published {
             }
         });
         let at = self.places.partition_point(|it| it.start < stretch.start);
-        self.sketches.splice(at..at, seals.iter().map(|(_, seal)| Sketch::of_seal(seal)));
+        let index = self.index.take().and_then(|index| index.with(at, seals.iter().map(|(_, seal)| seal)));
+        self.index = index.map(OnceCell::from).unwrap_or_default();
+        self.fences.extend(seals.iter().filter(|(_, seal)| seal.is_fence()).cloned());
+        let settled = seals.iter().filter(|(_, seal)| seal.demand == Demand::Settled);
+        self.settlers.extend(settled.map(|(line, seal)| (*line, seal.author())));
         self.seals.splice(at..at, seals);
         self.places.splice(at..at, places);
     }
 
     /// The lines and seals whose edits the document shows.
     pub fn counting(&self, documents: &Documents, doc: DocId) -> (Vec<Id>, Vec<&Seal>) {
-        self.counting_near(documents, doc, &Sketch::ALL)
+        counting(documents, doc, self.seals.iter())
     }
 
-    /// The same, but for most of those that name none of these characters.
-    pub fn counting_near(&self, documents: &Documents, doc: DocId, near: &Sketch) -> (Vec<Id>, Vec<&Seal>) {
-        std::iter::zip(&self.sketches, &self.seals)
-            .filter(|(sketch, (_, seal))| sketch.may_meet(near) && shows(documents, doc, First(seal.edit.into())))
-            .map(|(_, (line, seal))| (*line, seal))
-            .unzip()
+    /// The last few.
+    pub fn newest(&self) -> impl Iterator<Item = &Seal> {
+        self.seals.iter().rev().take(FEW_PUBLISHED).map(|(_, seal)| seal)
     }
+
+    pub fn settlers(&self) -> impl Iterator<Item = PeerId> {
+        self.settlers.values().copied()
+    }
+
+    /// The fences that count.
+    pub fn fences(&self, documents: &Documents, doc: DocId) -> Vec<&Seal> {
+        self.fences.iter().map(|(_, it)| it).filter(|it| shows(documents, doc, First(it.edit.into()))).collect()
+    }
+
+    /// The same as [`Published::counting`], of those that an edit among these characters may affect.
+    pub fn counting_near(
+        &self,
+        env: &mut Env,
+        documents: &Documents,
+        doc: DocId,
+        ids: &[Span],
+    ) -> (Vec<Id>, Vec<&Seal>) {
+        let near = match self.seals.len() > FEW_PUBLISHED {
+            true => self.index.get_or_init(|| Index::of(self.seals.iter().map(|(_, seal)| seal))).near(ids),
+            false => Vec::from_iter(0..self.seals.len()),
+        };
+        env.counts.add(STEPS, near.len() as u64);
+        let ids = IdSet::of(ids.iter().copied());
+        counting(documents, doc, near.into_iter().map(|at| &self.seals[at]).filter(|(_, seal)| may_affect(&ids, seal)))
+    }
+}
+
+fn counting<'a>(
+    documents: &Documents,
+    doc: DocId,
+    all: impl Iterator<Item = &'a (Id, Seal)>,
+) -> (Vec<Id>, Vec<&'a Seal>) {
+    all.filter(|(_, seal)| shows(documents, doc, First(seal.edit.into()))).map(|(line, seal)| (*line, seal)).unzip()
 }
 
 /// The hidden document that has the seals of this one.
@@ -189,17 +238,18 @@ pub fn look_at<T>(
     doc: DocId,
     look: impl FnOnce(Text) -> T,
 ) -> Result<T, Rejection> {
-    let look = |documents: &Documents, document: &Document| look(Text::new(document, &documents.renumberings));
-    documents::with_visible(env, documents, doc, look).ok_or(Rejection::Damaged)
+    let meter = Meter { steps: Default::default(), crowd: env.thresholds.crowded_seals };
+    let look = |all: &Documents, document: &Document| look(Text::new(document, &all.renumberings).metered(&meter));
+    let found = documents::with_visible(env, documents, doc, look);
+    env.counts.add(STEPS, meter.steps.get() as u64);
+    found.ok_or(Rejection::Damaged)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::change::Index;
     use crate::documents::Renumberings;
     use crate::seals::passage::Origins;
-    use crate::seals::seal::Demand;
     use driftline_text::StreamId;
     use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -219,7 +269,7 @@ mod tests {
                 let edges = Vec::from_iter(edges);
                 let ends = &edges[rng.random_range(0..edges.len())..];
                 let (start, end) = (ends[0], *ends[..ends.len().min(4)].choose(&mut rng).unwrap());
-                let seal = Seal::new(text, 4..6, &Origins::default(), Demand::Words, next, Index(0));
+                let seal = Seal::new(text, 4..6, &Origins::default(), Demand::Words, next, Default::default());
                 let lines = (line::write(&seal) + "\n").repeat(rng.random_range(0..3));
                 companion.delete(next, start, end - start).unwrap();
                 if !lines.is_empty() {
@@ -235,6 +285,10 @@ mod tests {
             followed.revision = Some(Revision(1));
             followed.update(&companion, Some(shifts));
             kept += usize::from(followed.revision.is_some() && !followed.seals.is_empty());
+            let [kept_up, new] = [&followed, &anew].map(|it| {
+                it.index.get_or_init(|| Index::of(it.seals.iter().map(|(_, seal)| seal))).near(&text.ids(5..6))
+            });
+            assert_eq!(kept_up, new);
             assert_eq!((&followed.seals, &followed.places), (&anew.seals, &anew.places));
         }
         assert!(kept > 1000, "{kept}");

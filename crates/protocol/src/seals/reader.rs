@@ -3,6 +3,7 @@
 use super::budget::Budget;
 use super::choices::Choices;
 use super::conflicts;
+use super::nearby::choices_of_each;
 use super::published::{Published, companion, look_at, rest_after};
 use super::reopening::Settlements;
 use super::seal::Seal;
@@ -217,11 +218,13 @@ fn revisions(documents: &Documents, doc: DocId) -> Option<[Revision; 2]> {
 fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(Conflict, BTreeSet<Id>)> {
     let id_at = |at: usize| text.ids(at..at + 1).pop().map(|ids| ids.start);
     let (mut all, mut counted, mut line) = (Vec::new(), 0, 1);
-    for clash in conflicts::find(text, seals) {
+    let clashes = conflicts::find(text, seals);
+    for (clash, Choices { sides, results: choices, later }) in
+        clashes.iter().zip(choices_of_each(text, seals, &clashes))
+    {
         let (position, words) = (clash.extent.start, text.slice(clash.extent.clone()));
         line += text.slice(std::mem::replace(&mut counted, position)..position).matches('\n').count();
         let (after, before) = (position.checked_sub(1).and_then(id_at), id_at(clash.extent.end));
-        let Choices { sides, results: choices, later } = clash.choices(text, seals);
         let id = id_of(identity, [after, before], &words, &sides, &choices);
         let lines = clash.seals.iter().map(|&at| lines[at]).collect();
         let around = text.line_around(clash.extent.clone());

@@ -15,9 +15,10 @@ use super::kept::UNCUT;
 use super::published::{self, Editor, LONGEST_REST, Published, look_at};
 use super::reader::sealed_docs;
 use super::retyping::Gone;
-use super::seal::{Demand, Seal, Verdict};
-use super::text::Text;
-use super::{answers, conflicts, copies, dormant, entering, line, put_back};
+use super::seal::{Demand, Key, Seal, Verdict};
+use super::sealing::NEAR;
+use super::text::{Text, covers};
+use super::{answers, conflicts, copies, dormant, entering, fences, line, put_back};
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, shows};
@@ -29,6 +30,7 @@ use crate::time::Time;
 use driftline_text::Id;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Lets an edit that follows its seal arrive, and a burst of seals share one review.
@@ -57,6 +59,8 @@ struct Review {
     apart: Option<Apart>,
     /// How many of this peer's own it has just read.
     wordings: usize,
+    /// If it has been through only some of those: when it began, and the wording with which it goes on.
+    unfinished: Option<(Time, Key)>,
 }
 
 /// A review that only waits for contact, or for more seals.
@@ -103,6 +107,7 @@ impl Reviews {
             has_served: false,
             apart: None,
             wordings: 0,
+            unfinished: None,
         });
         (review.due, review.changed) = (review.due.min(due), now);
         self.next = self.next.min(review.due);
@@ -164,6 +169,11 @@ impl Reviews {
             let due =
                 review.run(editor, author, doc, &published, [is_fresh(doc), now < busy_until, is_renamed], is_crew);
             let judged = published.seals.len() + std::mem::take(&mut review.wordings);
+            if review.unfinished.is_some() {
+                // It must have ended before the rivals' seals have served.
+                review.due = now + SOON;
+                return self.next = self.docs.values().map(|review| review.due).min().unwrap_or(Time::NEVER);
+            }
             let rest = published::rest_after(editor.documents, doc, judged);
             self.budget.spend(now, rest);
             self.yields_until.insert(doc, now + self.budget.wait(now).min(LONGEST_REST));
@@ -186,8 +196,9 @@ impl Reviews {
 impl Review {
     /// Looks again later, if there is nothing to do until the document is fresh. Reading the seals would be most of the cost.
     fn put_off(&mut self, now: Time, is_fresh: impl Fn() -> bool) -> bool {
-        let can_wait =
-            self.apart.as_ref().is_some_and(|it| self.changed < it.at || now < it.rests_until) && !is_fresh();
+        let can_wait = self.apart.as_ref().is_some_and(|it| self.changed < it.at || now < it.rests_until)
+            && self.unfinished.is_none()
+            && !is_fresh();
         if can_wait {
             self.due = self.again_at(now);
         }
@@ -209,6 +220,7 @@ impl Review {
         is_crew: impl Fn(PeerId) -> bool,
     ) -> Time {
         self.has_served = false;
+        let (began, from) = self.unfinished.take().unzip();
         let Editor { env, documents, recovery } = editor;
         let (now, me) = (env.now, documents.me());
         let (mut lines, mut seals) = published.counting(documents, doc);
@@ -251,7 +263,18 @@ impl Review {
             let parties = || clashes.iter().flat_map(|clash| &clash.seals);
             // An early copy stays for as long as its full seal does.
             let copies = early.iter().filter(|(_, it)| parties().any(|&at| seals[at].key() == it.key()));
-            let in_conflict = BTreeSet::from_iter(parties().map(|&at| lines[at]).chain(copies.map(|it| it.0)));
+            // A fence marks all that the seals well inside it do, and needs no wordings.
+            let fenced = fences::standing(text, &seals);
+            let is_fenced = |seal: &Seal| {
+                let is_inside = |it: Range<usize>| {
+                    let wide = it.start.saturating_sub(NEAR)..text.len().min(it.end + NEAR);
+                    fenced.touching(&it).iter().any(|fence| covers(fence, &wide))
+                };
+                !fenced.0.is_empty() && seal.judge(text).extent().is_some_and(is_inside)
+            };
+            let needed = parties().filter(|&&at| is_own(seals[at]) && !is_fenced(seals[at])).copied();
+            let needed = needed.chain((0..seals.len()).filter(|&at| seals[at].is_fence()));
+            let in_conflict = BTreeSet::from_iter(needed.map(|at| lines[at]).chain(copies.map(|it| it.0)));
             let is_gone = |seal: &Seal| is_own(seal) && seal.is_gone_from(text);
             // It may be gone because a rival has typed its text anew, and is then the only sign of that.
             let has_a_rival = seals.iter().any(|seal| !is_crew(seal.author()) && !seal.demand.only_adds());
@@ -264,7 +287,11 @@ impl Review {
                 let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || with_uncut;
                 let wordings = wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?)));
                 let wordings = Vec::from_iter(wordings.chain(author.pending_wordings(doc)));
-                answers::respond(text, &seals, &clashes, &wordings, &is_crew)
+                let mut response = answers::respond(text, &seals, &clashes, &wordings, from, &is_crew);
+                response
+                    .spent
+                    .extend(wordings.into_iter().map(|it| it.1).filter(|it| it.seen != UNCUT && is_fenced(it)));
+                response
             };
             let mut response = respond(is_at_odds);
             // A wording that no checkpoint has calls for nothing by itself, but it may have outdated one that does.
@@ -301,6 +328,10 @@ impl Review {
                 true => self.has_served = true,
                 false => next = next.min(since + SERVED_AFTER),
             }
+        }
+        self.unfinished = response.rest.map(|rest| (began.unwrap_or(now), rest));
+        if began.is_some_and(|began| began <= self.changed) {
+            next = next.min(now + SOON);
         }
         author.kept.retire(&mut env.store, doc, &response.spent);
         let count = if response.replaced.is_empty() { "conflict answered" } else { "seal mended" };

@@ -2,7 +2,7 @@
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{LINE_REACH, Text, hull};
-use super::{entries, sections};
+use super::{entries, fences, sections};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -52,6 +52,9 @@ impl Demand {
     }
 }
 
+/// See [`Seal::key`].
+pub type Key = (Id, Option<Id>);
+
 /// What a reader makes of a seal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -61,6 +64,12 @@ pub enum Verdict {
     Broken(Range<usize>),
     /// Its passage is gone, or someone who had seen the edit has undone it.
     Spent,
+}
+
+impl Verdict {
+    pub fn extent(self) -> Option<Range<usize>> {
+        if let Verdict::Intact(extent) | Verdict::Broken(extent) = self { Some(extent) } else { None }
+    }
 }
 
 /// What a seal says of the text beyond its passage.
@@ -84,6 +93,8 @@ pub struct Bounds {
     pub is_later: bool,
     /// It has left with its edit, which may be prompt: see `early.rs`.
     pub is_early: bool,
+    /// It has no passage, and marks all that stands between the characters of its context: see [`fences`].
+    pub has_pegs: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,6 +158,10 @@ impl Seal {
         self.disputed_sides().is_some_and(<[Side]>::is_empty)
     }
 
+    pub fn is_fence(&self) -> bool {
+        self.bounds.has_pegs && !self.is_answer
+    }
+
     /// Whether it is broken from the start, and some of its passage has been deleted since.
     pub fn is_a_cut_dispute(&self, text: Text) -> bool {
         matches!(self.demand, Demand::Disputed(_)) && !self.passage.runs.iter().all(|run| text.has_all(run.ids))
@@ -181,6 +196,9 @@ impl Seal {
 
     /// With nothing beyond its neighbours.
     pub fn without_context(self) -> Seal {
+        if self.bounds.has_pegs {
+            return self;
+        }
         let bounds = Bounds { has_text_ends: [false; 2], has_subject: false, ..self.bounds };
         Seal { context: Default::default(), bounds, ..self }
     }
@@ -194,7 +212,7 @@ impl Seal {
     }
 
     /// The same in every form of one seal.
-    pub fn key(&self) -> (Id, Option<Id>) {
+    pub fn key(&self) -> Key {
         (self.edit, self.passage.all_runs().next().map(|run| run.ids.start))
     }
 
@@ -206,6 +224,9 @@ impl Seal {
 
     /// As it is published, without what a reader needs only once it is broken.
     pub fn brief(&self) -> Seal {
+        if self.bounds.has_pegs {
+            return self.clone();
+        }
         let mut passage = self.passage.clone();
         let is_short = passage.added().map(|ids| ids.len).sum::<u64>() <= LONGEST_REPEATED;
         for run in &mut passage.runs {
@@ -232,7 +253,7 @@ impl Seal {
 
     /// Whether an edit anywhere may affect it, and not only one near the characters that it names.
     pub fn is_about_all(&self) -> bool {
-        self.demand == Demand::FirstText || self.bounds.has_cut_the_end || self.all_runs().next().is_none()
+        self.demand == Demand::FirstText || self.bounds.has_cut_the_end || self.passage.all_runs().next().is_none()
     }
 
     pub fn judge(&self, text: Text) -> Verdict {
@@ -247,6 +268,7 @@ impl Seal {
             }
             Demand::Lines | Demand::Appended | Demand::FirstText => self.judge_lines(text),
             Demand::Swap => None,
+            Demand::Disputed(_) if self.bounds.has_pegs => self.disputed(text).map(Verdict::Broken),
             Demand::Disputed(_) if passage.runs.is_empty() => passage.place(text).map(Verdict::Broken),
             Demand::Disputed(_) => passage.remains(text).map(Verdict::Broken),
         };
@@ -267,13 +289,29 @@ impl Seal {
         }
     }
 
+    /// What is left of the text that it disputes, if it does.
+    pub fn disputed(&self, text: Text) -> Option<Range<usize>> {
+        match self.demand {
+            Demand::Disputed(_) if self.bounds.has_pegs => {
+                Some(fences::extent(text, self)).filter(|it| !fences::is_blank(text, it))
+            }
+            Demand::Disputed(_) => self.passage.remains(text),
+            _ => None,
+        }
+    }
+
     /// Whether every character that it names has been deleted. No later edit can break it then.
     pub fn is_gone_from(&self, text: Text) -> bool {
-        self.all_runs().all(|run| text.stretches(run.ids).is_empty()) && self.judge(text) == Verdict::Spent
+        !self.bounds.has_pegs
+            && self.all_runs().all(|run| text.stretches(run.ids).is_empty())
+            && self.judge(text) == Verdict::Spent
     }
 
     /// Where its passage stands, with all that lies between its neighbours. None if nothing holds its place.
     pub fn place(&self, text: Text) -> Option<Range<usize>> {
+        if self.bounds.has_pegs {
+            return Some(fences::extent(text, self));
+        }
         let between = self.passage.start(text).zip(self.passage.end(text)).map(|(start, end)| start..end);
         between.filter(|_| !self.demand.is_of_lines()).or_else(|| self.passage.place(text))
     }

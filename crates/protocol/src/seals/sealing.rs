@@ -8,11 +8,12 @@ use super::disputes::Touched;
 use super::notes::Note;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict};
-use super::sketch::Sketch;
-use super::text::{IdSet, Text, covers, touch};
+use super::text::{IdSet, Stretches, Text, covers, widened};
 use super::{conflicts, entering, moves};
 use crate::change::Index;
+use crate::identity::PeerId;
 use driftline_text::{Id, Span, Version};
+use std::cell::LazyCell;
 use std::ops::Range;
 
 /// A passage with more runs is divided, so that a keystroke costs the same however long its author has been typing.
@@ -20,10 +21,13 @@ const MOST_RUNS: usize = 32;
 /// Added lines are divided only at a line's end, up to this many.
 const MOST_RUNS_IN_A_LINE: usize = 256;
 /// An edit is held only against the seals that name a character within this many of it.
-const NEAR: usize = 80;
+pub const NEAR: usize = 80;
 /// A longer conflict is not settled by an edit that only deletes or only inserts.
 const LONGEST_CHOSEN: usize = 4000;
 const MOST_FOLLOWED: usize = 8;
+/// Lines that are added one by one in one place all name the same neighbour, so each edit there is held against all their seals.
+/// Once an author has so many, its next edit takes them over, and gives them nearer neighbours.
+const MOST_WITH_ONE_NEIGHBOUR: usize = 16;
 
 /// A stretch of the new text that needs a seal.
 pub struct Part {
@@ -69,11 +73,11 @@ pub struct Sealing {
     /// Where whole lines will stand in the place of others, with the runs of those.
     swaps: Vec<(Range<usize>, Vec<Run>)>,
     /// Where in the new text it has deleted part of a line, or an edit has whose seal it may take over.
-    cuts: Vec<usize>,
+    cuts: Stretches,
     is_first_text: bool,
     has_cut_the_end: bool,
     /// Where in the new text it has touched a conflict, or gone on with an edit that did.
-    later: Vec<Range<usize>>,
+    later: Stretches,
     origins: Origins,
     /// What the continued seals had found, if another seal may call it pasted.
     found: Version,
@@ -86,9 +90,9 @@ pub struct Sealing {
 /// What is to be done after an edit.
 pub struct Sealed {
     pub new: Vec<Seal>,
-    /// The places of the pending seals that go, in order.
-    pub continued: Vec<usize>,
-    /// Those of the published seals that go.
+    /// The places of the pending seals that go, in order, each with where its passage now stands.
+    pub continued: Vec<(usize, Range<usize>)>,
+    /// Those of the published seals that go, in order.
     pub removed: Vec<usize>,
     /// The conflicts that it has settled, or begun to delete.
     pub dormant: Vec<Note>,
@@ -123,9 +127,12 @@ impl Sealing {
         let typed_on = intact.filter(|seal| !seal.is_answer && is_typed_on(seal));
         let sealed = continued.iter().map(|it| pending[it.at]).chain(typed_on.clone());
         let added = Version::from_iter(sealed.flat_map(|seal| seal.passage.added()));
+        let insides = LazyCell::new(|| {
+            let long = typed_on.clone().flat_map(|seal| pastes(text, seal)).filter(|it| it.len() > 2);
+            Stretches::from_iter(long.map(|it| it.start + 1..it.end - 1))
+        });
         let only_adds = |old: &Range<usize>| {
-            let is_around = |paste: Range<usize>| paste.start < old.start && old.end < paste.end;
-            let is_in_a_paste = || typed_on.clone().flat_map(|seal| pastes(text, seal)).any(is_around);
+            let is_in_a_paste = || insides.touching(old).iter().any(|inside| covers(inside, old));
             old.is_empty() || text.ids(old.clone()).iter().all(|&ids| added.covers(ids)) && !is_in_a_paste()
         };
         let only_adds = changed.0.iter().map(|it| only_adds(&it.old)).collect();
@@ -136,6 +143,8 @@ impl Sealing {
             Verdict::Intact(extent) if published[*at].is_answer => Some((published[*at], extent)),
             _ => None,
         });
+        let parties = Vec::from_iter(parties);
+        let parties = parties.iter().copied();
         let holds_a_conflict = |old: &Range<usize>| {
             let deleted = Version::from(text.ids(old.clone()));
             let names_it = |seal: &Seal| seal.passage.all_runs().any(|run| deleted.touches(run.ids));
@@ -149,16 +158,10 @@ impl Sealing {
         };
         let is_key = !is_settling
             && changed.0.iter().all(|it| {
-                it.old.len() + it.new.len() <= 1 && (it.old.is_empty() || near.is_empty() || !holds_a_conflict(&it.old))
+                it.old.len() + it.new.len() <= 1
+                    && (it.old.is_empty() || parties.len() == 0 || !holds_a_conflict(&it.old))
             });
-        let replaces = changed.0.iter().any(|it| !it.old.is_empty() && it.new.len() > 1 || it.old.len() > NEAR);
-        let longest = if is_key {
-            NEAR
-        } else if replaces {
-            usize::MAX
-        } else {
-            LONGEST_CHOSEN
-        };
+        let longest = if is_key { NEAR } else { longest_touched(&changed) };
         let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && extent.len() <= longest;
         let is_near_a_conflict = parties.clone().any(|(_, extent)| matters(extent));
         let mut among = Vec::from_iter(near.iter().map(|&(at, _)| at).filter(|_| is_near_a_conflict));
@@ -240,7 +243,8 @@ impl Sealing {
         let broken = near.iter().filter(|(at, it)| !published[*at].is_answer && matches!(it, Verdict::Broken(_)));
         let follows = Vec::from_iter(broken.map(|&(at, _)| published[at].edit).take(MOST_FOLLOWED));
         // The inside of a paste is not checked, but for the words that a later edit has gone on with.
-        let mut reworded = found;
+        let mut reworded = Vec::from_iter(found.spans());
+        let piled_up = piled_up(text, &near, published, edit);
         for (at, before) in near.into_iter().filter(|&(at, _)| !published[at].is_answer) {
             // A paste that has lost an end stays intact whatever is put there. So does a deleted end that is put back.
             let is_blind = |range: &Range<usize>| {
@@ -256,7 +260,8 @@ impl Sealing {
             };
             match (before, published[at].judge(text)) {
                 (Verdict::Intact(range), Verdict::Intact(_))
-                    if published[at].demand.is_of_lines() || !is_blind(&range) =>
+                    if piled_up.binary_search(&at).is_err()
+                        && (published[at].demand.is_of_lines() || !is_blind(&range)) =>
                 {
                     continue;
                 }
@@ -298,7 +303,7 @@ impl Sealing {
             }
             parts.push(Part { range, only_adds: only_adds && occasion != Occasion::Undo });
         }
-        origins.typed.merge(&origins.pasted.intersection(&reworded));
+        origins.typed.merge(&origins.pasted.intersection(&reworded.into()));
         if occasion == Occasion::Settlement {
             origins = Origins::default();
         }
@@ -306,22 +311,22 @@ impl Sealing {
         parts.extend(
             also.iter().map(|range| Part { range: range.clone(), only_adds: occasion != Occasion::Settlement }),
         );
-        parts.extend(
-            continued.iter().map(|it| Part { range: changed.around(it.range.clone()).new, only_adds: it.only_adds }),
-        );
+        let continued =
+            Vec::from_iter(continued.into_iter().map(|it| Continued { range: changed.around(it.range).new, ..it }));
+        parts.extend(continued.iter().map(|it| Part { range: it.range.clone(), only_adds: it.only_adds }));
 
         for mut seal in seals_over(text, parts, &origins, occasion, edit, seen) {
             let is_vouched_for = |start: usize| also.iter().any(|it| it.start < start && start < it.end);
             seal.bounds.has_subject =
                 seal.demand.is_of_lines() && !also.is_empty() && seal.passage.start(text).is_some_and(is_vouched_for);
-            seal.bounds.has_cut_its_last_line = !cuts.is_empty()
+            seal.bounds.has_cut_its_last_line = !cuts.0.is_empty()
                 && seal.place(text).is_some_and(|place| {
                     let line = text.line_around(place.end..place.end).start;
-                    place.start < line && cuts.iter().any(|cut| (line..=place.end).contains(cut))
+                    place.start < line && cuts.touch(&(line..place.end))
                 });
-            seal.bounds.is_later = !later.is_empty()
+            seal.bounds.is_later = !later.0.is_empty()
                 && occasion != Occasion::Settlement
-                && seal.place(text).is_some_and(|place| later.iter().any(|it| touch(it, &place)));
+                && seal.place(text).is_some_and(|place| later.touch(&place));
             if seal.passage.right.is_none() && (has_cut_the_end && !seal.demand.only_adds() || is_anew) {
                 seal.bounds.has_cut_the_end = true;
                 seal.allow_repetition(text);
@@ -330,15 +335,36 @@ impl Sealing {
         }
         let swaps = swaps.into_iter().filter(|(lines, _)| text.is_line_start(lines.end));
         new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
-        Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed, dormant }
+        removed.sort_unstable();
+        Sealed { new, continued: continued.into_iter().map(|it| (it.at, it.range)).collect(), removed, dormant }
     }
 }
 
+/// The places of those `near` seals of lines that are by the author of this `edit`, and no longer stand beside a neighbour of
+/// theirs. There are none unless they are [`MOST_WITH_ONE_NEIGHBOUR`].
+fn piled_up(text: Text, near: &[(usize, Verdict)], published: &[&Seal], edit: Id) -> Vec<usize> {
+    let is_parted = |(at, verdict): &&(usize, Verdict)| {
+        let (seal @ Seal { demand, passage, bounds, .. }, Verdict::Intact(_)) = (published[*at], verdict) else {
+            return false;
+        };
+        let has_a_gap = |lines: Range<usize>| {
+            passage.start(text).is_some_and(|it| it < lines.start) || passage.end(text).is_some_and(|it| lines.end < it)
+        };
+        matches!(demand, Demand::Lines | Demand::Appended)
+            && !bounds.has_subject
+            && seal.author() == PeerId::author_of(edit.stream)
+            && passage.remains(text).is_some_and(has_a_gap)
+    };
+    let all = Vec::from_iter(near.iter().filter(|_| near.len() >= MOST_WITH_ONE_NEIGHBOUR).filter(is_parted));
+    all.iter().filter(|_| all.len() >= MOST_WITH_ONE_NEIGHBOUR).map(|(at, _)| *at).collect()
+}
+
 /// [`Sealing::cuts`], from the old text and the `earlier` seals with their places there.
-fn cuts<'a>(text: Text, changed: &Changed, earlier: impl Iterator<Item = (&'a Seal, &'a Range<usize>)>) -> Vec<usize> {
+fn cuts<'a>(text: Text, changed: &Changed, earlier: impl Iterator<Item = (&'a Seal, &'a Range<usize>)>) -> Stretches {
     let earlier = earlier.filter(|&(seal, place)| !changed.touching(place).is_empty() && seal.has_cut_a_line());
     let own = changed.0.iter().filter(|it| !it.old.is_empty() && !text.is_line_start(it.old.end));
-    own.map(|it| it.new.end).chain(earlier.map(|(_, place)| changed.around(place.clone()).new.end)).collect()
+    let ends = own.map(|it| it.new.end).chain(earlier.map(|(_, place)| changed.around(place.clone()).new.end));
+    ends.map(|at| at..at).collect()
 }
 
 /// Whether the edit only goes on after this `range` of the old text, on a new line.
@@ -365,31 +391,42 @@ fn swap(text: Text, lines: Range<usize>, old: Vec<Run>, edit: Id, seen: Index) -
     }
 }
 
-/// [`Sealing::before`] needs no published seal whose sketch does not meet this, unless [`needs_distant_seals`].
-pub fn sketch_of_edit(text: Text, changed: &Changed) -> Sketch {
-    Sketch::of(ids_near(text, changed))
-}
-
 /// Whether the edit is more than a typed key, and touches a broken one of the `near` seals. Others may join that conflict.
 pub fn needs_distant_seals(text: Text, changed: &Changed, near: &[&Seal]) -> bool {
     if changed.types_a_key() || near.is_empty() {
         return false;
     }
-    let around = IdSet::of(ids_near(text, changed));
-    let mut verdicts = near.iter().filter(|seal| may_affect(&around, seal)).map(|seal| seal.judge(text));
+    let mut verdicts = near.iter().map(|seal| seal.judge(text));
     verdicts.any(|it| matches!(it, Verdict::Broken(extent) if !changed.touching(&extent).is_empty()))
 }
 
+/// An edit that is no mere key pays no heed to a conflict that is longer than this.
+pub fn longest_touched(changed: &Changed) -> usize {
+    let replaces = changed.0.iter().any(|it| !it.old.is_empty() && it.new.len() > 1 || it.old.len() > NEAR);
+    if replaces { usize::MAX } else { LONGEST_CHOSEN }
+}
+
+/// The places of those whose verdicts the edit may change.
+pub fn seals_near(text: Text, changed: &Changed, seals: &[&Seal]) -> Vec<usize> {
+    let around = IdSet::of(ids_near(text, changed));
+    (0..seals.len()).filter(|&at| may_affect(&around, seals[at])).collect()
+}
+
 /// Whether an edit that has these characters `around` it may change the verdict on `seal`.
-fn may_affect(around: &IdSet, seal: &Seal) -> bool {
+pub fn may_affect(around: &IdSet, seal: &Seal) -> bool {
     seal.is_about_all() || seal.all_runs().any(|run| around.touches(run.ids))
 }
 
-fn ids_near(text: Text, changed: &Changed) -> impl Iterator<Item = Span> {
-    changed.0.iter().flat_map(move |it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR))
+/// [`Sealing::before`] needs no published seal that names none of these, unless [`needs_distant_seals`].
+pub fn ids_near(text: Text, changed: &Changed) -> impl Iterator<Item = Span> {
+    Stretches::from_iter(changed.0.iter().map(|it| widened(&it.old, NEAR)))
+        .0
+        .into_iter()
+        .flat_map(move |it| text.ids(it))
 }
 
-/// Adds to the places `among` those of every other seal that may be part of one of their conflicts that `matter`.
+/// Adds to the places `among` those of every other seal that may be part of one of their conflicts that `matter`. One that
+/// has proved crowded is followed no further.
 pub fn with_all_that_join(
     text: Text,
     seals: &[&Seal],
@@ -398,9 +435,15 @@ pub fn with_all_that_join(
 ) -> Vec<usize> {
     let mut reach = NEAR;
     loop {
-        let clashes = conflicts::find(text, &Vec::from_iter(among.iter().map(|&at| seals[at])));
-        let extents = clashes.into_iter().map(|clash| clash.extent).filter(&matter);
-        let around = IdSet::of(extents.flat_map(|it| text.ids(it.start.saturating_sub(reach)..it.end + reach)));
+        let known = Vec::from_iter(among.iter().map(|&at| seals[at]));
+        let clashes = conflicts::find(text, &known).into_iter().filter(|it| !it.is_crowded(text, &known));
+        let extents = clashes.map(|clash| clash.extent).filter(&matter);
+        let around = Stretches::from_iter(extents.map(|it| widened(&it, reach)));
+        if around.0.is_empty() {
+            return among;
+        }
+        text.charge(seals.len());
+        let around = IdSet::of(around.0.into_iter().flat_map(|it| text.ids(it)));
         let joins =
             |at: &usize| among.binary_search(at).is_ok() || seals[*at].all_runs().any(|run| around.touches(run.ids));
         let more = Vec::from_iter((0..seals.len()).filter(joins));

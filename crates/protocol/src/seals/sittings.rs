@@ -9,11 +9,10 @@ use super::changed::Changed;
 use super::conflicts::{self, Clash};
 use super::disputes::dispute;
 use super::kept::UNCUT;
+use super::nearby::choices_of_each;
 use super::notes::{Cause, LONGEST_SHORT_SIDES, Note, sentences_around};
 use super::seal::Seal;
-use super::sealing::with_all_that_join;
-use super::sketch::Sketch;
-use super::text::{IdSet, Text, covers, touch};
+use super::text::{Stretches, Text, covers, widened};
 use driftline_text::{Id, Span};
 use std::ops::Range;
 
@@ -22,50 +21,45 @@ const NEAR: usize = 500;
 
 /// The sentences that an edit is about to change.
 pub struct Sentences {
-    places: Vec<Range<usize>>,
+    places: Stretches,
     /// Of the characters in and near them.
-    ids: Vec<Span>,
+    pub ids: Vec<Span>,
 }
 
 impl Sentences {
     /// None in text that runs on, with no stop or line break.
     pub fn changed_by(text: Text, changed: &Changed) -> Option<Sentences> {
-        let places = Vec::from_iter(changed.0.iter().filter_map(|it| sentences_around(text, &it.old)));
-        let ids = places.iter().flat_map(|it| text.ids(it.start.saturating_sub(NEAR)..it.end + NEAR)).collect();
-        (!places.is_empty()).then_some(Sentences { places, ids })
-    }
-
-    pub fn sketch(&self) -> Sketch {
-        Sketch::of(self.ids.iter().copied())
+        let places = Stretches::from_iter(changed.0.iter().filter_map(|it| sentences_around(text, &it.old)));
+        let near = Stretches::from_iter(places.0.iter().map(|it| widened(it, NEAR)));
+        let ids = near.0.into_iter().flat_map(|it| text.ids(it)).collect();
+        (!places.0.is_empty()).then_some(Sentences { places, ids })
     }
 
     /// A note for each of their conflicts of which the edit leaves something, unless the sitting has `noted` the edit of one of
-    /// its `seals`. It adds those edits.
+    /// its `seals`, which are those near them. It adds those edits.
     pub fn notes(&self, text: Text, changed: &Changed, seals: &[&Seal], noted: &mut Vec<Id>) -> Vec<Note> {
-        let ids = IdSet::of(self.ids.iter().copied());
-        let is_near = |seal: &Seal| seal.is_about_all() || seal.all_runs().any(|run| ids.touches(run.ids));
-        let near = Vec::from_iter((0..seals.len()).filter(|&at| is_near(seals[at])));
-        if near.iter().all(|&at| noted.contains(&seals[at].edit)) {
+        if seals.iter().all(|seal| noted.contains(&seal.edit)) {
             return Vec::new();
         }
         let is_altered = |extent: &Range<usize>| {
-            self.places.iter().any(|it| touch(it, extent))
+            self.places.touch(extent)
                 && (extent.is_empty() || !changed.touching(extent).iter().any(|it| covers(&it.old, extent)))
         };
-        let seals = Vec::from_iter(with_all_that_join(text, seals, near, is_altered).into_iter().map(|at| seals[at]));
         let cause = if changed.deletes_at_most_a_key() { Cause::Key } else { Cause::Cut };
-        let note = |clash: &Clash| {
+        let note = |clash: &Clash, sides| {
             let Range { start, end } = clash.extent;
-            let is_short = end - start <= LONGEST_SHORT_SIDES;
-            let sides = if is_short { clash.choices(text, &seals).carried() } else { Vec::new() };
             let dispute = dispute(text, start..start, sides, seals[clash.seals[0]].edit, UNCUT);
             Note::of(text, start..end, dispute).caused_by(cause).shortened()
         };
-        let mut altered = conflicts::find(text, &seals);
-        altered.retain(|it| is_altered(&it.extent));
-        let is_new = |clash: &&Clash| !clash.seals.iter().any(|&at| noted.contains(&seals[at].edit));
-        let notes = altered.iter().filter(is_new).map(note).collect();
-        noted.extend(altered.iter().flat_map(|it| &it.seals).map(|&at| seals[at].edit));
+        let mut altered = conflicts::find(text, seals);
+        altered.retain(|it| is_altered(&it.extent) && !it.is_crowded(text, seals));
+        let edits = Vec::from_iter(altered.iter().flat_map(|it| &it.seals).map(|&at| seals[at].edit));
+        altered.retain(|clash| !clash.seals.iter().any(|&at| noted.contains(&seals[at].edit)));
+        let (short, long): (Vec<_>, Vec<_>) =
+            altered.into_iter().partition(|it| it.extent.len() <= LONGEST_SHORT_SIDES);
+        let short = short.iter().zip(choices_of_each(text, seals, &short)).map(|(it, all)| note(it, all.carried()));
+        let notes = short.chain(long.iter().map(|it| note(it, Vec::new()))).collect();
+        noted.extend(edits);
         noted.sort_unstable();
         noted.dedup();
         notes

@@ -1,6 +1,5 @@
-//! A set of ids in one cache line, so that a key need not look at each of a document's published seals.
+//! A set of ids in one cache line, so that a change need not be held against each run of each pending seal.
 
-use super::seal::Seal;
 use driftline_text::Span;
 
 const WORDS: usize = 8;
@@ -23,11 +22,6 @@ impl Sketch {
             bits.for_each(|bit| words[bit as usize / 64] |= 1 << (bit % 64));
         }
         if words == [0; WORDS] { Sketch::ALL } else { Sketch(words) }
-    }
-
-    /// Of the characters beside which an edit may affect it.
-    pub fn of_seal(seal: &Seal) -> Sketch {
-        if seal.is_about_all() { Sketch::ALL } else { Sketch::of(seal.all_runs().map(|run| run.ids)) }
     }
 
     /// False only if the two have no id in common.

@@ -1,10 +1,12 @@
 //! All that a seal may know of a document: its live characters, by the ids that they were saved under.
 
+use crate::config::Thresholds;
 use crate::documents::Renumberings;
 use crate::first::First;
 use crate::identity::PeerId;
 use driftline_text::{Document, Id, Span, Version, last_ids};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::ops::Range;
 
 /// How far a word or a line is followed in each direction.
@@ -15,6 +17,15 @@ const UNBROKEN_REACH: usize = 16;
 const WIDEST_WINDOW: usize = 2000;
 /// To list the runs of so many characters takes about as long as to judge one seal without a window.
 const CHARACTERS_FOR_A_SEAL: usize = 200;
+/// To copy or hash so many takes about as long as to find one run.
+pub const CHARACTERS_FOR_A_STEP: usize = 64;
+
+/// Counts the work of one look at a text. A *step* finds or lists one run, in some tens of nanoseconds.
+pub struct Meter {
+    pub steps: Cell<usize>,
+    /// [`Thresholds::crowded_seals`].
+    pub crowd: usize,
+}
 
 /// A visible copy. It shows no markers, so previews, net changes and cleanup cannot change what a seal finds.
 #[derive(Clone, Copy)]
@@ -25,11 +36,32 @@ pub struct Text<'a> {
     window: &'a [(Span, usize)],
     /// That part is all of it, so whatever the window lacks is deleted.
     is_all_in_window: bool,
+    meter: Option<&'a Meter>,
 }
 
 impl<'a> Text<'a> {
     pub fn new(document: &'a Document, renumberings: &'a Renumberings) -> Text<'a> {
-        Text { document, renumberings, window: &[], is_all_in_window: false }
+        Text { document, renumberings, window: &[], is_all_in_window: false, meter: None }
+    }
+
+    pub fn metered(self, meter: &'a Meter) -> Text<'a> {
+        Text { meter: Some(meter), ..self }
+    }
+
+    /// For work that does not go through this type.
+    #[inline]
+    pub fn charge(self, steps: usize) {
+        self.meter.into_iter().for_each(|meter| meter.steps.update(|before| before + steps));
+    }
+
+    /// How many seals make a conflict crowded.
+    pub fn crowd(self) -> usize {
+        self.meter.map_or(Thresholds::USUAL.crowded_seals, |meter| meter.crowd)
+    }
+
+    /// Since this look began.
+    pub fn steps(self) -> usize {
+        self.meter.map_or(0, |meter| meter.steps.get())
     }
 
     /// The same text, in which the characters of `range` are found many times faster.
@@ -48,6 +80,7 @@ impl<'a> Text<'a> {
         }
         let place = |at: &mut usize, ids: Span| Some((ids, std::mem::replace(at, *at + ids.len as usize)));
         let runs = self.document.runs(range.clone());
+        self.charge(runs.len());
         let mut window = Vec::with_capacity(runs.len());
         window.extend(runs.into_iter().scan(range.start, place));
         window.sort_unstable_by_key(|(run, _)| order_of(run.start));
@@ -64,7 +97,9 @@ impl<'a> Text<'a> {
         let later = &self.window[self.window.partition_point(|(run, _)| order_of(run.end()) <= order_of(ids.start))..];
         let has_all = |(run, _): &(Span, usize)| run.start <= ids.start && ids.end() <= run.end();
         if !self.is_all_in_window && !later.first().is_some_and(has_all) {
-            return self.document.stretches_as(ids);
+            let stretches: SmallVec<_> = self.document.stretches_as(ids);
+            self.charge(1 + stretches.len());
+            return stretches;
         }
         let mut stretches = SmallVec::new();
         for (run, at) in later.iter().take_while(|(run, _)| order_of(run.start) < order_of(ids.end())) {
@@ -72,6 +107,7 @@ impl<'a> Text<'a> {
             let (start, end) = (run.start.counter.max(ids.start.counter), run.end().counter.min(ids.end().counter));
             stretches.push(position(start)..position(end));
         }
+        self.charge(1 + stretches.len());
         stretches
     }
 
@@ -90,12 +126,16 @@ impl<'a> Text<'a> {
     }
 
     pub fn ids(self, range: Range<usize>) -> Vec<Span> {
-        self.renumberings.first_runs(self.document.runs(range))
+        let runs = self.document.runs(range);
+        self.charge(1 + runs.len());
+        self.renumberings.first_runs(runs)
     }
 
     /// As much of `range` as there is.
     pub fn slice(self, range: Range<usize>) -> String {
-        self.document.slice(range.start..range.end.min(self.len())).unwrap_or_default()
+        let range = range.start..range.end.min(self.len());
+        self.charge(1 + range.len() / CHARACTERS_FOR_A_STEP);
+        self.document.slice(range).unwrap_or_default()
     }
 
     /// Each word that `range` has any of, and where it stands.
@@ -226,6 +266,35 @@ pub fn ends_word(c: char) -> bool {
 /// The least range that has all of these.
 pub fn hull(ranges: impl IntoIterator<Item = Range<usize>>) -> Option<Range<usize>> {
     ranges.into_iter().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+}
+
+/// Stretches of a text, from left to right, of which no two touch.
+#[derive(Default)]
+pub struct Stretches(pub Vec<Range<usize>>);
+
+impl FromIterator<Range<usize>> for Stretches {
+    fn from_iter<I: IntoIterator<Item = Range<usize>>>(ranges: I) -> Stretches {
+        let mut all = Vec::from_iter(ranges);
+        all.sort_unstable_by_key(|it| it.start);
+        all.dedup_by(|next, last| (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some());
+        Stretches(all)
+    }
+}
+
+impl Stretches {
+    pub fn touching(&self, range: &Range<usize>) -> &[Range<usize>] {
+        let rest = &self.0[self.0.partition_point(|it| it.end < range.start)..];
+        &rest[..rest.partition_point(|it| it.start <= range.end)]
+    }
+
+    pub fn touch(&self, range: &Range<usize>) -> bool {
+        !self.touching(range).is_empty()
+    }
+}
+
+/// `range`, with a `margin` on each side. It may reach beyond the text's end.
+pub fn widened(range: &Range<usize>, margin: usize) -> Range<usize> {
+    range.start.saturating_sub(margin)..range.end + margin
 }
 
 /// Whether they overlap, or nothing lies between them.

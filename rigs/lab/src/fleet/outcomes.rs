@@ -280,6 +280,10 @@ impl Fleet {
         {
             due.push(UNCHECKED);
         }
+        // A look has found that a write-off undid its delete. It is `absent` only once no old copy is shown in that one's place.
+        if is_void && made.inserts.is_empty() && looks.iter().any(|it| it.text.ids().overlaps(targets)) {
+            due.push(UNCHECKED);
+        }
         // `absent` is checked at every read. It ends if the targets that a write-off brought back are deleted again.
         if earlier == Some((Outcome::Absent, None)) && (looks.is_empty() || due.contains(&UNCHECKED)) && !is_undone {
             due.extend(self.machines[peer].told.before_absent.get(&report.ids.start));

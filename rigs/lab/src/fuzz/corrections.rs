@@ -11,6 +11,7 @@ use crate::chance::generator;
 use crate::fleet::{Crash, Fleet, Plan};
 use crate::host::Order;
 use driftline_protocol::api::Conflict;
+use driftline_protocol::config::Thresholds;
 use driftline_text::Splice;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -36,13 +37,13 @@ struct Voyage {
 }
 
 /// The failures of one seed, and its counts.
-pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+pub fn run(seed: u64, thresholds: Thresholds, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let mut rng = generator(seed, "corrections", 0);
     let sites =
         Vec::from_iter((0..rng.random_range(3..=6)).map(|peer| if peer < 2 { peer } else { rng.random_range(0..4) }));
     let len = rng.random_range(60..400);
     let text = prose(&mut rng, len);
-    let fleet = Fleet::new(Plan { seed, audit_chance: 0.0, trace, ..Plan::new(&sites, &text) });
+    let fleet = Fleet::new(Plan { seed, thresholds, audit_chance: 0.0, trace, ..Plan::new(&sites, &text) });
     let mut voyage =
         Voyage { rng, fleet, sites, written: words(&text), unmarkings: Vec::new(), counts: BTreeMap::new() };
     voyage.fleet.agree(0, Order::SetVoters(vec![0]));

@@ -96,7 +96,7 @@ pub fn run_backups(seed: u64, trace: bool) -> Tally {
 
 /// Like [`run_seed`], for people who correct one text while they are apart.
 pub fn run_corrections(seed: u64, trace: bool) -> Tally {
-    tally_of(seed, || corrections::run(seed, trace))
+    tally_of(seed, || corrections::run(seed, Thresholds::USUAL, trace))
 }
 
 /// Like [`run_seed`], for emptyings, drops and write-offs in turn. It has no trace.
@@ -109,7 +109,13 @@ pub fn run_deletions(seed: u64, trace: bool) -> Tally {
 
 /// Like [`run_seed`], for two changes of any kind that cross, and their settlement.
 pub fn run_crossings(seed: u64, trace: bool) -> Tally {
-    tally_of(seed, || crossings::run(seed, trace))
+    tally_of(seed, || crossings::run(seed, Thresholds::USUAL, trace))
+}
+
+/// Corrections or crossings, among peers for whom a few seals make a crowd. So most conflicts that are edited get a fence.
+pub fn run_fences(seed: u64, trace: bool) -> Tally {
+    let thresholds = Thresholds { crowded_seals: 1 + (seed / 2 % 3) as usize, ..Thresholds::USUAL };
+    tally_of(seed, || [corrections::run, crossings::run][(seed % 2) as usize](seed, thresholds, trace))
 }
 
 /// Like [`run_seed`], for entries that are added to one log.

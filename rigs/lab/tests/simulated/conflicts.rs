@@ -2,9 +2,11 @@
 
 mod bases;
 mod behind;
+mod costs;
 mod crossings;
 mod early;
 mod erasures;
+mod fences;
 mod logs;
 mod marks;
 mod neighbours;

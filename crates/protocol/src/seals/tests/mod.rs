@@ -68,7 +68,7 @@ impl Desk {
         let ids = Span::new(first.stream, first.counter..self.next.counter);
         let Sealed { new, continued, removed, .. } =
             sealing.after(self.text(), ids, self.seen, &published, Word::Vouches(&[]));
-        continued.iter().rev().for_each(|&at| drop(self.pending.remove(at)));
+        continued.iter().rev().for_each(|(at, _)| drop(self.pending.remove(*at)));
         BTreeSet::from_iter(removed).iter().rev().for_each(|&at| drop(self.published.remove(at)));
         let text = Text::new(&self.document, &self.renumberings);
         self.pending.iter_mut().for_each(|seal| _ = seal.allow_repetition(text));
@@ -116,7 +116,7 @@ impl Desk {
 
     fn review_as(&mut self, me: Option<PeerId>, kept: &mut Vec<(Index, Seal)>) -> bool {
         let seals = Vec::from_iter(&self.published);
-        let response = answers::respond(self.text(), &seals, &conflicts::find(self.text(), &seals), kept, |it| {
+        let response = answers::respond(self.text(), &seals, &conflicts::find(self.text(), &seals), kept, None, |it| {
             Some(it.0 % 2) == me.map(|it| it.0 % 2)
         });
         kept.retain(|(_, it)| !response.spent.iter().any(|seal| it.key() == seal.key()));

@@ -22,6 +22,7 @@ use crate::fleet::{Crash, Fleet, Plan};
 use crate::host::Order;
 use deeds::{Deed, Way, Words};
 use driftline_protocol::api::Conflict;
+use driftline_protocol::config::Thresholds;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -52,6 +53,8 @@ struct Crossing {
     rng: SmallRng,
     restarts: SmallRng,
     absence: Absence,
+    /// A conflict of two small changes may count as crowded, and then has no sides.
+    may_be_crowded: bool,
     fleet: Fleet,
     words: Words,
     base: String,
@@ -83,7 +86,7 @@ enum Ending {
 }
 
 /// The failures of one seed, and its counts.
-pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+pub fn run(seed: u64, thresholds: Thresholds, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let (mut failures, mut counts) = (Vec::new(), BTreeMap::new());
     for besides in [Besides::Nothing, Besides::SequelsAndOtherAbsences, Besides::KeptWords, Besides::PastesOver] {
         let endings = match besides {
@@ -91,7 +94,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
             _ => &[Ending::SettledApart, Ending::EditedInContact],
         };
         for &ending in endings {
-            let (more_failures, more_counts) = run_with(seed, besides, ending, trace);
+            let (more_failures, more_counts) = run_with(seed, thresholds, besides, ending, trace);
             let goes_on = more_failures.is_empty() && more_counts.contains_key("crossings: conflicts");
             failures.extend(more_failures);
             more_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
@@ -103,7 +106,13 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     (failures, counts)
 }
 
-fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+fn run_with(
+    seed: u64,
+    thresholds: Thresholds,
+    besides: Besides,
+    ending: Ending,
+    trace: bool,
+) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let is_plain = matches!(besides, Besides::Nothing | Besides::KeptWords);
     let (mut rng, mut words) = (generator(seed, "crossings", 0), Words::default());
     let lines = if rng.random_bool(0.1) { 110 } else { rng.random_range(1..10) };
@@ -121,7 +130,8 @@ fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<St
     }
     let metered_sites = Vec::from_iter(AUTHORS.into_iter().filter(|_| !is_plain && more.random_bool(0.2)));
     let is_metered = metered_sites.contains(&SHIP);
-    let mut fleet = Fleet::new(Plan { metered_sites, seed, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
+    let mut fleet =
+        Fleet::new(Plan { metered_sites, seed, thresholds, audit_chance: 0.0, trace, ..Plan::new(&[0, 1, 2], &base) });
     let voters = [&[0][..], &[1], &[0, 1, 2], &[1, 2]][rng.random_range(0..4)];
     fleet.agree(READER, Order::SetVoters(voters.into()));
     let absence = match more.random_range(0..8) {
@@ -132,8 +142,20 @@ fn run_with(seed: u64, besides: Besides, ending: Ending, trace: bool) -> (Vec<St
         }
         _ => Absence::CutOff,
     };
-    let mut crossing =
-        Crossing { rng, restarts: more, absence, fleet, words, base, deeds, sequels, had, counts: BTreeMap::new() };
+    let may_be_crowded = thresholds.crowded_seals < Thresholds::USUAL.crowded_seals;
+    let mut crossing = Crossing {
+        rng,
+        restarts: more,
+        absence,
+        may_be_crowded,
+        fleet,
+        words,
+        base,
+        deeds,
+        sequels,
+        had,
+        counts: BTreeMap::new(),
+    };
     let failure = crossing.play(seed, ending).err().map(|failure| {
         let Crossing { absence, base, deeds, sequels, fleet, .. } = &mut crossing;
         let shown = fleet
@@ -326,7 +348,7 @@ impl Crossing {
         let is_within_a_line =
             |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');
         let are_small = self.deeds.iter().all(is_within_a_line) && self.sequels.iter().all(Vec::is_empty);
-        require(whole.len() == 2 || !are_small, "a side is missing")?;
+        require(whole.len() == 2 || !are_small || self.may_be_crowded, "a side is missing")?;
         self.count("crossings: conflicts", true);
         self.count("crossings: conflicts with two whole sides", whole.len() >= 2);
         Ok(())

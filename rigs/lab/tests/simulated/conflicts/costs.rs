@@ -1,0 +1,202 @@
+//! What seals cost follows the size of an edit, and not that of a conflict, of an absence, or of all earlier edits.
+//!
+//! Each habit runs at two sizes, and its counted steps or its heap are compared.
+
+use super::{HOUR, SECOND};
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_text::Splice;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+pub const SHORE: usize = 0;
+pub const SHIP: usize = 1;
+
+pub fn shore_and_ship(text: &str) -> Fleet {
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1], text) });
+    fleet.seat(SHORE, &[SHORE]);
+    fleet
+}
+
+pub fn at_sea(text: &str) -> Fleet {
+    let mut fleet = shore_and_ship(text);
+    fleet.isolate(&[SHIP]);
+    fleet.run_for(HOUR);
+    fleet
+}
+
+/// A line of nine words.
+pub fn line(rng: &mut SmallRng) -> String {
+    let mut word = |_| String::from_iter((0..rng.random_range(2..8)).map(|_| rng.random_range('a'..='z')));
+    Vec::from_iter((0..9).map(&mut word)).join(" ") + "\n"
+}
+
+pub fn prose(rng: &mut SmallRng, lines: usize) -> String {
+    (0..lines).map(|_| line(rng)).collect()
+}
+
+pub fn rng() -> SmallRng {
+    SmallRng::seed_from_u64(1)
+}
+
+/// Of all peers together.
+pub fn steps(fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> u64 {
+    let count = |fleet: &mut Fleet| fleet.counts().get("steps for seals").copied().unwrap_or(0);
+    let before = count(fleet);
+    work(fleet);
+    count(fleet) - before
+}
+
+fn edit(fleet: &mut Fleet, peer: usize, patches: impl IntoIterator<Item = (usize, usize, String)>) {
+    let now = fleet.read(peer, Fleet::LOG).unwrap();
+    let splice = |(position, deleted, text): (_, _, String)| Splice { position, deleted, inserted: text.into() };
+    assert!(fleet.edit(peer, &now, patches.into_iter().map(splice).collect()));
+}
+
+pub fn replace_all(fleet: &mut Fleet, peer: usize, old: &str, new: &str) {
+    let text = fleet.text(peer);
+    edit(fleet, peer, text.rmatch_indices(old).map(|(at, _)| (at, old.len(), new.into())));
+}
+
+#[track_caller]
+pub fn assert_grows_at_most(times: u64, [small, large]: [u64; 2]) {
+    assert!(0 < small && large <= times * small, "it has grown from {small} to {large}");
+}
+
+#[test]
+fn a_rolling_log_takes_no_more_memory_as_it_goes_on() {
+    let rng = &mut rng();
+    let mut fleet = shore_and_ship(&prose(rng, 20));
+    let mut heap_after = |lines: usize| {
+        let roll = |_| {
+            let text = fleet.text(SHIP);
+            edit(&mut fleet, SHIP, [(text.len(), 0, line(rng)), (0, text.find('\n').unwrap() + 1, "".into())]);
+            fleet.run_for(SECOND / 40);
+            fleet.heap_bytes(SHIP) as u64
+        };
+        (0..lines).map(roll).max().unwrap()
+    };
+    let heaps = [heap_after(3000), heap_after(6000)];
+    assert_grows_at_most(2, heaps);
+    assert!(heaps[1] < 8 << 20, "{heaps:?}");
+}
+
+#[test]
+fn a_line_above_a_footer_or_under_a_heading_costs_the_same_however_many_are_there() {
+    for is_newest_first in [false, true] {
+        let (rng, mut fleet, mut at) = (&mut rng(), at_sea("# Log\nSigned: the master\n"), 6);
+        let mut write = |lines: usize| {
+            steps(&mut fleet, |fleet| {
+                for line in (0..lines).map(|_| line(rng)) {
+                    fleet.splice(SHIP, at..at, &line);
+                    at += if is_newest_first { 0 } else { line.len() };
+                }
+            })
+        };
+        let [_, early, _, late] = [50, 50, 350, 50].map(&mut write);
+        assert_grows_at_most(2, [early, late]);
+    }
+}
+
+#[test]
+fn an_append_to_an_endless_line_costs_the_same_however_long_that_is() {
+    let (rng, mut fleet) = (&mut rng(), at_sea(""));
+    let mut write = |count: usize| {
+        steps(&mut fleet, |fleet| {
+            for _ in 0..count {
+                fleet.send_append(SHIP, &String::from_iter((0..60).map(|_| rng.random_range('a'..='z'))));
+                fleet.run_for(SECOND / 100);
+            }
+        })
+    };
+    let [_, early, _, late] = [200, 200, 3400, 200].map(&mut write);
+    assert_grows_at_most(2, [early, late]);
+}
+
+#[test]
+fn a_second_replace_all_costs_the_same_for_each_row() {
+    for is_at_sea in [false, true] {
+        let costs = [10, 100].map(|rows| {
+            let table = ("17,".repeat(29) + "4\n").repeat(rows);
+            let mut fleet = if is_at_sea { at_sea(&table) } else { shore_and_ship(&table) };
+            replace_all(&mut fleet, SHIP, ",", "; ");
+            steps(&mut fleet, |fleet| replace_all(fleet, SHIP, "; ", ","))
+        });
+        assert_grows_at_most(15, costs);
+    }
+}
+
+/// Each of so many paragraphs has a conflict.
+pub fn manual_with_conflicts(count: usize) -> Fleet {
+    let rng = &mut rng();
+    let mut fleet = at_sea(&String::from_iter((0..count).map(|at| prose(rng, 8) + &format!("Set {at} PSI here.\n"))));
+    replace_all(&mut fleet, SHORE, "PSI", "kPa");
+    replace_all(&mut fleet, SHIP, "PSI", "bar");
+    super::meet(&mut fleet);
+    fleet.run_for(HOUR);
+    assert_eq!(fleet.conflicts(SHORE).unwrap().len(), count);
+    fleet
+}
+
+#[test]
+fn to_delete_replace_or_restore_a_text_costs_the_same_for_each_of_its_conflicts() {
+    for is_replaced in [false, true] {
+        let costs = [30, 300].map(|count| {
+            let mut fleet = manual_with_conflicts(count);
+            let text = fleet.text(SHORE);
+            let new = if is_replaced { text.to_uppercase() } else { String::new() };
+            let gone = steps(&mut fleet, |fleet| fleet.splice(SHORE, 0..text.len(), &new));
+            let back = steps(&mut fleet, |fleet| fleet.restore_text(SHORE, 0..new.len(), &text));
+            let conflicts = fleet.conflicts(SHORE).unwrap();
+            assert!(is_replaced || conflicts.len() == count && conflicts.iter().all(|it| it.sides.len() == 2));
+            assert_eq!(conflicts.iter().map(|it| it.text.matches("kPa").count()).sum::<usize>(), count);
+            [gone, back]
+        });
+        (0..2).for_each(|edit| assert_grows_at_most(15, costs.map(|it| it[edit])));
+    }
+}
+
+#[test]
+fn a_settled_conflict_does_not_slow_later_edits() {
+    let costs = [200, 2000].map(|lines| {
+        let [first, chapter, ours, theirs, last] = [(); 5].map({
+            let mut rng = rng();
+            move |()| prose(&mut rng, lines)
+        });
+        let (mut fleet, at) = (at_sea(&[&*first, &chapter, &last].concat()), first.len());
+        fleet.splice(SHORE, at..at + chapter.len(), &ours);
+        fleet.splice(SHIP, at..at + chapter.len(), &theirs);
+        super::meet(&mut fleet);
+        let conflict = fleet.conflicts(SHORE).unwrap().remove(0);
+        fleet.settle_conflict(SHORE, &conflict, Some(&ours)).unwrap();
+        fleet.run_for(HOUR);
+        fleet.splice(SHIP, 0..0, "A");
+        fleet.run_for(HOUR);
+        steps(&mut fleet, |fleet| fleet.splice(SHIP, at + 100..at + 100, "ab"))
+    });
+    assert_grows_at_most(2, costs);
+}
+
+/// The shore keeps hundreds of wordings, of which each has been changed by later ones.
+#[test]
+fn a_late_edit_is_reviewed_in_bounded_pieces() {
+    let (rng, words) = (&mut rng(), String::from_iter((0..20).map(|at| format!("WORD{at} "))));
+    let mut fleet = at_sea(&words);
+    for turn in 0..8 {
+        let len = fleet.text(SHORE).len();
+        let mut key = |more| (rng.random_range(0..=len + more), 0, b"abcdefg "[rng.random_range(0..8)] as char);
+        edit(&mut fleet, SHORE, (0..3000).map(&mut key).map(|(at, deleted, c)| (at, deleted, c.into())));
+        fleet.run_for(20 * SECOND);
+        let text = fleet.text(SHORE);
+        let runs = text.split(|c: char| c.is_ascii_uppercase() || c.is_numeric()).filter(|it| it.len() > 1 && turn < 7);
+        let runs = Vec::from_iter(runs.map(|it| (it.as_ptr().addr() - text.as_ptr().addr(), it.len(), "".into())));
+        if !runs.is_empty() {
+            edit(&mut fleet, SHORE, runs.into_iter().rev());
+        }
+        fleet.run_for(20 * SECOND);
+    }
+    edit(&mut fleet, SHIP, [(70, 0, "X".into()), (20, 3, "QQ".into())]);
+    fleet.heal();
+    let each_second = Vec::from_iter((0..600).map(|_| steps(&mut fleet, |fleet| fleet.run_for(SECOND))));
+    let most = each_second.iter().max().unwrap();
+    assert!(*most < 3_000_000, "{most} steps in one second, and {} in all", each_second.iter().sum::<u64>());
+    assert!(fleet.conflicts(SHIP).unwrap().iter().any(|it| it.text.contains("QQ")));
+}

@@ -14,6 +14,7 @@ mod aliases;
 mod cases;
 mod company;
 mod dropped;
+mod excerpts;
 mod given_up;
 mod judge;
 mod kept;

@@ -5,6 +5,7 @@
 //!
 //! A busy fleet makes millions a day. So only the last few thousand are known in memory, and the rest are looked up on the disk.
 
+use super::excerpts::Excerpts;
 use super::receipts::KEEP_SECONDS;
 use crate::first::First;
 use crate::identity::PeerId;
@@ -40,8 +41,8 @@ pub struct Stubs {
     recent_count: usize,
     /// The ids of all the others lie within it. It has one range for each stream.
     older: Version,
-    /// The slot that was last searched for one of those.
-    open: Option<(DocHash, BTreeMap<Id, Stub>)>,
+    /// Of the slots that were lately searched for one that is not at hand.
+    excerpts: Excerpts,
     /// The requests that may be this peer's own.
     own: FxHashSet<IdHash>,
     at_hand: BTreeMap<Id, Stub>,
@@ -97,31 +98,28 @@ impl Stubs {
     }
 
     fn find_older(&mut self, store: &mut Store, doc: DocHash, ids: First<Span>) -> Option<Stub> {
-        (self.older.contains(ids.0.start) && self.shelves.contains_key(&doc)).then_some(())?;
-        self.open.take_if(|(open, _)| *open != doc);
-        let read = || (doc, Stubs::read(store, doc).map(|stub| (stub.ids.0.start, stub)).collect());
-        self.open.get_or_insert_with(read).1.get(&ids.0.start).copied()
+        self.older.contains(ids.0.start).then(|| self.look_up(store, doc, ids))?
+    }
+
+    fn look_up(&mut self, store: &mut Store, doc: DocHash, ids: First<Span>) -> Option<Stub> {
+        self.shelves
+            .contains_key(&doc)
+            .then(|| self.excerpts.find(doc, ids.0.start, || Stubs::read(store, doc).collect()))?
     }
 
     pub(super) fn file(&mut self, store: &mut Store, stub: Stub, seconds: u64, me: Option<PeerId>) {
         store.push(stub.doc.slot(), &(stub, seconds));
         self.index((stub, seconds), me);
-        self.keep_at_hand([stub]);
-        if let Some((_, open)) = self.open.as_mut().filter(|(doc, _)| *doc == stub.doc) {
-            open.insert(stub.ids.0.start, stub);
+        if self.at_hand.len() >= AT_HAND {
+            self.at_hand.clear();
         }
+        self.at_hand.insert(stub.ids.0.start, stub);
+        self.excerpts.note_filed(stub);
         let count = self.shelves[&stub.doc].count;
         if count > MOST_PER_SLOT + MOST_PER_SLOT / 4 {
             let mut places = 0..count - MOST_PER_SLOT;
             self.drop_where(store, stub.doc, |_| places.next().is_some());
         }
-    }
-
-    fn keep_at_hand(&mut self, stubs: impl IntoIterator<Item = Stub>) {
-        if self.at_hand.len() >= AT_HAND {
-            self.at_hand.clear();
-        }
-        self.at_hand.extend(stubs.into_iter().map(|stub| (stub.ids.0.start, stub)));
     }
 
     fn read(store: &mut Store, doc: DocHash) -> impl Iterator<Item = Stub> + use<> {
@@ -152,11 +150,7 @@ impl Stubs {
         if !self.is_recent(ids) {
             return self.older.contains(ids.0.start).then(|| self.find_older(store, DocHash::of(doc), ids))?;
         }
-        if !self.at_hand.contains_key(&ids.0.start) {
-            // The changes that follow it are likely to be sent next.
-            self.keep_at_hand(Stubs::read(store, DocHash::of(doc)).skip_while(|it| it.ids != ids).take(AT_HAND / 2));
-        }
-        self.at_hand.get(&ids.0.start).copied()
+        self.at_hand.get(&ids.0.start).copied().or_else(|| self.look_up(store, DocHash::of(doc), ids))
     }
 
     /// Those that must go ahead of a base, which brings the changes that are `new`.
@@ -173,7 +167,7 @@ impl Stubs {
 
     /// Drops those that came over a day ago.
     pub(super) fn expire(&mut self, store: &mut Store, now_seconds: u64) {
-        self.open = None;
+        self.excerpts = Excerpts::default();
         let due = self.shelves.iter().filter(|(_, it)| it.oldest_seconds + KEEP_SECONDS + SWEEP_SECONDS < now_seconds);
         for doc in Vec::from_iter(due.map(|(&doc, _)| doc)) {
             self.drop_where(store, doc, |(_, seconds)| seconds + KEEP_SECONDS < now_seconds);
@@ -199,7 +193,7 @@ impl Stubs {
         self.shelves
             .extend(kept.first().map(|&(_, oldest_seconds)| (doc, Shelf { count: kept.len(), oldest_seconds })));
         self.at_hand.clear();
-        self.open = None;
+        self.excerpts.forget(doc);
     }
 }
 
@@ -258,7 +252,7 @@ mod tests {
         }
         stubs.expire(store, 0);
         let ranges: usize = stubs.recent.iter().chain([&stubs.older]).map(|ids| ids.spans().count()).sum();
-        assert!(ranges <= 2 * RECENT + 1 && stubs.open.is_none(), "{ranges} ranges");
+        assert!(ranges <= 2 * RECENT + 1 && stubs.excerpts.len() == 0, "{ranges} ranges");
     }
 
     #[test]

@@ -93,7 +93,7 @@ pub use edit::{Edit, Splice};
 pub use error::Error;
 pub use id::{Id, Span, StreamId};
 pub use intent::{Foothold, Footings, Intent};
-pub use local::delete_again;
+pub use local::{delete_again, has_markers};
 pub use purge::PurgeCursor;
 pub use reanchor::{Carrying, stretches_around};
 pub use remote::for_each_removed_by;

@@ -100,6 +100,15 @@ pub fn delete_again(document: &mut Document, id: Id, ids: &Version) -> Result<Op
     Ok(edit)
 }
 
+/// Whether [`delete_again`] would name every one of these `ids`, which a thin document may have dropped.
+pub fn has_markers(document: &mut Document, ids: &Version) -> bool {
+    ids.spans().all(|span| {
+        let mut found = 0;
+        document.for_each_present(span, |document, _, run| found += if document.is_gap(&run) { 0 } else { run.len });
+        found == span.len
+    })
+}
+
 /// The `targets` that a delete may name: those that the document has, and those that are `settled`. A settled one that it
 /// lacks has been purged, and cannot arrive later. Any other might, and replicas would then differ.
 pub(crate) fn nameable(document: &mut Document, targets: &[Span], settled: &Version) -> SmallVec<[Span; 1]> {

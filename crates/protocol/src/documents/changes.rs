@@ -2,7 +2,7 @@
 //!
 //! No dead change is ever journalled: a neighbour's is turned away, and one made here is handed back to be stranded.
 
-use super::display::rebuild_view;
+use super::display::bring_markers_back;
 use super::history::MOST_QUOTED;
 use super::journal::{self, Block};
 use super::segments::ThinCopy;
@@ -136,9 +136,8 @@ impl Documents {
         if stranded && self.parts.views.has_shed(doc) {
             // It is about to become the old copy.
             self.make_view_whole(env, doc)?;
-        } else if !gone.is_empty() && self.parts.views.has_shed(doc) {
-            // The change names markers.
-            rebuild_view(env, self, doc, &gone)?;
+        } else if !gone.is_empty() && self.parts.views.get_mut(doc).is_some_and(|view| view.has_dropped(&gone)) {
+            bring_markers_back(env, self, doc, &gone)?;
         }
         let first = self.parts.streams.next_id(fate, me, self.parts.inventory.have(), env);
 

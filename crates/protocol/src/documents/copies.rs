@@ -12,6 +12,7 @@ use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::store::{Damaged, Slot, Store};
+use crate::time::Time;
 use driftline_text::{Document, Version};
 use std::borrow::Cow;
 use std::time::Duration;
@@ -152,11 +153,16 @@ impl Documents {
     pub fn trim_views(&mut self, env: &mut Env) {
         self.parts.reorderings.at_start_of_poll.clear();
         self.parts.views.let_doze();
+        self.parts.views.make_room_for_growth(env.now);
+        self.parts.views.trim_at = Time::NEVER;
         let is_due = |view: &View| {
             !view.shed.is_weighed && view.document.markers() > view.shed.left + view.document.live_bytes() as u64 / 256
         };
         for doc in self.parts.views.unweighed(is_due) {
-            if self.parts.views.trims_paid <= env.now + TRIM_CREDIT {
+            let held_until = self.parts.views.get(doc).expect("it is due").holds_markers_until;
+            if env.now < held_until {
+                self.parts.views.trim_at = self.parts.views.trim_at.min(held_until);
+            } else if self.parts.views.trims_paid <= env.now + TRIM_CREDIT {
                 self.trim_view(env, doc);
             }
         }

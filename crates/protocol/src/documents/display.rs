@@ -5,7 +5,7 @@ use super::history::{History, about_to_go};
 use super::preview;
 use super::segments::ThinCopy;
 use super::state::Documents;
-use super::thin::{seen_at, thin_copy, thin_fleet_copy, thin_with_journal};
+use super::thin::{seen_at, thin_base, thin_copy, thin_fleet_copy, thin_with_journal};
 use super::view::{TIME_TO_PATCH, View, ViewState};
 use super::visible::Visible;
 use crate::api::{Output, Rejection, Revision};
@@ -17,6 +17,9 @@ use crate::time::Time;
 use driftline_text::{Document, Error, Id, Span, Splice, Version, for_each_removed_by};
 use rand::Rng;
 use smallvec::SmallVec;
+
+/// A view holds all the markers of its journal only if their stretches are at most this multiple of `many_markers`.
+const HELD_PIECES: u64 = 4;
 
 /// Gives every document a revision that no client has, and tells those who watch. No earlier one is a base from now on.
 pub fn renew_revisions(env: &mut Env, documents: &mut Documents, seed: u64) {
@@ -280,6 +283,7 @@ impl Documents {
     ) {
         let from = self.parts.catalog[doc].revision;
         let meta = self.parts.catalog.revise(doc);
+        self.parts.views.note_growth(doc, &splices);
         let Some(view) = self.parts.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
         (view.changed, view.shed.is_weighed) = (env.now, false);
@@ -306,7 +310,31 @@ fn widen_view(
     documents.parts.catalog[doc].late_anchors.insert(anchor.into());
     let seen = seen_at(env, documents, doc, basis, None);
     env.counts.add("view widened for a late edit", u64::from(!seen.is_empty()));
-    rebuild_view(env, documents, doc, &seen)
+    bring_markers_back(env, documents, doc, &seen)
+}
+
+/// [`rebuild_view`], for a change that names a marker which the view has dropped. More such changes may follow.
+pub(super) fn bring_markers_back(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    keep: &Version,
+) -> Result<Vec<Splice>, Rejection> {
+    env.counts.bump("view widened");
+    let was_in_vain = documents.views.get(doc).is_some_and(|view| env.now < view.holds_markers_until);
+    let fits = documents.catalog[doc].journal.deleted_pieces <= HELD_PIECES * env.thresholds.many_markers;
+    let splices = if was_in_vain && fits && documents.previews.get(doc).is_none() {
+        // A long journal is thinned as it is read, and that has dropped the wrong markers.
+        let base = thin_base(env, documents, doc, keep).ok_or(Rejection::Damaged)?;
+        let copy = ThinCopy { document: documents.with_journal(env, doc, base.document), ..base };
+        documents.parts.views.get_mut(doc).expect("it holds markers").replace(copy)
+    } else {
+        rebuild_view(env, documents, doc, keep)?
+    };
+    let (meta, views) = (&documents.parts.catalog[doc], &mut documents.parts.views);
+    let read = meta.journal.bytes + views.get(doc).filter(|_| meta.has_segments).map_or(0, View::markers);
+    views.hold_markers(env.now, env.lag, doc, read);
+    Ok(splices)
 }
 
 /// Builds a view that has shed its markers again, with those that its journal names and those among `keep`. Returns what

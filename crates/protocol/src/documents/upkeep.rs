@@ -33,10 +33,12 @@ fn review_view(env: &mut Env, documents: &mut Documents, doc: DocId, patience: D
     if view.is_idle(now) && !(view.has_shed() && view.purged.0 >= level) {
         return documents.parts.views.evict(doc);
     }
-    documents.shed_view(env, doc);
+    if now >= view.holds_markers_until {
+        documents.shed_view(env, doc);
+    }
     let Some(view) = documents.parts.views.get_mut(doc) else { return };
     view.lighten_history(now, documents.parts.catalog[doc].revision);
-    review.is_unfinished |= view.has_heavy_history();
+    review.is_unfinished |= view.has_heavy_history() || view.watchers == 0;
     if view.watchers == 0 {
         view.weight = view.heap_bytes();
     }
@@ -46,7 +48,7 @@ fn review_view(env: &mut Env, documents: &mut Documents, doc: DocId, patience: D
         (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));
         review.to_purge.push(doc);
     } else {
-        review.is_unfinished |= is_unpurged || view.watchers == 0;
+        review.is_unfinished |= is_unpurged;
         rest_view(env, documents, doc);
     }
 }

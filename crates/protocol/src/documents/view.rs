@@ -10,7 +10,7 @@ use super::segments::ThinCopy;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::time::Time;
-use driftline_text::{Document, Footings, PurgeCursor, Restful, Splice};
+use driftline_text::{Document, Footings, PurgeCursor, Restful, Splice, Version, has_markers};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -30,6 +30,11 @@ const MOST_IN_TURNS: usize = 16;
 const LEAST_PACKED_BYTES: usize = 2 << 10;
 /// To pack a larger one would hold up a turn for a second.
 const MOST_PACKED_BYTES: usize = 16 << 20;
+/// About fifty times what it takes to replay so much of a journal, or to pass over as many markers in segments.
+const WIDENING_COST_PER_KIB: Duration = Duration::from_millis(4);
+/// While less than this is owed, a view that was widened is trimmed again at once.
+const WIDENING_CREDIT: Duration = Duration::from_secs(5);
+const MOST_OWED_FOR_WIDENING: Duration = Duration::from_secs(120);
 
 /// Whether a view keeps up with the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +83,7 @@ pub struct View {
     pub changed: Time,
     /// A client has read it, and its patches would need the history.
     pub awaits_patches_until: Time,
-    /// Its heap when that was last counted, which takes a walk over the document.
+    /// Its heap when that was last counted, which takes a walk over the document, and what has been inserted since.
     pub weight: usize,
     /// The checkpoint that it was last purged to, and when.
     pub purged: (Index, Time),
@@ -90,6 +95,8 @@ pub struct View {
     pub(super) is_hidden: bool,
     /// A client has edited it lately, and may go on.
     pub(super) awaits_edits_until: Time,
+    /// It was built again for a marker that it had dropped, and is not trimmed until then.
+    pub(super) holds_markers_until: Time,
     /// It had only just been evicted when it was built.
     was_missed: bool,
     /// How the cache has it, and whether it may have changed since.
@@ -114,6 +121,7 @@ impl View {
             purging: None,
             is_hidden: false,
             awaits_edits_until: now,
+            holds_markers_until: now,
             was_missed: false,
             listed: None,
             is_touched: false,
@@ -135,6 +143,11 @@ impl View {
     /// Whether it may lack a marker that a change names.
     pub fn has_shed(&self) -> bool {
         self.shed.left + self.shed.markers > 0 || self.shed.was_loaded_thin
+    }
+
+    /// Whether it may have shed one of these `markers`.
+    pub(super) fn has_dropped(&mut self, markers: &Version) -> bool {
+        self.has_shed() && !has_markers(&mut self.document, markers)
     }
 
     /// Whether nobody watches it, or has used it lately.
@@ -209,6 +222,12 @@ pub struct Views {
     review_at: Time,
     /// When the work of trimming them so far will have been paid for.
     pub(super) trims_paid: Time,
+    /// The same for building them again with markers that they had dropped.
+    widenings_paid: Time,
+    /// When one that is too large for its room may next be trimmed.
+    pub(super) trim_at: Time,
+    /// What the unwatched have gained since room was last made, and which of them did so last.
+    grown: (usize, Option<DocId>),
 }
 
 impl Views {
@@ -225,6 +244,9 @@ impl Views {
             budget_bytes,
             review_at: Time::NEVER,
             trims_paid,
+            widenings_paid: Time::default(),
+            trim_at: Time::NEVER,
+            grown: (0, None),
         }
     }
 
@@ -281,6 +303,39 @@ impl Views {
         self.review_at
     }
 
+    /// When a poll has a view to trim, even if nothing else happens.
+    pub fn trim_at(&self) -> Time {
+        self.trim_at
+    }
+
+    /// So many bytes were `read` to bring markers back to this view. It keeps them until that is paid for, so that a stream of
+    /// late changes takes a small share of the time, however long the journals are.
+    pub(super) fn hold_markers(&mut self, now: Time, lag: Duration, doc: DocId, read: u64) {
+        let cost = WIDENING_COST_PER_KIB.saturating_mul(u32::try_from(read >> 10).unwrap_or(u32::MAX));
+        let owed = (self.widenings_paid - now + cost).min(MOST_OWED_FOR_WIDENING);
+        self.widenings_paid = now + owed;
+        if let Some(view) = self.get_mut(doc).filter(|_| owed > WIDENING_CREDIT) {
+            view.holds_markers_until = now + (owed + lag);
+        }
+    }
+
+    /// Counts these changes to a view's text towards its weight.
+    pub(super) fn note_growth(&mut self, doc: DocId, splices: &[Splice]) {
+        let Some(view) = self.get_mut(doc).filter(|view| !view.is_hidden) else { return };
+        let bytes: usize = splices.iter().map(|splice| splice.inserted.len()).sum();
+        view.weight += bytes;
+        if view.watchers == 0 && bytes > 0 {
+            self.grown = (self.grown.0 + bytes, Some(doc));
+        }
+    }
+
+    /// Views can outgrow the budget while none is built. The one that grew last stays, since more is likely to follow.
+    pub(super) fn make_room_for_growth(&mut self, now: Time) {
+        if self.grown.0 > self.budget_bytes / 4 {
+            self.make_room_beside(now, 0, self.grown.1);
+        }
+    }
+
     /// Cleanup is looking now.
     pub(super) fn note_reviewed(&mut self) {
         self.review_at = Time::NEVER;
@@ -335,6 +390,11 @@ impl Views {
     /// document could be placed. One such view is spared while it awaits patches.
     /// Heavy views that clients edit in turns are spared too, like watched ones, or each edit would load one.
     pub(super) fn make_room_for(&mut self, now: Time, bytes: usize) {
+        self.make_room_beside(now, bytes, None);
+    }
+
+    fn make_room_beside(&mut self, now: Time, bytes: usize, kept: Option<DocId>) {
+        self.grown = (0, None);
         self.list_touched();
         let heavy = || self.heavy.iter().map(|&doc| (doc, &self.open[&doc]));
         let large = heavy().filter(|(_, view)| view.awaits_patches_until > now && view.weight > self.budget_bytes / 2);
@@ -345,7 +405,8 @@ impl Views {
         let spared = Vec::from_iter(spared.filter_map(|doc| Some((doc, self.open[&doc].listed?))));
         let rooms =
             [(Pool::Whole, self.budget_bytes.saturating_sub(bytes)), (Pool::Shed, self.budget_bytes * SHED_BUDGETS)];
-        for doc in rooms.map(|(pool, room_bytes)| self.candidates.beyond(pool, room_bytes, &spared)).concat() {
+        let going = rooms.map(|(pool, room_bytes)| self.candidates.beyond(pool, room_bytes, &spared)).concat();
+        for doc in going.into_iter().filter(|&doc| Some(doc) != kept) {
             if self.open[&doc].weight > HEAVY_BYTES {
                 self.evicted.truncate(MOST_IN_TURNS - 1);
                 self.evicted.push_front((doc, now));

@@ -102,7 +102,11 @@ impl Replica {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.cleanup.compactor.deadline(&self.documents).min(self.recovery.deadline())
+        self.cleanup
+            .compactor
+            .deadline(&self.documents)
+            .min(self.recovery.deadline())
+            .min(self.documents.views.trim_at())
     }
 
     /// Must follow every change to the ledger, before anything else is sent or received. That is the rule `ledger-first`

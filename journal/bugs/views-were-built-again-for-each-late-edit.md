@@ -1,0 +1,15 @@
+# A returning fleet spent its processors on building views again
+
+- Class: hang
+- State: mended
+- Found by: a run of 16 real peers that all return at once
+- Cases: none
+- Test: `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` and `backspaces_that_cross_a_colleagues_delete_build_no_view_again` in `rigs/lab/tests/simulated/outages.rs`
+
+**How it showed.** Five minutes after a blackout of three, every peer still lacked edits. Separately, 20 backspaces that crossed a colleague's delete took 3.9 s among a million markers.
+
+**Cause.** Each poll dropped a view's markers, and the next late edit brought them back from the whole journal. An edit that deleted what was gone already built the view again even if it had those markers.
+
+**Fix.** [Widening is paid for](../views-that-keep-their-markers.md), and an edit first looks whether the view has what it names.
+
+**Cost.** A view can be over its multiple of the text while late edits pour in.

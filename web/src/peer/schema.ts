@@ -578,6 +578,7 @@ export interface Hit {
 export interface Holdings {
   ids: Ids[];
   ledger: number;
+  preview: boolean;
 }
 
 export interface Invite {

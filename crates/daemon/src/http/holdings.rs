@@ -2,15 +2,16 @@
 
 use super::App;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use driftline_node::Problem;
 use driftline_node::ids::Ids;
+use driftline_protocol::api::Rejection;
 use driftline_text::Span;
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 const STREAMS_AT_ONCE: usize = 1024;
 
@@ -20,16 +21,29 @@ pub struct Holdings {
     pub ids: Vec<Ids>,
     /// How far it has read the ledger.
     pub ledger: u64,
+    /// Whether that document, or without one any, has come ahead of its markers.
+    pub preview: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Which {
+    /// Give the ids that a read of this document would show. While it catches up, those are more than the peer holds.
+    doc: Option<String>,
 }
 
 /// Exactly which edits this peer holds
-#[utoipa::path(get, path = "/v1/holdings", responses((status = OK, body = Holdings)))]
-pub(super) async fn holdings(State(app): State<App>) -> Result<impl IntoResponse, Problem> {
-    let holdings = app.engine.inspect(|node| {
+#[utoipa::path(get, path = "/v1/holdings", params(Which), responses((status = OK, body = Holdings)))]
+pub(super) async fn holdings(
+    State(app): State<App>,
+    Query(Which { doc }): Query<Which>,
+) -> Result<impl IntoResponse, Problem> {
+    let holdings = app.engine.inspect(move |node| {
         let ledger = node.peer.ledger().map_or(0, |ledger| ledger.index().0);
-        Ok((node.peer.have().clone(), ledger))
+        let Some(doc) = doc else { return Ok((node.peer.have().clone(), ledger, node.peer.health().previews > 0)) };
+        Ok((node.peer.shown(&doc).ok_or(Rejection::NoSuchDocument)?, ledger, node.peer.is_preview(&doc)))
     });
-    let (have, ledger) = holdings.await?;
+    let (have, ledger, preview) = holdings.await?;
     let parts = (0..have.stream_count()).step_by(STREAMS_AT_ONCE).map(move |first| {
         let mut runs = Vec::from_iter((first > 0).then(String::new));
         for (stream, ranges) in (first..first + STREAMS_AT_ONCE).map_while(|rank| have.nth_stream(rank)) {
@@ -39,7 +53,10 @@ pub(super) async fn holdings(State(app): State<App>) -> Result<impl IntoResponse
         }
         runs.join(",")
     });
-    let all = [r#"{"ids":["#.to_owned()].into_iter().chain(parts).chain([format!(r#"],"ledger":{ledger}}}"#)]);
+    let all = [r#"{"ids":["#.to_owned()]
+        .into_iter()
+        .chain(parts)
+        .chain([format!(r#"],"ledger":{ledger},"preview":{preview}}}"#)]);
     let body = Body::from_stream(futures_util::stream::iter(all.map(Ok::<_, Infallible>)));
     Ok(([(CONTENT_TYPE, "application/json")], body))
 }

@@ -14,10 +14,9 @@ mod handle;
 mod history;
 mod inviting;
 mod outbox;
-mod pacing;
 mod rationing;
 mod respite;
-mod saturation;
+mod share;
 mod subscribers;
 mod supervisor;
 mod tick;
@@ -54,11 +53,11 @@ use driftline_protocol::ledger::Ledger;
 use driftline_protocol::network::named_shipmates;
 use driftline_protocol::store::{DiskError, Mark};
 use driftline_protocol::wait::{Cause, Wait, Work};
-use driftline_protocol::{Inspector, Peer, review_load, take_capture};
+use driftline_protocol::{Inspector, Peer, take_capture};
 use handle::{Command, Findings, Inspection};
 use history::History;
-use pacing::{Admission, Pacing};
-use saturation::Saturation;
+use share::{TIME_FOR_COMMANDS, take_within};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use supervisor::Supervisor;
@@ -67,7 +66,7 @@ use tokio::task::JoinHandle;
 use versions::OtherVersions;
 use wire::Wire;
 
-/// Also the most that one turn takes.
+/// As many again may have been taken from that queue. Beyond those, clients are not read.
 const MAX_WAITING_COMMANDS: usize = 1024;
 /// Under a steady stream of saves some are always unsynced. After so long the peer is inspected all the same, and the
 /// findings wait for those.
@@ -84,10 +83,6 @@ pub struct Engine {
     billing: Billing,
     clients: Clients,
     features: features::Features,
-    saturation: Saturation,
-    pacing: Pacing,
-    /// The member for whose sake edits were last slowed.
-    overloaded: Option<PeerId>,
     directory: Directory,
     history: History,
     keeper: Keeper,
@@ -254,9 +249,6 @@ impl Engine {
             billing,
             clients: Clients::default(),
             features: Default::default(),
-            saturation: Saturation::new(Instant::now()),
-            pacing: Pacing::default(),
-            overloaded: None,
             directory,
             commands,
             own_handle: sender.downgrade(),
@@ -290,7 +282,7 @@ impl Engine {
     pub async fn run(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let mut stop = std::pin::pin!(stop);
         let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-        let (mut commands, synced) = (Vec::new(), self.supervisor.synced.clone());
+        let (mut commands, mut arrived, synced) = (VecDeque::new(), Vec::new(), self.supervisor.synced.clone());
         self.start_homecoming();
         loop {
             let began = Instant::now();
@@ -299,7 +291,7 @@ impl Engine {
                 let job = self.supervisor.working().ok().and_then(Peer::take_job);
                 self.job = job.map(|job| tokio::task::spawn_blocking(|| job.run()));
             }
-            self.wake_by = self.deadline();
+            self.wake_by = if commands.is_empty() { self.deadline() } else { Instant::now() };
             let (connections, datagrams) =
                 (self.wire.transport.connection_count(), std::mem::take(&mut self.wire.datagrams));
             let tick = tick::length(connections, datagrams, self.supervisor.config.clock_scale);
@@ -309,7 +301,7 @@ impl Engine {
             // Lets answers go out, and new requests in, however busy the peer is.
             tokio::task::yield_now().await;
             alarm.as_mut().reset(self.wake_by.into());
-            let wire = &mut self.wire;
+            let (wire, room) = (&mut self.wire, MAX_WAITING_COMMANDS - commands.len());
             let packets = async {
                 wire.readable().await;
                 if let Some(at) = rest_ends.filter(|&at| at > Instant::now()) {
@@ -323,13 +315,10 @@ impl Engine {
                     self.job = None;
                     done.context("a background job failed")?;
                 }
-                1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
+                1.. = self.commands.recv_many(&mut arrived, room) => commands.extend(arrived.drain(..)),
                 () = synced.notified() => {}
                 () = packets => {}
                 () = &mut alarm => {}
-            }
-            if let Some(at) = rest_ends {
-                self.saturation.rest_until(at.min(Instant::now()));
             }
         }
     }
@@ -341,8 +330,6 @@ impl Engine {
             self.clients.subscribers.deadline(now),
             Some(self.history.deadline),
             self.billing.deadline(),
-            self.pacing.deadline(now),
-            self.pacing.is_limiting().then(|| self.saturation.period_ends()),
         ];
         let deadline = others.into_iter().flatten().fold(self.supervisor.deadline(&self.clock), Instant::min);
         if self.clients.have_asked || self.may_inspect() { now } else { deadline }
@@ -353,7 +340,7 @@ impl Engine {
         !self.inspections.is_empty() && (!self.supervisor.awaits_a_promise() || is_overdue())
     }
 
-    fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
+    fn turn(&mut self, commands: &mut VecDeque<Command>) -> Result<()> {
         let now = Instant::now();
         let is_asked = !commands.is_empty();
         if self.clock.has_lost_time() | (is_asked && self.clock.has_lost_time_by_the_hardware()) {
@@ -388,10 +375,9 @@ impl Engine {
             false => {}
         }
         self.features.listen(&mut self.supervisor);
-        let first_packet = self.take_packets(now);
-        let stirred = first_packet.is_some() || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
-        let stirred = stirred || self.pacing.deadline(now).is_some_and(|at| at <= now);
-        self.take_commands(now, commands);
+        let has_packets = self.take_packets(now);
+        let stirred = has_packets || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
+        self.take_commands(commands);
         self.clients.sweep(&mut self.supervisor, self.clock.now());
         self.guard_restoration(now);
         self.billing.enforce(&self.clock, &mut self.supervisor, &mut self.wire.transport);
@@ -414,7 +400,6 @@ impl Engine {
         };
         self.features.tell_listener(&mut self.supervisor, spending);
         self.wire.flush();
-        self.weigh_turn(first_packet.unwrap_or(now).min(self.wake_by));
         Ok(())
     }
 
@@ -445,21 +430,10 @@ impl Engine {
         std::thread::spawn(move || capture::Homecoming { engine, folder, key, thieves, runtime }.run());
     }
 
-    /// Ends a turn that was `due` then. Once a second it sets the pace of edits by how the fleet's processors fare.
-    fn weigh_turn(&mut self, due: Instant) {
-        let now = Instant::now();
-        let Some((period, was_saturated)) = self.saturation.end_turn(due, now) else { return };
-        let load = self.supervisor.working().map(|peer| review_load(peer, self.clock.now(), period, was_saturated));
-        let load = load.unwrap_or_default();
-        self.pacing.review(now, period, load.overloaded.is_some(), load.members);
-        self.pacing.keep_sockets(|socket| self.clients.subscribers.contains(socket));
-        self.overloaded = load.overloaded.or(self.overloaded).filter(|_| self.pacing.is_limiting());
-    }
-
-    /// Says when the first arrived, if there were any.
-    fn take_packets(&mut self, now: Instant) -> Option<Instant> {
+    /// Says whether there were any.
+    fn take_packets(&mut self, now: Instant) -> bool {
         let events = self.wire.receive(now);
-        let first = events.iter().map(|&(arrived, _)| arrived).min();
+        let has_any = !events.is_empty();
         for (arrived, event) in events {
             let time = self.clock.time(arrived);
             match (event, self.supervisor.working()) {
@@ -480,20 +454,12 @@ impl Engine {
                 (_, Err(_)) => {}
             }
         }
-        first
+        has_any
     }
 
-    fn take_commands(&mut self, now: Instant, commands: &mut Vec<Command>) {
-        while let Some(command) = self.pacing.next(now) {
-            self.take_command(command);
-        }
-        for command in commands.drain(..) {
-            match self.pacing.admit(now, command) {
-                Admission::Now(command) => self.take_command(command),
-                Admission::Queued => {}
-                Admission::Refused(socket, message) => self.clients.subscribers.tell(socket, &message),
-            }
-        }
+    /// Leaves those that do not fit in this turn.
+    fn take_commands(&mut self, commands: &mut VecDeque<Command>) {
+        take_within(TIME_FOR_COMMANDS, commands, Instant::now, |command| self.take_command(command));
     }
 
     fn take_command(&mut self, command: Command) {
@@ -704,10 +670,6 @@ impl Engine {
     fn trouble(&mut self) -> Option<String> {
         let trouble =
             self.supervisor.trouble().or_else(|| self.other_versions.sentence(&self.directory, self.clock.now()));
-        let trouble = trouble.or_else(|| {
-            let name = self.directory.name(self.overloaded?)?;
-            Some(format!("edits are being slowed down, because the processor of {name} could not keep up with them"))
-        });
         trouble.or_else(|| self.directory.contacts.disowned.first().and_then(|_| capture::sentence(&self.folder)))
     }
 

@@ -391,7 +391,7 @@ fn bytes_of(request: &Request) -> u64 {
 }
 
 /// Whether a nearly full disk may refuse it. What frees space is let through.
-pub fn needs_room(request: &Request) -> bool {
+fn needs_room(request: &Request) -> bool {
     use Request::*;
     // Deleting a file, emptying the trash of it and proving that its bytes may go are the way to free space.
     let only_adds = |it: &driftline_protocol::api::Rewrite| !it.names.is_empty() && it.remove.is_empty();

@@ -4,7 +4,6 @@
 use super::event::LinkId;
 use super::offer::FolderHashes;
 use super::overlay::{Advice, News, NewsHeard, NewsSent};
-use super::overload_count::Overload;
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::traffic::Traffic;
@@ -49,8 +48,6 @@ pub struct Link {
     pub relays: bool,
     /// The neighbour's last [`News::WayOut`].
     pub has_way_out: bool,
-    /// Its last [`News::Overloaded`].
-    pub overloaded: Option<Overload>,
     pub news_sent: NewsSent,
     pub news_heard: NewsHeard,
     /// The last that passed, from the parent to the child.

@@ -25,8 +25,6 @@ mod links;
 mod neighbours;
 mod offer;
 mod overlay;
-mod overload;
-mod overload_count;
 mod pieces;
 mod queued;
 mod routing;
@@ -84,16 +82,6 @@ pub(crate) fn note_aboard(network: &mut Network, key: Key) {
 /// Whether this peer keeps tickets that no council has heard of.
 pub(crate) fn set_has_guests(network: &mut Network, has_guests: bool) {
     network.neighbours.topology.has_guests = has_guests;
-}
-
-/// Says whether this peer is overloaded. If the fleet is, returns one of its overloaded members, which may be this one.
-pub(crate) fn share_overload(network: &mut Network, now: Time, is_overloaded: bool) -> Option<PeerId> {
-    let neighbours = &mut network.neighbours;
-    if std::mem::replace(&mut neighbours.is_overloaded, is_overloaded) != is_overloaded {
-        neighbours.counts.add("overloaded", u64::from(is_overloaded));
-        neighbours.upkeep_at = neighbours.upkeep_at.min(now);
-    }
-    overload::of_the_fleet(now, &network.neighbours, network.contact().len())
 }
 
 impl Network {

@@ -57,7 +57,6 @@ pub struct Neighbours {
     /// Edits would wait at this peer, until it has caught up.
     pub is_behind: bool,
     /// It is falling behind for want of processor time.
-    pub is_overloaded: bool,
     /// Nothing is sent to another site, or taken from one.
     pub is_silent: bool,
     /// No packet goes to these, or is taken from them.
@@ -97,7 +96,6 @@ impl Neighbours {
             links: Links::new(config.profile.caps()[0]),
             unanswered: Unanswered::default(),
             is_behind: false,
-            is_overloaded: false,
             is_silent: config.is_silent,
             shunned: Vec::new(),
             signature_bytes: None,
@@ -239,7 +237,6 @@ impl Neighbours {
             beneath: PeerSet::default(),
             relays: false,
             has_way_out: false,
-            overloaded: None,
             news_sent: NewsSent::default(),
             news_heard: NewsHeard::default(),
             advice: None,

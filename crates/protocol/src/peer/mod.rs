@@ -27,7 +27,6 @@ mod known_tables;
 mod listed;
 mod lookup;
 mod mail;
-mod overload;
 mod own_changes;
 mod own_tickets;
 mod parcels;
@@ -43,7 +42,6 @@ mod revoked;
 mod safekeeping;
 mod sleep;
 mod space;
-mod strain;
 mod submissions;
 mod submit;
 mod tables;
@@ -63,7 +61,6 @@ pub use history::{Recent, keep_history};
 pub use holders::SoleCopy;
 pub use inspector::Inspector;
 pub use listed::{ListCursor, Listed};
-pub use overload::{FleetLoad, review_load};
 pub use parcels::{are_seals_due, awaited_by, correspondence};
 pub use protection::protections;
 pub use registry::Registry;
@@ -132,7 +129,6 @@ pub struct Peer {
     has_read_a_parcel: bool,
     last_poll: LastPoll,
     links_deadline: Time,
-    strain: strain::Strain,
     tables: known_tables::KnownTables,
     protections: known_tables::KnownProtections,
     /// What waits for the disk.

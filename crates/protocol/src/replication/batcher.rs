@@ -165,10 +165,6 @@ impl Batcher {
         }
     }
 
-    pub fn has_backlog(&self) -> bool {
-        self.warning.queued > 0
-    }
-
     pub fn is_thin(&self) -> bool {
         self.medium == Medium::Thin
     }

@@ -43,11 +43,36 @@ pub enum Stage {
 /// With the hash for its stub, if it has one.
 type ArrivingChange = Arriving<(Placement, Option<RequestHash>)>;
 
+/// Numbers the times that a neighbour has been asked to say again what it owes.
+#[derive(Default)]
+pub(super) struct Question {
+    due: u32,
+    asked: u32,
+    answered: u32,
+}
+
+impl Question {
+    pub fn take_due(&mut self) -> Option<u32> {
+        (std::mem::replace(&mut self.asked, self.due) != self.due).then_some(self.due)
+    }
+
+    pub fn note_answer(&mut self, number: u32) {
+        self.answered = number;
+    }
+
+    /// Until then, what the neighbour says that it owes may have lain in a socket all through the gap.
+    pub fn is_answered(&self) -> bool {
+        self.answered == self.due
+    }
+}
+
 #[derive(Default)]
 pub struct Intake {
     pub serial: u32,
     pub stage: Stage,
     pub freshness: Freshness,
+    /// After a gap in this peer's time.
+    pub(super) question: Question,
     /// It does not subscribe again before this.
     pub ask_at: Time,
     /// How many bases in a row did not fit.
@@ -75,6 +100,17 @@ impl Intake {
     pub fn reset(&mut self) {
         (self.stage, self.bases, self.changes, self.installing, self.part_of_installing) = Default::default();
         self.freshness.forget();
+    }
+
+    /// This peer has slept, or taken very long over a turn. No document is fresh until the neighbour says so again. The feed
+    /// goes on, since to begin it anew would give a peer that is already slow the same work twice.
+    pub fn note_gap(&mut self) {
+        if self.is_fed() {
+            self.freshness.forget();
+            self.question.due = self.question.due.wrapping_add(1);
+        } else {
+            self.reset();
+        }
     }
 
     /// Then the neighbour has read as far as this peer, and found no fork.

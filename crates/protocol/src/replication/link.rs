@@ -1,7 +1,6 @@
 //! One neighbour: what each end knows of the other, and what may pass. `speak` and `hear` do the passing.
 
 use super::access::DocAccess;
-use super::arrears::Arrears;
 use super::backlog::Backlog;
 use super::batcher::{Batcher, Medium};
 use super::channel::ChannelReader;
@@ -29,7 +28,6 @@ use crate::wait::Cause;
 use driftline_rules::Rule;
 use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 /// A link as the network announces it.
 pub struct NewLink {
@@ -94,7 +92,6 @@ pub struct Link {
     pub(super) unsent_talk: Vec<Talk>,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
-    arrears: Arrears,
     pub(super) table_told: TableCoder,
     pub(super) update_told: super::echo::LastUpdate,
     pub(super) table_heard: TableCoder,
@@ -102,6 +99,8 @@ pub struct Link {
     pub(super) held_back: HeldBack,
     /// The neighbour has come to want a document, since [`Replication`](super::Replication) last looked.
     pub(super) has_new_wish: bool,
+    /// The number of a [`Message::AskAgain`] that has yet to be answered.
+    pub(super) their_question: Option<u32>,
 }
 
 impl Link {
@@ -136,6 +135,7 @@ impl Link {
             echo_debt: EchoDebt::default(),
             long: LongMessages::open(id, key, cx),
             feed: None,
+            their_question: None,
             intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),
             subscribed_short: None,
@@ -146,7 +146,6 @@ impl Link {
             presumption: Presumption::default(),
             unsent_talk: Vec::new(),
             backlog: Backlog::default(),
-            arrears: Arrears::default(),
             table_told: TableCoder::default(),
             update_told: Default::default(),
             table_heard: TableCoder::default(),
@@ -322,13 +321,4 @@ impl Link {
     pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {
         self.batcher.send(cx.now, cx.network, message);
     }
-}
-
-/// Returns whether the link has been behind for long, either way, while the processor was full.
-pub fn review_arrears(link: &mut Link, network: &Network, period: Duration, was_saturated: bool) -> bool {
-    let undelivered = network.undelivered(link.id(), Channel::Live);
-    let is_late = link.arrears.is_late(period, undelivered, network.heard_at(link.id()));
-    let owes = is_late || link.batcher.has_backlog() || link.feed.as_ref().is_some_and(Feed::has_backlog);
-    let is_behind = link.freshness(network).map(|it| owes || it.is_being_paid() || link.backlog.documents > 0);
-    link.arrears.review(period, is_behind, was_saturated)
 }

@@ -19,6 +19,11 @@ impl Feed {
         if settled { Time::NEVER } else { self.told.progress_at }
     }
 
+    /// The neighbour no longer believes what it was last told that it is owed.
+    pub(super) fn tell_again(&mut self) {
+        (self.told.witness, self.told.owed, self.told.progress_at) = Default::default();
+    }
+
     /// With a newer checkpoint, this peer may be able to send what it could not. If not, that is parked again in the same
     /// turn, so that the link still counts as idle.
     pub(super) fn retry_if_newer(&mut self, turn: &FeedContext) {

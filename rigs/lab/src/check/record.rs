@@ -271,6 +271,11 @@ impl Record {
         }
     }
 
+    /// The peer answered `busy`.
+    pub fn put_off(&mut self, number: u64) {
+        *self.rejected.entry("busy").or_default() += u64::from(self.asked.remove(&number).is_some());
+    }
+
     /// A retry was turned down because the text has moved on, so the first try must not have taken effect either.
     pub fn outdated(&mut self, number: u64) {
         *self.rejected.entry(BASE_TOO_OLD).or_default() += u64::from(self.asked.remove(&number).is_some());

@@ -23,6 +23,8 @@ use std::time::Duration;
 
 /// For a last look, the wait for a turn included.
 pub const PATIENCE: Duration = Duration::from_secs(15 * 60);
+/// A peer may also go on writing seals by itself, and those change no text.
+const MOST_READINGS: usize = 3;
 
 pub async fn status(client: &Client) -> Result<Status> {
     client.get("/v1/status?members=false").await
@@ -30,8 +32,13 @@ pub async fn status(client: &Client) -> Result<Status> {
 
 /// The ids that it holds, and how far it has read the ledger.
 pub async fn holdings(client: &Client) -> Result<(Version, Index)> {
-    let Holdings { ids, ledger } = client.get("/v1/holdings").await?;
-    Ok((ids.into_iter().map(|ids| ids.0).collect(), Index(ledger)))
+    holdings_at(client, "/v1/holdings").await.map(|(ids, read, _)| (ids, read))
+}
+
+/// With whether there is a preview.
+async fn holdings_at(client: &Client, path: &str) -> Result<(Version, Index, bool)> {
+    let Holdings { ids, ledger, preview } = client.get(path).await?;
+    Ok((ids.into_iter().map(|ids| ids.0).collect(), Index(ledger), preview))
 }
 
 /// The worst of the peer's own and those of its documents.
@@ -55,13 +62,21 @@ pub async fn last_look(
     saved: &[(usize, Span)],
     naming: Naming,
 ) -> Result<LastLook> {
-    let (mut have, read) = holdings(client).await?;
+    let mut held = holdings_at(client, "/v1/holdings").await?;
     let mut documents = BTreeMap::new();
     if island.is_none() {
-        have = still_shown(client, saved, naming).await?;
+        held.0 = still_shown(client, saved, naming).await?;
     } else if status.state != State::Joining {
-        documents = read_documents(client).await?;
+        // No packets pass any more, but a peer that was behind goes on with those that it has.
+        for _ in 0..MOST_READINGS {
+            documents = read_documents(client, held.2).await?;
+            let after = holdings_at(client, "/v1/holdings").await?;
+            if std::mem::replace(&mut held, after) == held {
+                break;
+            }
+        }
     }
+    let (have, read, _) = held;
     let Status { state, markers, stranded, folders, .. } = status;
     let (reports, removals) = match state {
         State::Joining => Default::default(),
@@ -91,12 +106,16 @@ pub async fn last_look(
     })
 }
 
-async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {
+async fn read_documents(client: &Client, has_a_preview: bool) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {
     let mut documents = BTreeMap::new();
     for Listed { name, .. } in client.get::<Vec<Listed>>("/v1/docs").await? {
         let Document { text, markers, .. } = client.get(&document_path(&name)).await?;
-        documents
-            .insert(name.into(), Shown { text: Digest::of(&text), markers, previewed: None, beside_a_preview: None });
+        let mut shown = Shown { text: Digest::of(&text), markers, previewed: None, beside_a_preview: None };
+        if has_a_preview {
+            let (ids, _, is_preview) = holdings_at(client, &format!("/v1/holdings?doc={name}")).await?;
+            (shown.previewed, shown.beside_a_preview) = (is_preview.then(|| ids.clone()), Some(ids));
+        }
+        documents.insert(name.into(), shown);
     }
     Ok(documents)
 }

@@ -15,6 +15,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+/// Otherwise the edits that wait in the socket would be a load that goes on long after the scenario's has ended.
+const MOST_AHEAD_IN_AN_OVERLOAD: usize = 200;
+
 struct Text {
     mirror: Mirror,
     length: usize,
@@ -132,7 +135,7 @@ impl<'a> User<'a> {
             }
         }
         while let Some(run) = self.runs.pop_front_if(|run| run.at <= now) {
-            if !is_there {
+            if !is_there || self.load.may_overload() && self.unanswered.len() > MOST_AHEAD_IN_AN_OVERLOAD {
                 recorder.turned_away(run.edits);
                 continue;
             }
@@ -270,7 +273,7 @@ impl<'a> User<'a> {
         Some(edit)
     }
 
-    /// After a `busy`, the socket takes no new edit of that document until it has been asked for the text.
+    /// After a `busy`, what it goes on to type could rest on the edit that was refused.
     fn give_up_typing(&mut self, doc: &str, recorder: &mut Recorder) {
         let ended = self.typing.extract_if(.., |typing| *typing.name == *doc && typing.typist.is_some());
         recorder.turned_away(ended.filter_map(|typing| typing.typist).map(|typist| typist.edits_left()).sum());
@@ -291,10 +294,10 @@ impl<'a> User<'a> {
                 self.outbox.push(self.windows.entry(Arc::clone(&name)).or_default().watch(&name));
                 return true;
             }
-            Code::Busy if self.load.may_overload() => {
+            Code::Busy => {
                 id.and_then(|id| self.take_answered(id)).inspect(|edit| recorder.put_off(edit.number));
                 self.give_up_typing(doc, recorder);
-                return true;
+                return false;
             }
             Code::Joining => Rejection::Joining,
             Code::NoSuchDocument => Rejection::NoSuchDocument,

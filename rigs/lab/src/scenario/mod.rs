@@ -162,7 +162,7 @@ pub struct Traffic {
     pub reopen: Duration,
     /// Whether edits without a base name no run either, and so leave stubs.
     pub bare: bool,
-    /// Whether it is meant to be more than real processors can take, so that a peer may answer `busy`.
+    /// Whether it is meant to be more than real processors can take, so that a user holds back while its peer is far behind.
     pub overload: bool,
 }
 

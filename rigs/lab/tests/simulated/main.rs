@@ -35,6 +35,7 @@ mod metered;
 mod names;
 mod newcomers;
 mod old_disks;
+mod outages;
 mod parcels;
 mod priority;
 mod promises;

@@ -7,7 +7,6 @@
 use super::{Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
 use crate::network::offer::{CrewRank, Lineage, Tree};
-use crate::network::overload_count::Overload;
 use crate::network::session::Session;
 use crate::time::Time;
 use serde::{Deserialize, Serialize};
@@ -47,8 +46,6 @@ pub enum News {
     CrewPath(Vec<CrewRank>),
     /// Another tree can reach this one only at a peer that lacks folders, at or beneath the sender.
     GiveWay,
-    /// The members on the sender's side of this link whose processors cannot keep up, if there are any.
-    Overloaded(Option<Overload>),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -103,7 +100,6 @@ pub struct NewsSent {
     spent_until: Time,
     contact: PeerSet,
     pub way_out: Option<bool>,
-    pub overloaded: (Option<Overload>, Time),
     pub crew_path: Vec<CrewRank>,
 }
 

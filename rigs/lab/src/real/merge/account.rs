@@ -57,7 +57,7 @@ impl Account {
                     record.saved(set(at), number, ids);
                 }
                 Entry::Rejected { at, number, why } => record.rejected(set(at), number, &why),
-                Entry::PutOff(number) => record.outdated(number),
+                Entry::PutOff(number) => record.put_off(number),
                 Entry::TurnedAway(edits) => record.turned_away(edits),
                 Entry::Failed(at, what) => record.fail(set(at), what),
                 Entry::Observation(at, observation) => record.observe(fleet_record, set(at), &observation),

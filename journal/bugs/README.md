@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-807 mended, 43 partly mended, 54 open, and 11 that no program can mend.
+818 mended, 42 partly mended, 54 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -69,7 +69,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
-| [A file whose folder was arriving was said not to exist](python-download-denied-a-file-that-was-arriving.md) | wrong | partly mended | `a_download_keeps_its_target_private_and_waits_for_the_whole_list` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -283,6 +282,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [`mirror --put-back` put a line under another heading](a-line-was-put-back-under-another-heading.md) | wrong | mended | `a_line_is_put_back_under_its_own_heading` |
 | [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
+| [A document shows another document's photograph, and settling two versions of a file breaks its links](a-log-showed-another-cameras-photograph.md) | wrong | mended | `two_cameras_that_use_one_name_keep_their_own_links` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
 | [Mirroring a git clone brought back deleted and renamed documents](a-mirrored-clone-revived-documents.md) | wrong | mended | `a_clone_with_no_bases_revives_no_document_in_silence` |
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
@@ -337,11 +337,13 @@ Tests that are expected to fail have "known issue" in their names.
 | [A voter and its running copy each went on as the only voter](copy-of-a-voter-went-on-alone.md) | wrong | mended | `a_voter_whose_running_copy_became_the_only_one_decides_nothing` |
 | [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | mended | `a_council_of_copies_answers_no_read_until_an_operator_restores_it` |
 | [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
+| [A change that crosses a folder's rename leaves a replaced or deleted file listed, unannounced](crossed-rename-left-the-wrong-attachment.md) | wrong | mended | `a_replaced_version_is_not_kept_by_a_rename_that_its_replacement_has_left` |
 | [A dead link passed for alive for minutes, and old text for fresh](dead-link-passes-for-alive.md) | wrong | mended | `a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag` |
 | [A delete was `exact`, though the shore and a shipmate between them had deleted all of it](delete-that-did-nothing-called-exact.md) | wrong | mended | `a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not` |
 | [An edit that was deleted with its anchor followed a moved passage, unreported](deleted-edit-followed-a-move-unreported.md) | wrong | mended | `an_edit_that_is_deleted_before_its_passage_changes_sides_has_not_moved` |
 | [A revoked peer's text showed again on the laptop that had deleted it](deleted-text-shows-again.md) | wrong | mended | `a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete` |
 | [A dense storm with folders failed after a write-off](dense-storms-fail-after-a-write-off.md) | wrong | mended | `rigs/lab/histories/name-comes-back-before-a-start.txt` |
+| [`doctor` and `losses` say that all is sound when the only copy of a file is ruined or gone](doctor-missed-a-ruined-attachment.md) | wrong | mended | `a_ruined_or_missing_only_copy_is_named_until_it_is_added_again` |
 | [`doctor` and `export` passed off a damaged document as whole](doctor-misses-an-incomplete-document.md) | wrong | mended | `neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_as_whole` |
 | [The doctor called a folder damaged after a plain power cut, and exited with 0 on damage if it salvaged](doctor-took-a-power-cut-for-damage.md) | wrong | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
 | [A document that vanished together with both copies of the store's head was never fetched again](document-vanished-with-the-head.md) | wrong | mended | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
@@ -367,6 +369,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A file that was exported from a trimmed view was said to hold edits that the peer lacked](export-from-a-trimmed-view.md) | wrong | mended | `an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks` |
 | [An export says that it covers a folder which has not arrived](export-passes-over-an-arriving-folder.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
 | [A file with no base that is imported on two peers apart stands twice](file-imported-on-two-peers-apart.md) | wrong | mended | `a_new_file_that_is_imported_on_two_peers_apart_stands_twice_as_a_conflict` |
+| [The page, `status` and the metrics call a laptop safe while it has the only copy of a file](files-were-called-safe.md) | wrong | mended | `every_holder_of_a_file_that_has_not_left_says_so` |
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
 | [An edit that died twice is `exact` though the fleet had deleted its anchor](first-anchor-is-forgotten.md) | wrong | mended | `a_look_between_two_issues_keeps_the_first_anchor` |
 | [An edit that the first release made at sea merges with no conflict shown](first-releases-edits-have-no-seals.md) | wrong | mended | `an_unsent_edit_that_meets_a_correction_is_a_conflict` |
@@ -388,6 +391,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Guests were told wrongly of their tickets and last copies](guests-were-misinformed.md) | wrong | mended | `an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait` |
 | [A logger's half line was imported, and then doubled](half-line-of-a-logger-was-imported.md) | wrong | mended | `a_loggers_half_line_waits_for_its_end_and_holds_up_no_update` |
 | [A link to a tab led to the top, and a figure's picture showed as code](handbooks-tabs-and-figures-were-misread.md) | wrong | mended | `is drawn as its author meant` |
+| [A fetch that the budget or a pause holds up is said to wait for a laptop](held-up-fetch-blamed-an-absent-laptop.md) | wrong | mended | `a_fetch_that_a_pause_holds_up_says_so` |
 | [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [The History page showed another document, and offered to erase it](history-page-showed-another-document.md) | wrong | mended | `the page stays with its document through a rename, a reload, an erasure and the trash` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | mended | `a_change_goes_to_its_own_line_among_twins` |
@@ -461,6 +465,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | mended | `a_correction_of_one_sides_word_leaves_the_conflict` |
 | [A sound peer called its order a guess, in a document that it had not shown yet](order-guessed-in-an-arriving-document.md) | wrong | mended | `changes_that_die_before_their_document_has_arrived_leave_no_guess_of_its_order` |
 | [A removal was made twice, and a revocation was dropped, by the file that keeps orders](order-was-carried-out-twice.md) | wrong | mended | `a_removal_whose_answer_a_restart_has_taken_is_not_done_again` |
+| [Leaving a document during an upload drops the link, and Replace and Restore leave links on the wrong file](page-dropped-an-uploads-link.md) | wrong | mended | `a file gets its link though its document is left during the upload` |
 | [The page showed a provisional report as final](page-hid-provisional.md) | wrong | mended | `a provisional report is shown as such until it is settled` |
 | [The page showed an old disk's text with no warning](page-ignored-confirmed.md) | wrong | mended | `a text is not fresh on the word of a neighbour that may be as stale` |
 | [The page said “Held by everyone” on a laptop with the last copy of a log](page-left-out-the-last-copy.md) | wrong | mended | `a retired laptop with the last copy of a shipmate's log gets the warning that…` |
@@ -475,6 +480,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Putting written-off text back undid a saved delete](put-back-undoes-a-delete.md) | wrong | mended | `one_holders_corrections_stand_whichever_puts_the_text_back` |
 | [A garbled number that is put back has lost its conflict](put-back-unmarks-a-garbled-number.md) | wrong | mended | `a_garbled_number_that_is_put_back_keeps_its_conflict` |
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
+| [A file whose folder was arriving was said not to exist](python-download-denied-a-file-that-was-arriving.md) | wrong | mended | `a_download_keeps_its_target_private_and_waits_for_the_whole_list` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
 | [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
@@ -501,6 +507,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [The council was restored beside four living voters](restored-beside-slow-voters.md) | wrong | mended | `slow_voters_that_wait_for_a_paused_leader_are_not_given_up` |
 | [Two restores at once doubled texts, and a large one stopped half-way](restores-at-once-doubled-texts.md) | wrong | mended | `two_runs_at_once_leave_one_copy` |
 | [A resumed base could come without its stubs, and a retry then took effect twice](resumed-base-lacked-its-stubs.md) | wrong | mended | `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` |
+| [The rest of a resumed upload is saved as the whole file](resumed-upload-was-taken-for-the-whole-file.md) | wrong | mended | `a_retried_attach_changes_nothing_and_a_bad_request_adds_nothing` |
+| [A retried `attach` brings a deleted file back, or is refused though it was saved](retried-attach-added-a-deleted-file.md) | wrong | mended | `a_retried_attach_changes_nothing_and_a_bad_request_adds_nothing` |
 | [After a lost disk, the retry of a rename moved another document](retried-rename-moved-another-document.md) | wrong | mended | `the_retry_of_a_rename_moves_no_other_document_after_a_lost_disk` |
 | [A retry by name took effect again, in another document](retry-by-name-reached-another-document.md) | wrong | mended | `a_retry_by_name_is_known_after_any_number_of_renames` |
 | [A retry that crossed a give-up took effect again, in the new text](retry-crossed-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_does_not_take_effect_again` |
@@ -548,6 +556,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two restores of a long text stood twice](two-long-restores-stood-twice.md) | wrong | mended | `the_second_copy_of_a_long_settlement_goes` |
 | [Text that two members brought home at once stood twice, with no conflict](two-members-both-brought-text-home.md) | wrong | mended | `text_that_two_members_bring_home_at_once_is_a_conflict_whose_empty_side_leaves_one_copy` |
 | [Two replacements in one word, within seconds, went unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | mended | `two_replacements_in_one_word_are_a_conflict_however_close_in_time` |
+| [When two rename one folder while apart, a file can end under the name that its documents have not taken](two-renames-parted-files-from-documents.md) | wrong | mended | `files_end_with_the_documents_of_a_folder_that_two_have_renamed` |
 | [A correction was undone when two removed ships returned to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | mended | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | mended | `give_up` |
 | [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
@@ -633,6 +642,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
 | [One edit within the limits froze the peer for minutes](one-edit-froze-the-peer.md) | hang | mended | `the_patches_of_an_edit_share_one_budget` |
+| [One failed `open` hides a sound attachment until a restart](one-failed-open-hid-an-attachment.md) | hang | mended | `a_read_that_fails_once_hides_no_file` |
 | [One late edit made a peer stand still, again and again](one-late-edit-stops-a-peer.md) | hang | mended | `a_late_edit_is_reviewed_in_bounded_pieces` |
 | [One paste spent the disk's reserve, and a full disk refused what would free it](one-paste-spent-the-reserve.md) | hang | mended | `a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |

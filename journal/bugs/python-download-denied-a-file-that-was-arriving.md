@@ -1,7 +1,7 @@
 # A file whose folder was arriving was said not to exist
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent test of the clients
 - Cases: `python_download_denies_a_file_that_is_arriving`
 - Test: `a_download_keeps_its_target_private_and_waits_for_the_whole_list`
@@ -10,6 +10,4 @@
 
 **Cause.** It ignored the list's `complete`, and gave its draft the usual mode.
 
-**Fix.** It waits while the list is incomplete, and the draft takes the target's mode.
-
-**What is left.** `GET /v1/files/{path}` still answers `no-such-file` then.
+**Fix.** It waits while the list is incomplete, and the draft takes the target's mode. The API answers `joining` for a file that an incomplete list lacks.

@@ -146,3 +146,68 @@ test("a metered site is shown a picture's size, and fetches it at a click", asyn
   await button.click();
   await sizeOf(page, "The valve").toEqual([700, 500]);
 });
+
+const pdf = (name: string) => ({ name, mimeType: "application/pdf", buffer: Buffer.from(`%PDF ${name}`) });
+
+test("the status line calls nothing safe while a file is on this laptop only", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.restartWith((settings) => `metered = true\n${settings.replace(/^metered.*/m, "")}`);
+  await ship.create(DOC, "Leak\n");
+  const page = await openDoc(ship, DOC);
+  await comesToSay(page, "Held by everyone");
+  await page.locator("input[type=file]").setInputFiles(pdf("parts.pdf"));
+  await expect.poll(() => station.text(DOC)).toContain("(parts.pdf)");
+  await comesToSay(page, "The text has left, and 1 file has not");
+  expect(await page.locator(".save-state").getAttribute("data-stage")).toBe("this-peer");
+  await station.ask("POST", "/files/manual%2Fparts.pdf/fetch");
+  await comesToSay(page, "Held by everyone");
+});
+
+test("a file gets its link though its document is left during the upload", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "Leak");
+  const page = await openDoc(peer, DOC);
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  await page.route(/files\/manual/, (route) => released.then(() => route.continue()));
+  await page.locator("input[type=file]").setInputFiles(pdf("parts.pdf"));
+  await comesToSay(page, "Adding parts.pdf");
+  await page.evaluate(() => (location.hash = "#/fleet"));
+  await page.locator(".cm-content").waitFor({ state: "detached" });
+  release();
+  await peer.comesToShow(DOC, "Leak\n[parts.pdf](parts.pdf)\n");
+});
+
+test("Replace shrinks a photograph and asks before another kind of file, and Restore gives the name back", async () => {
+  const peer = await lonePeer();
+  for (const path of ["a.jpg", "b.pdf"]) await files(peer).put(path, new Blob([path]));
+  const page = await visit(peer, fileLink("a.jpg"));
+  const photo = { name: "new.jpg", mimeType: "image/jpeg", buffer: await photograph(page, 2000, 1000) };
+  await page.locator("input[type=file]").setInputFiles(photo);
+  await sizeOf(page, "a.jpg").toEqual([1600, 800]);
+  await page.evaluate((link) => (location.hash = link), fileLink("b.pdf"));
+  await page.getByRole("heading", { name: "b.pdf" }).waitFor();
+  await page.locator("input[type=file]").setInputFiles(photo);
+  await comesToSay(page, "new.jpg is another kind of file");
+  await page.getByRole("button", { name: "Replace all the same" }).click();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await page.evaluate(() => (location.hash = "#/trash"));
+  await page.getByRole("listitem").filter({ hasText: "b.pdf" }).getByRole("button", { name: "Restore" }).click();
+  await page.getByRole("dialog").getByRole("button", { name: "Restore" }).click();
+  await page.getByRole("heading", { name: "b.pdf" }).waitFor();
+  expect(await (await files(peer).get("b.pdf")).text()).toBe("b.pdf");
+});
+
+test("two versions of a file need attention, and the one that is kept has the name", async () => {
+  const { station, ship, link } = await stationAndShip();
+  link.isCut = true;
+  for (const peer of [station, ship]) await files(peer).put("parts.pdf", new Blob([peer.name]));
+  link.isCut = false;
+  const page = await visit(station, "#/attention");
+  await page.getByRole("link", { name: "parts.pdf", exact: true }).click();
+  const kept = (await files(station).list()).find((it) => it.rival_of)!;
+  for (const name of ["Delete", "Move to the trash"]) await page.getByRole("button", { name }).click();
+  await expect
+    .poll(async () => (await files(station).list()).map((it) => [it.path, it.hash]))
+    .toEqual([["parts.pdf", kept.hash]]);
+});

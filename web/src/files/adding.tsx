@@ -5,9 +5,11 @@ import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import { bytes } from "../format";
 import { explain, Problem, request } from "../peer/api";
+import { noteSaved } from "../peer/status";
 import type { Attachment } from "../peer/types";
+import { typeOf } from "./kinds";
 import { filePath, largestSize, listAgain } from "./list";
-import { shrink } from "./photo";
+import { shrink, type Shrunk } from "./photo";
 
 const underWay = signal<File[]>([]);
 const failures = signal<string[]>([]);
@@ -22,16 +24,27 @@ async function put(path: string, bytes: Blob, query: Record<string, string>): Pr
   return (await request("PUT", `${filePath(path)}?${new URLSearchParams(query)}`, bytes)).json();
 }
 
+export function tellOfFailure(what: string, error: unknown): void {
+  failures.value = [...failures.peek(), `${what} ${explain(error)}`];
+}
+
+/** With its original and its preview. */
+async function putShrunk(path: string, file: File, shrunk: Shrunk, query: Record<string, string>) {
+  const preview = shrunk.preview && { preview: await upload(shrunk.preview) };
+  return put(path, shrunk.picture, { ...query, original: await upload(file), ...preview });
+}
+
 /** Undefined if it failed, which `Adding` then says. */
 async function watched(file: File, store: () => Promise<Attachment>): Promise<Attachment | undefined> {
   underWay.value = [...underWay.peek(), file];
   try {
     if (file.size > largestSize.peek()) throw new Problem("too-large", `The limit is ${bytes(largestSize.peek())}.`);
     const stored = await store();
+    noteSaved();
     await listAgain().catch(() => {});
     return stored;
   } catch (error) {
-    failures.value = [...failures.peek(), `${file.name} has not been added. ${explain(error)}`];
+    tellOfFailure(`${file.name} has not been added.`, error);
   } finally {
     underWay.value = underWay.peek().filter((it) => it !== file);
   }
@@ -43,15 +56,17 @@ export function addTo(folder: string, file: File): Promise<Attachment | undefine
     const path = `${folder && `${folder}/`}${file.name}`.normalize();
     const shrunk = await shrink(file);
     if (!shrunk) return put(path, file, { beside: "true" });
-    const preview = shrunk.preview && { preview: await upload(shrunk.preview) };
-    const query = { beside: "true", original: await upload(file), ...preview };
-    return put(/\.jpe?g$/i.test(path) ? path : `${path.replace(/\.\w+$/, "")}.jpg`, shrunk.picture, query);
+    const jpeg = typeOf(path) === "image/jpeg" ? path : `${path.replace(/\.\w+$/, "")}.jpg`;
+    return putShrunk(jpeg, file, shrunk, { beside: "true" });
   });
 }
 
-/** Fails if a colleague has replaced `old` since it was shown. */
+/** Fails if a colleague has replaced `old` since it was shown. The name stays, so only a JPEG's is fit for a shrunk one. */
 export function replace(old: Attachment, file: File): Promise<unknown> {
-  return watched(file, () => put(old.path, file, { replaces: old.hash }));
+  return watched(file, async () => {
+    const [shrunk, query] = [typeOf(old.path) === "image/jpeg" && (await shrink(file)), { replaces: old.hash }];
+    return shrunk ? putShrunk(old.path, file, shrunk, query) : put(old.path, file, query);
+  });
 }
 
 /** Among the notices above every page, since a large file outlasts the page on which it was chosen. */

@@ -5,9 +5,15 @@ import { mayWrite } from "../peer/status";
 import type { Attachment } from "../peer/types";
 import { filePath, listAgain } from "./list";
 
+const WAITS = {
+  budget: "Waiting for more budget, since the rest is kept for text",
+  silence: "Waiting for the link, which is paused or outside its schedule",
+  holder: "Waiting for a laptop that has it and may send it",
+};
+
 /** How far a file, or its original, has come. A metered site is shown the size before it pays for it. */
 export function Arrival({ file, part }: { file: Attachment; part?: "original" }) {
-  const { size, received, state } = part ? file[part]! : file;
+  const { size, received, state, held_by } = part ? file[part]! : file;
   const action = useAction();
   const button = (label: string, method: string) => {
     const send = () => ask(method, `${filePath(file.path)}/fetch${part ? `?part=${part}` : ""}`).then(listAgain);
@@ -21,7 +27,7 @@ export function Arrival({ file, part }: { file: Attachment; part?: "original" })
       {state === "on-request" && (mayWrite.value ? button(`Fetch ${bytes(size - received)}`, "POST") : "Not fetched")}
       {state === "fetching" && <progress max={size} value={received} aria-label={`Fetching ${file.path}`} />}
       {state === "fetching" && share}
-      {state === "waiting" && `Waiting for a laptop that has it: ${share}`}
+      {state === "waiting" && `${WAITS[held_by ?? "holder"]}: ${share}`}
       {state === "no-room" && `This laptop has no room for its ${bytes(size)}`}
       {action.error && (
         <span class="error" role="alert">

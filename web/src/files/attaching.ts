@@ -1,11 +1,13 @@
 // A file that is pasted or dropped goes beside the document. Its link is typed once the peer has it, at the place where
-// it was dropped, wherever that has got to meanwhile.
+// it was dropped, wherever that has got to meanwhile. If the document has been left by then, the link goes at its end.
 
 import { isolateHistory } from "@codemirror/commands";
 import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { splitsLineEnd } from "../editor/line-ends";
 import { splitName } from "../format";
-import { addTo } from "./adding";
+import { ask, docPath, freshId } from "../peer/api";
+import { noteSaved } from "../peer/status";
+import { addTo, tellOfFailure } from "./adding";
 import { isPicture } from "./kinds";
 
 const places = ViewPlugin.define(() => ({
@@ -31,7 +33,13 @@ export async function attach(view: EditorView, document: string, files: File[], 
   waiting.add(place);
   for (const file of files) {
     const stored = await addTo(splitName(document).folder, file);
-    if (!stored || !waiting.has(place) || view.state.readOnly) continue;
+    if (!stored) continue;
+    if (!waiting.has(place) || view.state.readOnly) {
+      const link = { id: freshId(), text: `${linkTo(stored.path)}\n`, own_line: true };
+      const onFailure = (error: unknown) => tellOfFailure(`${stored.path} has been added, but no link to it.`, error);
+      await ask("POST", `${docPath(document)}/append`, link).then(noteSaved, onFailure);
+      continue;
+    }
     const { doc, selection } = view.state;
     const insert = `${doc.lineAt(place.at).from < place.at ? "\n" : ""}${linkTo(stored.path)}\n`;
     const { changes } = view.state.update({ changes: { from: place.at, insert } });

@@ -47,7 +47,10 @@ export function FileList({ files, prefix = "" }: { files: Attachment[]; prefix?:
                 <div>
                   <a href={fileLink(file.path)}>{splitName(file.path).file}</a>{" "}
                   <span class="faint">{splitName(file.path.slice(prefix.length)).folder}</span>{" "}
-                  {file.rival_of && <span class="tag stale">Two were made</span>}
+                  {file.rival_of && <span class="tag stale">Two were made</span>}{" "}
+                  {[file, file.original].some((it) => it?.reach && it.reach !== "another-site") && (
+                    <span class="tag stale">Only at this site</span>
+                  )}
                 </div>
                 {file.here ? <small>{bytes(file.size)}</small> : <Arrival file={file} />}
               </li>

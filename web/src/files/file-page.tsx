@@ -24,6 +24,8 @@ const REACH = {
   "another-site": "",
 };
 
+const kindOf = (name: string) => typeOf(name) ?? /\.\w+$/.exec(name)?.[0].toLowerCase();
+
 export function FilePage({ path }: { path: string }) {
   const all = useAttachments();
   useTitle(splitName(path).file);
@@ -77,6 +79,9 @@ function Shown({ file, all }: { file: Attachment; all: Attachment[] }) {
         {file.original && (
           <span class="screen-only">
             The original:{" "}
+            {file.original.reach && REACH[file.original.reach] && (
+              <span class="tag stale">{REACH[file.original.reach]}</span>
+            )}{" "}
             {file.original.here ? (
               <button class="inline" onClick={() => action.run(() => save(file, "original"))}>
                 download {bytes(file.original.size)}
@@ -91,7 +96,7 @@ function Shown({ file, all }: { file: Attachment; all: Attachment[] }) {
         <p class="notice waiting long-name" role="status">
           <span>
             {by} made <a href={fileLink(path)}>{splitName(path).file}</a> under the same name, while the two laptops
-            were apart. Both are kept: delete one, or rename it.
+            were apart. Both are kept. Delete or rename one, and the other has the plain name.
           </span>
         </p>
       ))}
@@ -125,7 +130,10 @@ function Changes({ file }: { file: Attachment }) {
   // With the file as it was when its user asked.
   const [asking, setAsking] = useState<["rename" | "delete", Attachment]>();
   const [what, { path, hash } = file] = asking ?? [];
-  const onClose = () => setAsking(undefined);
+  const [unlike, setUnlike] = useState<[Attachment, File]>();
+  const onClose = () => (setAsking(undefined), setUnlike(undefined));
+  const onChosen = ([chosen]: File[]) =>
+    kindOf(chosen.name) === kindOf(file.path) ? replace(file, chosen) : setUnlike([file, chosen]);
   const onRenamed = (to: string) => void listAgain().finally(() => replaceRoute(fileLink(to)));
   async function run() {
     await ask("DELETE", `${filePath(path)}?hash=${hash}`);
@@ -133,7 +141,7 @@ function Changes({ file }: { file: Attachment }) {
   }
   return (
     <>
-      <ChooseFiles isOne onChosen={([chosen]) => replace(file, chosen)}>
+      <ChooseFiles isOne onChosen={onChosen}>
         Replace
       </ChooseFiles>
       <button class="quiet" onClick={() => setAsking(["rename", file])}>
@@ -142,6 +150,21 @@ function Changes({ file }: { file: Attachment }) {
       <button class="quiet" onClick={() => setAsking(["delete", file])}>
         Delete
       </button>
+      {unlike && (
+        <Dialog
+          title="Replace"
+          submit={{
+            label: "Replace all the same",
+            busyLabel: "Replacing…",
+            run: () => replace(...unlike).then(onClose),
+          }}
+          onClose={onClose}
+        >
+          <p class="long-name">
+            {unlike[1].name} is another kind of file than <b>{unlike[0].path}</b>. The name stays, so it may not open.
+          </p>
+        </Dialog>
+      )}
       {what === "rename" && (
         <RenameDialog name={path} path={filePath(path)} hash={hash} onDone={onRenamed} onClose={onClose} />
       )}

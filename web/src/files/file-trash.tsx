@@ -10,7 +10,7 @@ import { pollAgain } from "../peer/polling";
 import { mayWrite } from "../peer/status";
 import type { Attachment, TrashedAttachment } from "../peer/types";
 import { fileLink } from "../route";
-import { attachments, listAgain } from "./list";
+import { attachments, filePath, listAgain } from "./list";
 import "./files.css";
 
 const trashPath = ({ id }: TrashedAttachment) => `/file-trash/${encodeURIComponent(id)}`;
@@ -18,17 +18,24 @@ const trashPath = ({ id }: TrashedAttachment) => `/file-trash/${encodeURICompone
 export function FileTrash({ files, isOperator }: { files: TrashedAttachment[]; isOperator: boolean }) {
   const [doomed, setDoomed] = useState<TrashedAttachment>();
   const action = useAction();
-  /** One that was replaced comes back beside its successor. */
-  async function restore(file: TrashedAttachment) {
-    await listAgain();
-    const to = attachments.peek()?.has(file.path)
-      ? file.path.replace(/(\.\w+)?$/, ` (${file.hash.slice(0, 8)})$1`)
-      : undefined;
-    const { path } = await ask<Attachment>("POST", `${trashPath(file)}/restore`, { to });
+  const [taken, setTaken] = useState<[TrashedAttachment, Attachment]>();
+  async function takeOut(file: TrashedAttachment) {
+    const { path } = await ask<Attachment>("POST", `${trashPath(file)}/restore`, {});
     await listAgain();
     location.hash = fileLink(path);
   }
-  const onClose = () => setDoomed(undefined);
+  async function restore(file: TrashedAttachment) {
+    await listAgain();
+    const there = attachments.peek()?.get(file.path);
+    if (there && there.hash !== file.hash) setTaken([file, there]);
+    else await takeOut(file);
+  }
+  async function restoreOver(form: FormData) {
+    const [file, there] = taken!;
+    if (!form.has("both")) await ask("DELETE", `${filePath(there.path)}?hash=${there.hash}`);
+    await takeOut(file);
+  }
+  const onClose = () => (setDoomed(undefined), setTaken(undefined));
   const run = () => ask("DELETE", trashPath(doomed!)).then(pollAgain).then(onClose);
   if (files.length === 0) return null;
   return (
@@ -62,6 +69,21 @@ export function FileTrash({ files, isOperator }: { files: TrashedAttachment[]; i
           </ul>
         )}
       </Some>
+      {taken && (
+        <Dialog
+          title="Restore"
+          submit={{ label: "Restore", busyLabel: "Restoring…", run: restoreOver }}
+          onClose={onClose}
+        >
+          <p class="long-name">
+            Another file is called <b>{taken[0].path}</b> now. It goes to the trash, so that links lead to this one
+            again.
+          </p>
+          <label>
+            <input type="checkbox" name="both" /> Keep both, and give this one another name
+          </label>
+        </Dialog>
+      )}
       {doomed && (
         <Dialog
           title="Delete for good"

@@ -51,6 +51,8 @@ export type Ids = string;
 
 export type Patch = [number, number, string];
 
+export type FileHold = "budget" | "silence";
+
 export type FileReach = "this-peer" | "this-site" | "another-site";
 
 export type FileState = "here" | "fetching" | "on-request" | "waiting" | "no-room";
@@ -122,7 +124,8 @@ export type LossKind =
   | "maybe-doubled"
   | "undeleted"
   | "differed"
-  | "emptied";
+  | "emptied"
+  | "attachment";
 
 export type Role = "read" | "write" | "operate";
 
@@ -423,6 +426,7 @@ export interface File {
   emptied_by?: string;
   hash: string;
   height?: number;
+  held_by?: FileHold;
   here: boolean;
   original?: FilePart;
   path: string;
@@ -438,6 +442,7 @@ export interface File {
 
 export interface FilePart {
   hash: string;
+  held_by?: FileHold;
   here: boolean;
   reach?: FileReach;
   received: number;
@@ -456,6 +461,7 @@ export interface FileSummary {
   no_room: number;
   only_here: number;
   only_here_bytes: number;
+  only_here_own?: number;
   rivals: number;
   sent_bytes: number;
 }
@@ -911,6 +917,7 @@ export interface Status {
   problem: string | null;
   protected: string[];
   reach: "this-peer" | "another-site" | "everyone";
+  reach_with_files: "this-peer" | "another-site" | "everyone";
   read_only: boolean;
   reads_wait: boolean;
   refused: boolean;

@@ -27,7 +27,17 @@ export const reach = computed<Reach>(() => {
   if (!peer || savesInStatus.value !== saves.value) return "this-peer";
   // Where this laptop is everyone, an edit is still on one disk.
   const isInDoubt = peer.member_count === 1 || peer.state !== "member" || peer.stranded > 0;
-  return isInDoubt || peer.warnings.some(({ topic }) => ENDANGERING.includes(topic)) ? "this-peer" : peer.reach;
+  return isInDoubt || peer.warnings.some(({ topic }) => ENDANGERING.includes(topic))
+    ? "this-peer"
+    : peer.reach_with_files;
+});
+
+/** How many attachments keep `reach` from saying that the text has left. */
+export const filesBehindText = computed(() => {
+  const peer = status.value;
+  const hasLeft = savesInStatus.value === saves.value && peer?.state === "member" && peer.reach !== "this-peer";
+  const isInDoubt = peer?.warnings.some(({ topic }) => topic !== "carried" && ENDANGERING.includes(topic));
+  return hasLeft && !isInDoubt && peer.carries_for.length === 0 ? (peer.files?.only_here ?? 0) : 0;
 });
 
 /** The council takes no request from an operator who is out of the fleet. */

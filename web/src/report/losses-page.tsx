@@ -10,7 +10,7 @@ import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
 import { mayManage, status } from "../peer/status";
 import type { Loss } from "../peer/types";
-import { docLink } from "../route";
+import { docLink, fileLink } from "../route";
 import "./report.css";
 
 export function LossesPage() {
@@ -66,7 +66,9 @@ function LossCard({ group }: { group: Loss[] }) {
   const { at, doc, kind, text, detail } = group[0]!;
   return (
     <section class="card">
-      <h2>{doc === null ? "No known document" : <a href={docLink(doc)}>{doc}</a>}</h2>
+      <h2>
+        {doc === null ? "No known document" : <a href={(kind === "attachment" ? fileLink : docLink)(doc)}>{doc}</a>}
+      </h2>
       <div class="passage refused">
         <div class="about">
           <span class="tag">
@@ -79,7 +81,7 @@ function LossCard({ group }: { group: Loss[] }) {
                   : "Damage"}
           </span>
           <span class="faint">
-            Found on {utc(at)}. {detail}
+            {kind === "attachment" ? "Added" : "Found"} on {utc(at)}. {detail}
           </span>
           {text && <CopyButton text={text} />}
         </div>

@@ -2,6 +2,7 @@
 
 import { computed } from "@preact/signals";
 import { useConflicts } from "../conflicts/list";
+import { useAttachments } from "../files/list";
 import { count } from "../format";
 import { CollisionRow } from "../names/collisions-page";
 import { useTitle } from "../parts/hooks";
@@ -10,20 +11,27 @@ import { usePolled } from "../peer/polling";
 import { status } from "../peer/status";
 import type { Collision } from "../peer/types";
 import { hasNewReports, lastReorderingRead } from "../report/reading";
-import { docLink } from "../route";
+import { docLink, fileLink } from "../route";
 
 const hasNewOrder = computed(() => (status.value?.reorderings ?? 0) > lastReorderingRead.value);
 
 /** Losses, and new reports, each count as one. */
 export const attentionCount = computed(() => {
-  const { conflicts = 0, collisions = 0, losses = 0 } = status.value ?? {};
-  return conflicts + collisions + Number(losses > 0) + Number(hasNewReports.value || hasNewOrder.value);
+  const { conflicts = 0, collisions = 0, losses = 0, files } = status.value ?? {};
+  return (
+    conflicts +
+    collisions +
+    (files?.rivals ?? 0) +
+    Number(losses > 0) +
+    Number(hasNewReports.value || hasNewOrder.value)
+  );
 });
 
 export function AttentionPage() {
   const { losses, reports, reorderings } = status.value!;
   const conflicts = useConflicts() ?? [];
   const collisions = usePolled<Collision[]>("/collisions", 2000) ?? [];
+  const rivals = [...(useAttachments()?.values() ?? [])].filter((it) => it.rival_of);
   const hasNews = hasNewReports.value || hasNewOrder.value;
   useTitle("Needs attention");
   const rows = [
@@ -48,6 +56,11 @@ export function AttentionPage() {
       ),
     ),
     ...collisions.map((it) => <CollisionRow key={`${it.identity} ${it.kind}`} {...it} />),
+    ...rivals.map(({ path, rival_of }) => (
+      <Row key={path} link={fileLink(rival_of!)} title={rival_of!}>
+        People put two files under this name while they were apart.
+      </Row>
+    )),
   ].filter(Boolean);
   return (
     <div class="page attention">

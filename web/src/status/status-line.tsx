@@ -4,7 +4,7 @@ import { useComputed } from "@preact/signals";
 import { useLayoutEffect, useState } from "preact/hooks";
 import { failure } from "../failure";
 import { count, duration, number } from "../format";
-import { contact, isCutOff, mayManage, reach, status } from "../peer/status";
+import { contact, filesBehindText, isCutOff, mayManage, reach, status } from "../peer/status";
 import { isStorageFragile, thisTab } from "../sync/this-tab";
 
 /** In the order in which an edit gets there. */
@@ -50,7 +50,10 @@ function SaveState() {
     if (failure.value) return ["unsaved", "Not saving: the page has failed"];
     if (isSlow) return ["unsaved", "Not yet saved"];
     if (isListed) return ["unsaved", "Some typing was not saved"];
-    return isSettled ? [reach.value, LABELS[reach.value]] : ["saving", "Saving…"];
+    if (!isSettled) return ["saving", "Saving…"];
+    const files = filesBehindText.value;
+    const behind = `. The text has left, and ${count(files, "file")} ${files === 1 ? "has" : "have"} not`;
+    return [reach.value, LABELS[reach.value] + (files > 0 ? behind : "")];
   })();
   return (
     <span class="save-state" role="status" data-stage={stage} data-pending={isPending}>

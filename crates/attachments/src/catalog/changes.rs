@@ -147,7 +147,7 @@ impl<'a> Changes<'a> {
     }
 
     /// Tells those who are apart of a rename.
-    fn note_move(&mut self, paths: [String; 2], family: Option<u64>) -> Move {
+    pub(super) fn note_move(&mut self, paths: [String; 2], family: Option<u64>) -> Move {
         let seen = Seen::default().and(self.catalog.moves.values().flat_map(Moves::numbers));
         let moving = Move::new(self.stamp, seen, paths, family);
         self.table_unchecked(&moving.from).add.push(moving.line());
@@ -191,14 +191,6 @@ impl<'a> Changes<'a> {
         written.into_values().for_each(|(entry, lineage)| self.write(&entry, lineage));
     }
 
-    /// Before the file at `path` leaves it. A rival would otherwise take the path, and change what links to it show.
-    fn pin_rivals(&mut self, path: &str) {
-        let is_rival = |(listed, file): &(&String, &File)| *listed != path && file.entries().any(|it| it.path == path);
-        for (listed, file) in self.catalog.live.iter().filter(is_rival) {
-            self.refile(file, listed, State::Live);
-        }
-    }
-
     fn expected(&self, path: &str, hash: Option<blake3::Hash>) -> Result<(&'a str, &'a File), Refusal> {
         match self.catalog.live.get_key_value(&*composed(path)) {
             None => Err(Refusal::NoSuchFile(path.into())),
@@ -221,7 +213,6 @@ impl<'a> Changes<'a> {
             (true, IfTaken::GoBeside) => path = self.catalog.beside(&path, contents.file),
             (true, IfTaken::Replace(hash)) => {
                 let (_, old) = self.expected(&path, Some(hash))?;
-                self.pin_rivals(&path);
                 self.refile(old, &path, State::Replaced);
                 family = old.lines.last().map(|line| line.family());
             }
@@ -237,7 +228,9 @@ impl<'a> Changes<'a> {
             return Ok(Entry { path, ..same.clone() });
         }
         // The latest line speaks for the file, and has the path, even if this peer's clock is behind.
-        let at = same.map_or(self.stamp.at, |it| self.stamp.at.max(it.stamp.at.saturating_add(1)));
+        let has_rivals = self.catalog.rivals.iter().any(|it| self.catalog.live[it].entries().any(|it| it.path == path));
+        let earlier = there.map(|line| &line.entry).filter(|_| same.is_some() || has_rivals);
+        let at = earlier.map_or(self.stamp.at, |it| self.stamp.at.max(it.stamp.at.saturating_add(1)));
         let contents =
             Contents { original: contents.original.or(same.and_then(|it| it.contents.original)), ..contents };
         let entry = Entry { id, state: State::Live, path, contents, stamp: Stamp { at, ..self.stamp } };
@@ -252,11 +245,9 @@ impl<'a> Changes<'a> {
 
     /// Returns the new path. With a `hash`, it fails unless that is still the file's.
     pub fn rename(&mut self, path: &str, hash: Option<blake3::Hash>, to: &str) -> Result<String, Refusal> {
-        let ((path, file), to) = (self.expected(path, hash)?, checked(to)?);
+        let ((_, file), to) = (self.expected(path, hash)?, checked(to)?);
         if self.catalog.is_taken(&to, file.entry().contents.file) {
             return Err(Refusal::Taken(to));
-        } else if to != path {
-            self.pin_rivals(path);
         }
         self.list_at(file, &to);
         Ok(to)
@@ -265,7 +256,6 @@ impl<'a> Changes<'a> {
     /// With a `hash`, it fails unless that is still the file's.
     pub fn trash(&mut self, path: &str, hash: Option<blake3::Hash>) -> Result<(), Refusal> {
         let (path, file) = self.expected(path, hash)?;
-        self.pin_rivals(path);
         self.refile(file, path, State::Trashed);
         Ok(())
     }

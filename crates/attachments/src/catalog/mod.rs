@@ -2,6 +2,7 @@
 //!
 //! Every change removes the lines that its author saw and adds others. So whatever peers do while apart, each file that one of
 //! them kept still has a line. If several then claim one path, the latest has it, and the *rivals* are listed beside it.
+//! When that one leaves, the next takes the path, so that links to it still lead somewhere.
 
 mod changes;
 mod departures;
@@ -12,6 +13,7 @@ mod moves;
 mod receipts;
 mod strays;
 mod tidying;
+mod two_names;
 
 pub use changes::{Addition, Changes, IfTaken, Refusal};
 pub use emptyings::Order;
@@ -75,6 +77,11 @@ impl File {
         &self.lines[0].entry
     }
 
+    /// Whether it took the place of another file.
+    pub fn is_a_replacement(&self) -> bool {
+        self.lines.iter().any(|line| line.lineage.family.is_some())
+    }
+
     /// Those of all its lines.
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.lines.iter().map(|line| &line.entry)
@@ -96,6 +103,8 @@ pub struct Catalog {
     /// Those that have [left](departures) for another table.
     left: Vec<Ended>,
     live: BTreeMap<String, File>,
+    /// The paths at which rivals are listed.
+    rivals: BTreeSet<String>,
     trash: BTreeMap<u64, File>,
     /// By id.
     emptied: BTreeMap<u64, Arc<Line>>,
@@ -125,7 +134,8 @@ pub type Reading = (Option<String>, Option<Vec<Row>>);
 impl Catalog {
     fn read_folder(&mut self, folder: String, rows: Vec<Row>) {
         let texts = rows.iter().map(|row| row.text.as_str());
-        let moves = texts.clone().filter_map(Move::parse).filter(|it| folder_of(&it.from) == folder);
+        let parse = |row: &Row| Some(Move { is_stable: row.firmness == Firmness::Stable, ..Move::parse(&row.text)? });
+        let moves = rows.iter().filter_map(parse).filter(|it| folder_of(&it.from) == folder);
         self.moves.insert(folder.clone(), Moves::of(moves));
         self.receipts.insert(folder.clone(), texts.filter_map(Receipt::parse).collect());
         let mut marks = BTreeMap::<u64, Vec<Mark>>::new();
@@ -174,6 +184,7 @@ impl Catalog {
         }
         for line in rivals {
             let path = self.beside(&line.entry.path, line.entry.contents.file);
+            self.rivals.insert(path.clone());
             self.live.entry(path).or_insert(File { lines: Vec::new() }).lines.push(line);
         }
     }
@@ -210,6 +221,11 @@ impl Catalog {
     /// By the path under which each is listed.
     pub fn live(&self) -> &BTreeMap<String, File> {
         &self.live
+    }
+
+    /// Those of them that have lost their paths.
+    pub fn rivals(&self) -> impl Iterator<Item = (&String, &File)> {
+        self.rivals.iter().map(|path| (path, &self.live[path])).filter(|(path, file)| file.entry().path != **path)
     }
 
     /// By a number that every peer gives it.

@@ -61,17 +61,19 @@ pub(super) struct Move {
     pub seen: Seen,
     /// The [family](super::lineage::Lineage::family) of the one file that was renamed. None for a folder.
     pub family: Option<u64>,
+    /// Its line is.
+    pub is_stable: bool,
 }
 
 impl Move {
     pub fn new(stamp: Stamp, seen: Seen, [from, to]: [String; 2], family: Option<u64>) -> Move {
         let ticks = seen.numbers().map(|it| (it >> PEER_BITS) + 1);
         let tick = ticks.fold(stamp.at.max(FIRST_WITH_A_PEER >> PEER_BITS), u64::max).min(u64::MAX >> PEER_BITS);
-        Move { number: tick << PEER_BITS | u64::from(stamp.by.0), from, to, seen, family }
+        Move { number: tick << PEER_BITS | u64::from(stamp.by.0), from, to, seen, family, is_stable: false }
     }
 
     pub fn line(&self) -> String {
-        let Move { number, from, to, seen, family } = self;
+        let Move { number, from, to, seen, family, .. } = self;
         let rest = format!("\t{seen}\t{}", family.map(|it| format!("{it:x}")).unwrap_or_default());
         format!("M\t{number}\t{from}\t{to}{}", rest.trim_end_matches('\t'))
     }
@@ -82,7 +84,7 @@ impl Move {
         let earlier = (number < FIRST_WITH_A_PEER).then(|| u64::saturating_sub(number, 1));
         let seen = Seen::parse(fields.next().unwrap_or_default()).and(earlier);
         let family = fields.next().and_then(|it| u64::from_str_radix(it, 16).ok());
-        (from.ends_with('/') == family.is_none()).then_some(Move { number, from, to, seen, family })
+        (from.ends_with('/') == family.is_none()).then_some(Move { number, from, to, seen, family, is_stable: false })
     }
 
     /// Where it takes that path. If `logs` becomes `logs/2026`, what is in the latter stays.
@@ -104,6 +106,11 @@ impl Moves {
         let mut all = Moves::default();
         moves.for_each(|it| all.0.entry(it.from.clone()).or_default().push(it));
         all
+    }
+
+    /// None of these is empty.
+    pub fn by_source(&self) -> impl Iterator<Item = &Vec<Move>> {
+        self.0.values()
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = u64> {

@@ -42,13 +42,38 @@ impl Catalog {
         self.live.values().flat_map(|file| &file.lines).filter(|line| self.can_follow(line, chosen))
     }
 
+    /// The replaced versions that have crossed a rename which has kept them listed, wherever their replacements have gone since.
+    fn outdated(&self, chosen: &Selection) -> Vec<&Arc<Line>> {
+        let trashed = self.trash.values().flat_map(|file| &file.lines);
+        let is_listed = |it: &Entry| {
+            self.uses(it.contents.file)
+                .any(|other| (other.id, other.state) == (it.id, State::Live) && other.path != it.path)
+        };
+        let replaced = trashed.filter(|line| line.entry.state == State::Replaced && is_listed(&line.entry));
+        replaced.filter(|line| self.can_follow(line, chosen)).collect()
+    }
+
+    /// The listed files that somebody deleted while another moved them, each with that deletion.
+    pub fn kept_by_a_move(&self) -> impl Iterator<Item = (&Entry, &Entry)> {
+        let trashed = self.trash.values().flat_map(|file| &file.lines).filter(|it| it.entry.state == State::Trashed);
+        trashed.filter_map(|deleted| {
+            let (parent, others) = (deleted.lineage.past_steps.last()?, self.uses.get(&deleted.entry.contents.file)?);
+            let is_kin = |it: &&Arc<Line>| it.entry.state == State::Live && it.lineage.past_steps.contains(parent);
+            Some((&others.iter().find(is_kin)?.entry, &deleted.entry))
+        })
+    }
+
     fn void_in(&self, chosen: &Selection) -> impl Iterator<Item = &Ended> {
         self.void.iter().filter(|it| chosen.has_name(&it.line.entry.path))
     }
 
     /// The authors of the lines that [`Changes::follow_moves`] would change.
     pub fn authors_of_strays(&self, chosen: &Selection) -> BTreeSet<PeerId> {
-        self.strays(chosen).chain(self.void_in(chosen).map(|it| &it.line)).map(|line| line.entry.stamp.by).collect()
+        self.strays(chosen)
+            .chain(self.outdated(chosen))
+            .chain(self.void_in(chosen).map(|it| &it.line))
+            .map(|line| line.entry.stamp.by)
+            .collect()
     }
 
     /// The listed files that somebody has replaced at another path, each with that path. It lasts only if no line tells of the
@@ -95,9 +120,11 @@ impl<'a> Changes<'a> {
                 self.add_unchecked(&Entry { id, ..line.entry.clone() }, &Lineage { seen, step, ..Lineage::default() });
             }
         }
+        let outdated = BTreeSet::from_iter(catalog.outdated(chosen).into_iter().map(|line| line.number));
         for line in catalog.trash.values().flat_map(|file| &file.lines) {
             let Entry { state, path, .. } = &line.entry;
-            if *state == State::Replaced && paths.contains(path) && catalog.can_follow(line, chosen) {
+            let is_taken_along = *state == State::Replaced && paths.contains(path) && catalog.can_follow(line, chosen);
+            if is_taken_along || outdated.contains(&line.number) {
                 self.take_step(line);
             }
         }

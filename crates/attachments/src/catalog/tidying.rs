@@ -37,6 +37,7 @@ impl Catalog {
     pub fn is_untidy(&self) -> bool {
         let is_unproven = |blob| !self.keeps(blob) && self.orders(blob).iter().any(|it| it.proof.is_none());
         !self.left.is_empty()
+            || self.has_crossed_renames()
             || self.emptied_lines().any(|line| line.entry.contents.blobs().any(is_unproven))
             || self.heirless().next().is_some()
     }

@@ -1,8 +1,10 @@
 //! The store's disk, as a folder of real files.
 
 use crate::Blob;
-use crate::store::Disk;
+use crate::catalog::Entry;
+use crate::store::{Disk, Note};
 use driftline_node::platform;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -29,6 +31,18 @@ impl Files {
         let damaged =
             names.iter().filter(|name| Blob::parse(name).is_some_and(|blob| hash_of(name) != Some(blob.hash())));
         Ok(damaged.map(|name| self.path(name)).collect())
+    }
+
+    /// The files that were added here, and that are gone or have been found damaged. Each has its first path, or else its blob's.
+    pub fn missing(&self) -> io::Result<BTreeSet<String>> {
+        let names = BTreeSet::from_iter(self.list()?);
+        let lacking = |name: &String| {
+            let (blob, ending) = name.split_once('.')?;
+            matches!(Note::parse(ending)?, Note::Added(_)).then_some(()).filter(|()| !names.contains(blob))?;
+            let entry = fs::read_to_string(self.path(name)).ok().and_then(|line| Entry::parse(&line));
+            Some(entry.map_or_else(|| self.path(blob).display().to_string(), |it| it.path))
+        };
+        Ok(names.iter().filter_map(lacking).collect())
     }
 
     pub(super) fn path(&self, name: &str) -> PathBuf {

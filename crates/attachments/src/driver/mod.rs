@@ -78,6 +78,14 @@ pub struct State {
     pub keeper: Keeper<Files>,
     /// Of the fleet's peers.
     pub names: BTreeMap<PeerId, String>,
+    /// How many of them are not retired or revoked.
+    pub members: usize,
+    /// At how many sites those are.
+    pub sites: usize,
+    /// This site's link is paused, or outside its schedule or its budget.
+    pub is_silent: bool,
+    /// By this peer's clock, at the last look.
+    pub now: u64,
 }
 
 /// How the peer stood when the catalog was last brought up to date.
@@ -95,6 +103,7 @@ pub struct Standing {
     is_current: bool,
     is_operator: bool,
     is_to_tidy: bool,
+    is_silent: bool,
 }
 
 impl Standing {
@@ -108,6 +117,7 @@ impl Standing {
             is_current: bookmark.vantage.is_current,
             is_operator: me.is_some_and(|me| me.is_operator()),
             is_to_tidy: tables::is_to_tidy(node, &bookmark.vantage),
+            is_silent: node.silence.is_some(),
             is_joining: Tables(&mut node.peer).are_arriving(),
         }
     }
@@ -153,7 +163,14 @@ impl Attachments {
         let disk = Files::of(folder);
         let attachments = Attachments(Arc::new(Shared {
             engine: handle,
-            state: Arc::new(Mutex::new(State { keeper: Keeper::new(disk.clone()), names: BTreeMap::new() })),
+            state: Arc::new(Mutex::new(State {
+                keeper: Keeper::new(disk.clone()),
+                names: BTreeMap::new(),
+                members: 0,
+                sites: 0,
+                is_silent: false,
+                now: 0,
+            })),
             disk,
             bookmark: Default::default(),
             writing: Default::default(),
@@ -207,11 +224,11 @@ impl Attachments {
             let (now, news) = tables::read(node, before);
             Ok((Standing::of(node, &now), now, news, node.profile.metered || node.peer.network().is_metered()))
         });
-        let (standing, now, tables::News { readings, names, crew }, is_metered) = read.await?;
+        let (standing, now, tables::News { readings, names, crew, members, sites }, is_metered) = read.await?;
         let (vantage, had_tables) = (now.vantage.clone(), std::mem::replace(bookmark, now).has_tables());
         if had_tables || standing.has_tables || self.0.disk.path("").exists() {
             let take_in = move |state: &mut State| {
-                state.names = names;
+                (state.names, state.members, state.sites) = (names, members, sites);
                 state.keeper.presume_metered(is_metered);
                 state.keeper.set_crew(crew);
                 state.keeper.read_tables(readings, vantage);
@@ -230,8 +247,21 @@ impl Attachments {
         if standing.is_joining {
             return Err(Code::Joining.because("this peer is still joining or catching up"));
         }
-        let state = self.0.state.clone().lock_owned().await;
+        let mut state = self.0.state.clone().lock_owned().await;
+        (state.is_silent, state.now) = (standing.is_silent, standing.stamp.at);
         blocking(move || look(&state, &standing)).await
+    }
+
+    /// The same for what must be said even while the peer is joining. None if what is on the disk cannot be told.
+    pub async fn survey<T: Send + 'static>(&self, look: impl FnOnce(&State) -> T + Send + 'static) -> Option<T> {
+        let standing = self.refresh().await.ok()?;
+        let mut state = self.0.state.clone().lock_owned().await;
+        state.now = standing.stamp.at;
+        let is_known = state.keeper.store().is_loaded() || !self.0.disk.path("").exists();
+        match is_known {
+            true if standing.has_tables => Some(blocking(move || look(&state)).await),
+            _ => is_known.then(|| look(&state)),
+        }
     }
 
     /// The same for a quick `look`, which asks nothing of the peer and so may be a moment behind.
@@ -299,8 +329,12 @@ impl Attachments {
         // No other reading may come between the one that is judged fit and the plan.
         let mut bookmark = self.0.bookmark.lock().await;
         let Standing { stamp, is_operator, is_to_tidy, .. } = self.read_tables(&mut bookmark).await?;
+        let needs_names = is_to_tidy && self.glance(|state| state.keeper.catalog().has_crossed_renames()).await;
+        let documents =
+            self.0.engine.glance(move |node| Ok(if needs_names { node.peer.names()? } else { Vec::new() })).await;
         let rewrites = self.step(move |State { keeper, .. }| {
             let mut changes = Changes::new(keeper.catalog(), stamp);
+            changes.join_crossed_renames(&documents.unwrap_or_default());
             if is_operator {
                 changes.tell_of_emptyings(stamp.by);
             }
@@ -482,6 +516,11 @@ impl Attachments {
     /// Has it fetched ahead of others, over any link, or withdraws that. It lasts through restarts.
     pub async fn request(&self, blob: Blob, is_wanted: bool) -> Result<(), Problem> {
         self.step(move |state| state.keeper.request(blob, is_wanted)).await.map_err(disk_problem)
+    }
+
+    /// See [`Keeper::outnamed`].
+    pub async fn note_relinked(&self, entry: crate::catalog::Entry) -> Result<(), Problem> {
+        self.step(move |state| state.keeper.note_relinked(&entry)).await.map_err(disk_problem)
     }
 
     /// The verified bytes of these [ranges](crate::RANGE_BYTES) of a blob that is here. If it is damaged, it is fetched again.

@@ -7,7 +7,7 @@ use driftline_protocol::api::{Firmness, Revision, TableLine};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::{Folders, HeldTable, Tables};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How far one table has been read.
 #[derive(Clone, Copy)]
@@ -74,14 +74,20 @@ pub struct News {
     pub readings: Vec<Reading>,
     pub names: BTreeMap<PeerId, String>,
     pub crew: Crew,
+    pub members: usize,
+    pub sites: usize,
 }
 
-fn crew(node: &NodeView) -> Crew {
-    let roster = || node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
-    let sites =
-        std::collections::BTreeSet::from_iter(roster().filter(|it| !it.standing.is_final()).map(|it| &it.profile.site));
-    let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
-    Crew { here, gone: roster().filter(|it| !sites.contains(&it.profile.site)).map(|it| it.id).collect() }
+impl News {
+    fn of(node: &NodeView, readings: Vec<Reading>, names: BTreeMap<PeerId, String>) -> News {
+        let roster = || node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
+        let members = || roster().filter(|it| !it.standing.is_final() || Some(it.id) == node.peer.me());
+        let sites = BTreeSet::from_iter(members().map(|it| &it.profile.site));
+        let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
+        let crew =
+            Crew { here, gone: roster().filter(|it| !sites.contains(&it.profile.site)).map(|it| it.id).collect() };
+        News { readings, names, crew, members: members().count(), sites: sites.len() }
+    }
 }
 
 pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
@@ -109,5 +115,5 @@ pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
     }
     readings.extend(before.tables.into_keys().map(|folder| (folder, None)));
     (bookmark.vantage, bookmark.epoch) = (bookmark.vantage_now(node), epoch(node));
-    (bookmark, News { readings, names, crew: crew(node) })
+    (bookmark, News::of(node, readings, names))
 }

@@ -176,14 +176,23 @@ impl<D: Disk> Keeper<D> {
         for blob in BTreeSet::from_iter(entry.contents.blobs().filter(|blob| blob.size() > 0)) {
             let draft = drafts.iter().find(|draft| draft.blob == blob);
             self.note_change(blob);
-            if (draft.is_some() || self.store.is_whole(blob)) && !self.store.has_note(blob, Note::Added(entry.id)) {
+            let is_new =
+                (draft.is_some() || self.store.is_whole(blob)) && !self.store.has_note(blob, Note::Added(entry.id));
+            if is_new {
                 // While this peer sees it listed, no other can have deleted it. Otherwise they may have.
-                let is_listed = self.catalog.uses(blob).next().is_some();
-                self.note_delivery(blob, is_listed && self.store.is_whole(blob) && self.is_delivered(blob))?;
+                let is_delivered = self.catalog.uses(blob).next().is_some() && self.judge(blob).is_delivered;
+                self.note_delivery(blob, is_delivered)?;
+                // Bytes with no note would pass for ones that came from another site.
+                if !is_delivered {
+                    self.store.note(blob, Note::Carried, "")?;
+                }
+            }
+            // The bytes come first, since the note of an addition that lacks them tells of damage.
+            draft.map_or(Ok(()), |draft| self.store.adopt(draft))?;
+            if is_new {
                 let line = if blob == entry.contents.file { entry.line() + MOVES_ARE_MARKED } else { String::new() };
                 self.store.note(blob, Note::Added(entry.id), &line)?;
             }
-            draft.map_or(Ok(()), |draft| self.store.adopt(draft))?;
         }
         Ok(())
     }
@@ -198,8 +207,6 @@ impl<D: Disk> Keeper<D> {
             self.store.forget(blob, Note::Added(entry.id))?;
             if new.contains(&blob) && !self.catalog.keeps(blob) && !self.exchange.is_sought(blob) {
                 self.store.delete(blob)?;
-            } else if !self.store.notes(blob).any(|it| matches!(it, Note::Delivered(_))) {
-                self.store.note(blob, Note::Carried, "")?;
             }
         }
         self.store.sync()
@@ -390,6 +397,45 @@ impl<D: Disk> Keeper<D> {
     /// The blobs that are here, that somebody may need, and that no other site is known to have, whoever added them.
     pub fn at_stake(&self) -> impl Iterator<Item = Blob> {
         self.exchange.aims().iter().filter(|(_, aim)| aim.is_at_stake).map(|(&blob, _)| blob)
+    }
+
+    /// The listed files that were added here, that this disk no longer has whole, and that no other site is known to have.
+    pub fn ruined(&self) -> impl Iterator<Item = &Entry> {
+        let lacking =
+            self.store.all_notes().filter(|&(blob, note)| matches!(note, Note::Added(_)) && !self.store.is_whole(blob));
+        let lacking = BTreeSet::from_iter(lacking.map(|(blob, _)| blob).filter(|&blob| !self.is_delivered(blob)));
+        let needs = |it: &Entry, blob| {
+            it.state == State::Live && (it.contents.file == blob || it.contents.original == Some(blob))
+        };
+        lacking.into_iter().filter_map(move |blob| self.catalog.uses(blob).find(|it| needs(it, blob)))
+    }
+
+    /// The entry with which this file was added here.
+    pub fn addition_of(&self, blob: Blob) -> Option<Entry> {
+        self.store.notes(blob).find_map(|note| Entry::parse(&self.store.text_of(blob, note)?))
+    }
+
+    /// The new files that were added here and have lost their paths to rivals, each with the path at which it is listed.
+    /// Those that are [noted](Keeper::note_relinked) are left out, and so are those of folder format 12, which may be long past.
+    pub fn outnamed(&self) -> Vec<(String, Entry)> {
+        let is_due = |entry: &&Entry| {
+            let (blob, note) = (entry.contents.file, Note::Added(entry.id));
+            self.store.has_note(blob, note)
+                && !self.store.has_note(blob, Note::Relinked(entry.id))
+                && self.store.text_of(blob, note).is_some_and(|line| line.ends_with(MOVES_ARE_MARKED))
+        };
+        let rivals = self.catalog.rivals().filter(|(_, file)| !file.is_a_replacement());
+        rivals.filter_map(|(path, file)| Some((path.clone(), file.entries().find(is_due)?.clone()))).collect()
+    }
+
+    /// Durably.
+    pub fn note_relinked(&mut self, entry: &Entry) -> io::Result<()> {
+        self.store.note(entry.contents.file, Note::Relinked(entry.id), "")
+    }
+
+    /// Whether this site's budget keeps all attachments off its link.
+    pub fn is_near_budget(&self) -> bool {
+        self.tariff.is_some_and(|it| it.is_near_budget)
     }
 
     /// Whether a newer checkpoint could let it do more. It is told of none unless the tables are read.

@@ -21,6 +21,7 @@ use crate::{Blob, RANGE_BYTES};
 use slices::tree_name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 
 const DRAFT: &str = "new-";
 
@@ -58,6 +59,8 @@ pub enum Note {
     Delivered(u64),
     /// It has been listed again since the proof of the [order](crate::catalog::Order) with this number.
     Spared(u64),
+    /// The entry with this id has lost its path to a rival, and the links that were written here have been seen to.
+    Relinked(u64),
     /// Somebody here has asked for it, and it has yet to come.
     Requested,
 }
@@ -70,11 +73,12 @@ impl Note {
             Note::Delivered(0) => format!("{blob}.delivered"),
             Note::Delivered(since) => format!("{blob}.delivered-{since:016x}"),
             Note::Spared(order) => format!("{blob}.spared-{order:016x}"),
+            Note::Relinked(id) => format!("{blob}.relinked-{id:016x}"),
             Note::Requested => format!("{blob}.requested"),
         }
     }
 
-    fn parse(ending: &str) -> Option<Note> {
+    pub(crate) fn parse(ending: &str) -> Option<Note> {
         let (word, number) = ending.split_once('-').unwrap_or((ending, "0"));
         let number = u64::from_str_radix(number, 16).ok()?;
         match word {
@@ -82,6 +86,7 @@ impl Note {
             "carried" => Some(Note::Carried),
             "delivered" => Some(Note::Delivered(number)),
             "spared" => Some(Note::Spared(number)),
+            "relinked" => Some(Note::Relinked(number)),
             "requested" => Some(Note::Requested),
             _ => None,
         }
@@ -124,9 +129,11 @@ pub struct Store<D> {
     disk: D,
     is_loaded: bool,
     whole: BTreeSet<Blob>,
-    /// Those of them that cannot be read for now: the tree is damaged, and the disk would not take a new one.
-    treeless: BTreeSet<Blob>,
+    /// Those of them that cannot be read for now: they could not be opened, or the tree is damaged and the disk takes no new one.
+    unreadable: BTreeSet<Blob>,
     parts: BTreeMap<Blob, Part>,
+    /// Those of them that the disk failed to read, and that may be whole. With how often it has been [tried again](Store::try_again).
+    doubted: BTreeMap<Blob, u32>,
     notes: BTreeSet<(Blob, Note)>,
 }
 
@@ -136,8 +143,8 @@ fn part_name(blob: Blob) -> String {
 
 impl<D: Disk> Store<D> {
     pub(crate) fn new(disk: D) -> Store<D> {
-        let (whole, treeless, parts, notes) = Default::default();
-        Store { disk, is_loaded: false, whole, treeless, parts, notes }
+        let (whole, unreadable, parts, doubted, notes) = Default::default();
+        Store { disk, is_loaded: false, whole, unreadable, parts, doubted, notes }
     }
 
     pub(crate) fn is_loaded(&self) -> bool {
@@ -189,7 +196,7 @@ impl<D: Disk> Store<D> {
 
     /// Only one that can be read.
     pub(crate) fn whole_with(&self, tag: Tag) -> Option<Blob> {
-        self.whole.range(Blob::tagged(tag)).find(|blob| !self.treeless.contains(blob)).copied()
+        self.whole.range(Blob::tagged(tag)).find(|blob| !self.unreadable.contains(blob)).copied()
     }
 
     pub(crate) fn has_range(&self, blob: Blob, range: u32) -> bool {
@@ -207,7 +214,7 @@ impl<D: Disk> Store<D> {
 
     /// None if the range turns out to be damaged. The blob has then been [examined](Store::examine).
     pub(crate) fn slice(&mut self, blob: Blob, range: u32) -> Option<Vec<u8>> {
-        if self.treeless.contains(&blob) {
+        if self.unreadable.contains(&blob) {
             return None;
         }
         let read = |it: &Self| Opened::at(&it.disk, blob, &it.data_name(blob), false)?.slice(range);
@@ -249,18 +256,30 @@ impl<D: Disk> Store<D> {
     /// Finds out which of a blob's ranges are sound. It deletes nothing: a damaged blob becomes a part, to be filled.
     pub(crate) fn examine(&mut self, blob: Blob) {
         let data = self.data_name(blob);
-        let size = self.disk.size(&data).unwrap_or(0);
-        let opened = Opened::at(&self.disk, blob, &data, false).ok();
+        let is_lasting = |error: &io::Error| matches!(error.kind(), NotFound | InvalidData | UnexpectedEof);
+        let (size, opened) = (self.disk.size(&data), Opened::at(&self.disk, blob, &data, false));
+        let mut has_failed =
+            [size.as_ref().err(), opened.as_ref().err()].into_iter().flatten().any(|it| !is_lasting(it));
+        // A failure to open it, as for want of a descriptor, says nothing of its bytes.
+        if has_failed && self.whole.contains(&blob) {
+            self.unreadable.insert(blob);
+            return;
+        }
+        let (size, opened) = (size.unwrap_or(0), opened.ok());
         let is_sound =
             |range| u64::from(range) * RANGE_BYTES < size && opened.as_ref().is_some_and(|it| it.slice(range).is_ok());
         let mut has = Vec::from_iter((0..blob.ranges()).map(is_sound));
         drop(opened);
         let is_sound = !has.contains(&false);
-        let is_whole = is_sound || size >= blob.size() && slices::is_intact(&self.disk, &data, blob);
-        self.treeless.remove(&blob);
+        let is_whole =
+            if is_sound || size < blob.size() { Ok(is_sound) } else { slices::is_intact(&self.disk, &data, blob) };
+        let is_whole = is_whole.inspect_err(|it| has_failed |= !is_lasting(it)).unwrap_or(false);
+        self.unreadable.remove(&blob);
+        let tries = self.doubted.remove(&blob).unwrap_or(0);
+        self.doubted.extend((has_failed && !is_whole).then_some((blob, tries)));
         let lacks_tree = is_whole && !is_sound && !self.rebuild_tree(blob, &data);
         if is_whole && (self.whole.contains(&blob) || self.complete(blob).is_ok()) {
-            self.treeless.extend(lacks_tree.then_some(blob));
+            self.unreadable.extend(lacks_tree.then_some(blob));
             let _a_leftover = self.disk.remove(&part_name(blob));
             return;
         }
@@ -277,12 +296,21 @@ impl<D: Disk> Store<D> {
 
     /// Whether [`Store::try_again`] has anything to do.
     pub(crate) fn is_held_up(&self) -> bool {
-        !self.is_loaded || !self.treeless.is_empty()
+        !self.is_loaded || !self.unreadable.is_empty() || !self.doubted.is_empty()
     }
 
     /// Returns the blobs that may have become readable.
     pub(crate) fn try_again(&mut self) -> BTreeSet<Blob> {
-        let blobs = if self.disk.has_room(0) { self.treeless.clone() } else { BTreeSet::new() };
+        // With no room for a new tree, only one that can be read as it is gains by another look.
+        let may_gain =
+            |&blob: &Blob| self.disk.has_room(0) || Opened::whole(&self.disk, blob).is_ok_and(|it| it.slice(0).is_ok());
+        let mut blobs = BTreeSet::from_iter(self.unreadable.iter().copied().filter(may_gain));
+        self.doubted.retain(|blob, _| self.parts.contains_key(blob));
+        for (&blob, tries) in &mut self.doubted {
+            // A bad sector stays bad, so the pauses double.
+            *tries += 1;
+            blobs.extend(tries.is_power_of_two().then_some(blob));
+        }
         blobs.iter().for_each(|&blob| self.examine(blob));
         blobs
     }
@@ -300,7 +328,7 @@ impl<D: Disk> Store<D> {
         self.disk.rename(&tree_name(name), &tree_name(blob))?;
         self.disk.rename(name, &blob.to_string())?;
         self.whole.insert(*blob);
-        self.treeless.remove(blob);
+        self.unreadable.remove(blob);
         self.parts.remove(blob);
         self.disk.sync_names().and_then(|()| self.disk.remove(&part_name(*blob)))
     }
@@ -364,7 +392,7 @@ impl<D: Disk> Store<D> {
     pub(crate) fn delete(&mut self, blob: Blob) -> io::Result<()> {
         [tree_name(blob), part_name(blob), blob.to_string()].iter().try_for_each(|name| self.disk.remove(name))?;
         self.whole.remove(&blob);
-        self.treeless.remove(&blob);
+        self.unreadable.remove(&blob);
         self.parts.remove(&blob);
         Vec::from_iter(self.notes(blob)).into_iter().try_for_each(|note| self.forget(blob, note))
     }

@@ -89,9 +89,7 @@ pub(super) fn hash<D: Disk>(disk: &D, data: &str, tree: &str, size: u64) -> io::
 }
 
 /// Whether the file called `data` begins with the blob's bytes. It needs no tree, and writes nothing.
-pub(super) fn is_intact(disk: &impl Disk, data: &str, blob: Blob) -> bool {
-    let mut hasher = blake3::Hasher::new();
-    let read =
-        disk.open(data, false).and_then(|file| hasher.update_reader(FromTheStart(file, 0).take(blob.size())).map(drop));
-    read.is_ok() && hasher.finalize() == blob.hash()
+pub(super) fn is_intact(disk: &impl Disk, data: &str, blob: Blob) -> io::Result<bool> {
+    let bytes = FromTheStart(disk.open(data, false)?, 0).take(blob.size());
+    Ok(blake3::Hasher::new().update_reader(bytes)?.finalize() == blob.hash())
 }

@@ -26,6 +26,9 @@ pub struct Volume {
     pub is_full: bool,
     /// It takes no more bytes, though it says that it has room.
     pub fills_unseen: bool,
+    /// As for want of a descriptor.
+    pub opens_fail: bool,
+    pub reads_fail: bool,
     /// The process dies after so many more writes, and nothing that it does later has any effect.
     pub dies_after: Option<u32>,
 }
@@ -82,7 +85,9 @@ impl Disk for MemoryDisk {
     type File = File;
 
     fn open(&self, name: &str, to_write: bool) -> io::Result<File> {
-        if to_write && self.inode(name).is_err() {
+        if self.0.borrow().opens_fail {
+            return Err(ErrorKind::Other.into());
+        } else if to_write && self.inode(name).is_err() {
             self.0.borrow_mut().change_names()?.insert(name.into(), Rc::default());
         }
         Ok(File(self.clone(), self.inode(name)?))
@@ -131,6 +136,9 @@ impl Disk for MemoryDisk {
 
 impl ReadAt for File {
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.0.0.borrow().reads_fail {
+            return Err(ErrorKind::Other.into());
+        }
         self.1.borrow().now.as_slice().read_at(at, buffer)
     }
 }

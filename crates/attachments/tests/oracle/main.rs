@@ -7,6 +7,7 @@ mod disk;
 mod fleet;
 mod histories;
 mod play;
+mod scripts;
 mod tables;
 
 use driftline_attachments::catalog::IfTaken;

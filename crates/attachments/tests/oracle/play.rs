@@ -218,9 +218,19 @@ impl Play<'_> {
         let before = self.paths_of(peer);
         match (self.fleet.rng.random_range(0..10), listed, trashed) {
             (0..4, Some((path, _)), _) => {
+                let rivals = self.fleet.peers[peer].keeper.catalog().rivals().filter(|(_, it)| it.entry().path == path);
+                let rivals = Vec::from_iter(rivals.map(|(listed, _)| listed.clone()));
                 self.fleet.change(peer, |changes| changes.trash(&path, None)).unwrap();
-                let rest = BTreeMap::from_iter(before.into_iter().filter(|(listed, _)| *listed != path));
-                assert_eq!(self.paths_of(peer), rest, "no other path changes when {path} goes to the trash");
+                let (mut rest, after) = (before, self.paths_of(peer));
+                rest.remove(&path);
+                if let Some(heir) = rivals.iter().find(|it| after.get(&path) == Some(&rest[*it])) {
+                    let blob = rest[heir];
+                    // It keeps its other name too, if somebody has put the same bytes there.
+                    rest.extract_if(.., |listed, _| listed == heir && !after.contains_key(heir)).for_each(drop);
+                    rest.insert(path.clone(), blob);
+                }
+                assert!(rivals.is_empty() || after.contains_key(&path), "no rival has taken {path}");
+                assert_eq!(after, rest, "only a rival's path changes when {path} goes to the trash");
             }
             (4..6, Some((path, _)), _) => _ = self.fleet.change(peer, |changes| changes.rename(&path, None, &to)),
             (6, ..) => {

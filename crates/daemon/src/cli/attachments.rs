@@ -4,7 +4,7 @@ use super::words::{self, bytes, count, harmless, table};
 use super::{Format, create, say};
 use crate::Client;
 use crate::attachments::{self, file_path};
-use crate::http::files::{BrokenLink, File, FileReach, FileState, FileSummary, Part};
+use crate::http::files::{BrokenLink, File, FileHold, FileReach, FileState, FileSummary, Part};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_protocol::naming::composed;
@@ -142,11 +142,11 @@ impl Files {
 }
 
 fn part_of(file: &File, original: bool) -> Option<Part> {
-    let File { size, here, received, state, reach, .. } = *file;
+    let File { size, here, received, state, held_by, reach, .. } = *file;
     if original {
         file.original.clone()
     } else {
-        Some(Part { size, hash: file.hash.clone(), here, received, state, reach })
+        Some(Part { size, hash: file.hash.clone(), here, received, state, held_by, reach })
     }
 }
 
@@ -199,7 +199,12 @@ fn list_of(files: &[File]) -> String {
             (FileState::Fetching, _) => format!("fetching, {}%", percent(file.received, file.size)),
             (FileState::OnRequest, _) => "on request".into(),
             (FileState::Waiting, _) => {
-                format!("waiting for a peer that has it, {}%", percent(file.received, file.size))
+                let what = match file.held_by {
+                    Some(FileHold::Budget) => "more budget",
+                    Some(FileHold::Silence) => "the link, which is paused or off its schedule",
+                    None => "a peer that has it and may send it",
+                };
+                format!("waiting for {what}, {}%", percent(file.received, file.size))
             }
             (FileState::NoRoom, _) => "no room on the disk".into(),
         };
@@ -218,7 +223,8 @@ pub(super) fn in_words(sum: &FileSummary) -> Option<String> {
     }
     if sum.only_here > 0 {
         let (files, sent) = (count(sum.only_here, "file"), percent(sum.sent_bytes, sum.only_here_bytes));
-        text += &format!(" No other site has {files} of yours yet: {sent}% of {} sent.", bytes(sum.only_here_bytes));
+        let whose = if sum.only_here_own == sum.only_here { " of yours" } else { "" };
+        text += &format!(" No other site has {files}{whose} yet: {sent}% of {} sent.", bytes(sum.only_here_bytes));
     }
-    (sum.count > 0).then_some(text)
+    (sum.count + sum.only_here > 0).then_some(text)
 }

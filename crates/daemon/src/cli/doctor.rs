@@ -78,6 +78,10 @@ impl Doctor {
             diagnosis.damage.extend(lost(&examination).map(|what| Damage { what, is_mendable: false }));
             out.as_mut().map_or(Ok(()), |out| out.salvage(&data, &mut examination, ""))?;
         }
+        for path in driftline_attachments::driver::Files::of(folder).missing()? {
+            let what = format!("The attachment `{path}` was added here, and is damaged or missing.");
+            diagnosis.damage.push(Damage { what, is_mendable: false });
+        }
         for file in driftline_attachments::driver::Files::of(folder).damaged()? {
             let what = format!("The attachment `{}` is damaged.", file.display());
             diagnosis.damage.push(Damage { what, is_mendable: false });

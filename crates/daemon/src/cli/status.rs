@@ -117,7 +117,9 @@ fn edits(status: &Status, fleet: &Fleet) -> String {
     if status.losses > 0 || !status.damaged.is_empty() {
         return format!("Some may have been lost to damage. Of the rest: {}.", reach.to_lowercase());
     }
-    format!("All are safe on this disk. {reach}.")
+    let has_all_left = status.reach_with_files == status.reach;
+    let files = if has_all_left { "" } else { " That is the text: some attachments may be only at this site." };
+    format!("All are safe on this disk. {reach}.{files}")
 }
 
 fn contact(status: &Status, fleet: &Fleet) -> String {

@@ -41,6 +41,8 @@ pub enum LossKind {
     Undeleted,
     Differed,
     Emptied,
+    /// Its `doc` is the attachment's path, and its `at` when that was added. It cannot be dismissed.
+    Attachment,
 }
 
 impl Loss {
@@ -88,6 +90,7 @@ impl Loss {
                 "The trash was emptied of this document while it was in use here. This is what it read here. Enter again \
                  whatever is still needed."
             }
+            LossKind::Attachment => unreachable!("the core knows of none"),
             LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
             LossKind::Doubled => "The same edit was saved twice under one id. If one was a retry, delete one copy.",
             LossKind::MaybeDoubled => {
@@ -118,9 +121,11 @@ pub(super) fn problem(losses: usize) -> Option<String> {
 pub(super) async fn losses(State(app): State<App>) -> Answer<Vec<Loss>> {
     let losses = app.engine.inspect(|node| {
         let losses = Vec::from_iter(node.peer.losses().cloned());
-        Ok(losses.into_iter().map(|loss| Loss::with_text(loss, &mut node.peer)).collect())
+        Ok(Vec::from_iter(losses.into_iter().map(|loss| Loss::with_text(loss, &mut node.peer))))
     });
-    losses.await.map(Json)
+    let mut losses = losses.await?;
+    losses.extend(super::files::safety::losses(&app, losses.last().map_or(0, |it| it.number)).await);
+    Ok(Json(losses))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -20,25 +20,27 @@ type Label = [(&'static str, String); 1];
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse, Problem> {
     let mut text = String::new();
-    let registry = app.engine.glance(|node| Ok(gather(node))).await?;
+    let mut status = app.engine.glance(|node| Ok(Status::of(node, false))).await?;
+    super::files::safety::count_in(&app, &mut status).await;
+    let registry = app.engine.glance(|node| Ok(gather(node, status))).await?;
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
-fn gather(node: &mut NodeView) -> Registry {
-    let (status, traffic, links) = (Status::of(node, false), Traffic::of(node), fleet::links(node));
+fn gather(node: &mut NodeView, status: Status) -> Registry {
+    let (traffic, links) = (Traffic::of(node), fleet::links(node));
     let blockers = node.peer.ledger().map(|ledger| cleanup::blockers(node, ledger)).unwrap_or_default();
     // The ledger's own count is as of its last entry, and stands still while there is no council.
     let blocked_seconds = blockers.first().map_or(0, |it| {
         node.clock.wall().unix_seconds.saturating_sub(it.since.unix_seconds).max(it.silent_for.as_secs())
     });
     let has_last_copy = status.warnings.iter().any(|it| matches!(it.topic, Topic::LastCopy | Topic::Carried));
-    let has_unsent = status.reach == Reach::ThisPeer || has_last_copy;
+    let has_unsent = status.reach_with_files == Reach::ThisPeer || has_last_copy;
     let mut registry = Registry::with_prefix("driftline");
     for (name, help, value) in [
         ("problem", "Whether status names a problem", status.problem.is_some().into()),
         ("confirmed", "Whether this peer has caught up since its start", status.confirmed.into()),
-        ("unsent", "Whether an edit made or carried here has yet to reach another site", has_unsent.into()),
+        ("unsent", "Whether an edit or a file made or carried here has yet to reach another site", has_unsent.into()),
         ("epoch", "The newest epoch", status.epoch),
         ("checkpoint", "The newest checkpoint", status.checkpoint),
         ("held_checkpoint", "The newest checkpoint that this peer holds", status.held),

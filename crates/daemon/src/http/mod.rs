@@ -123,6 +123,7 @@ pub(crate) fn router(
         shown_trash: Default::default(),
         previews: previews::Previews::new(folder),
     };
+    tokio::spawn(files::relinking::run(app.clone()));
     for order in undecided {
         tokio::spawn(operate::pursue(app.clone(), order, None));
     }

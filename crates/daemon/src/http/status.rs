@@ -78,6 +78,9 @@ pub struct Status {
     /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
     #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
+    /// The same, but `this-peer` while any attachment here may be at no other site.
+    #[schema(schema_with = schema::one_of::<Reach>)]
+    pub reach_with_files: Reach,
     /// The absent and the retired peers of whose edits this disk may have the last copy.
     pub carries_for: Vec<String>,
     /// Edits that wait to be issued again.
@@ -163,8 +166,7 @@ pub(super) async fn status(
     Query(detail): Query<Detail>,
 ) -> Answer<Status> {
     let mut status = app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await?;
-    status.files = super::files::summary(&app).await;
-    status.warnings.extend(status.files.iter().flat_map(super::files::FileSummary::warnings));
+    super::files::safety::count_in(&app, &mut status).await;
     status.warnings.extend(super::files::links::warning(&app));
     status.warnings.extend(app.orders.warnings(status.now).await);
     status.person = caller.person.map(|it| it.name.to_string());
@@ -231,6 +233,7 @@ impl Status {
             markers: health.markers,
             markers_in_documents: health.markers_in_documents,
             reach: health.reach,
+            reach_with_files: Reach::ThisPeer,
             carries_for: node.names_of(&carries_for),
             stranded: health.stranded,
             reports,

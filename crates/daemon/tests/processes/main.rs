@@ -4,6 +4,7 @@ mod api;
 mod attached_files;
 mod attachments;
 mod attachments_emptied;
+mod attachments_told;
 mod bill;
 mod captures;
 mod chores;

@@ -242,7 +242,9 @@ impl Folder {
             .map(String::from)
             .into_iter()
             .chain(spares::spares());
-        let folders = [self.data(), self.history()].into_iter().chain(crate::disk::set_aside_beside(&self.data()));
+        let folders = [self.data(), self.history(), self.path.join("attachments")]
+            .into_iter()
+            .chain(crate::disk::set_aside_beside(&self.data()));
         for path in files.map(|file| self.path.join(file)).chain(folders) {
             if platform::is_open_to_others(&path) {
                 let outcome = match platform::make_private(&path) {

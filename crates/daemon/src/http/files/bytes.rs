@@ -7,11 +7,12 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use driftline_attachments::RANGE_BYTES;
 use driftline_attachments::catalog::IfTaken;
 use driftline_attachments::driver::{Added, Uploaded};
+use driftline_attachments::{Blob, RANGE_BYTES};
 use driftline_node::problem::{Code, Problem};
-use driftline_protocol::api::{Reply, Request};
+use driftline_protocol::api::{Rejection, Reply, Request};
+use driftline_protocol::change::MAX_NAME_BYTES;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ const KINDS: [(&str, &str); 7] = [
     ("avif", "image/avif"),
     ("pdf", "application/pdf"),
 ];
-const IN_A_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
+pub(super) const IN_A_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
 /// A file's own bytes.
 #[derive(ToSchema)]
@@ -47,11 +48,17 @@ pub struct Stored {
 /// Reads to the end also after a refusal, since a client that is still sending would miss that.
 async fn receive<T>(
     app: &App,
+    headers: &HeaderMap,
     body: Body,
     check: impl Future<Output = Result<T, Problem>>,
 ) -> Result<(Uploaded, T), Problem> {
     let (expected_bytes, mut pieces) = (body.size_hint().lower(), body.into_data_stream().fuse());
     let stored = async {
+        if headers.contains_key(header::CONTENT_RANGE) {
+            return Err(
+                Code::Malformed.because("an upload cannot be resumed; send the whole file, with no Content-Range")
+            );
+        }
         let (checked, mut upload) = (check.await?, app.attachments.upload(expected_bytes).await?);
         let unread = |error| Code::Malformed.because(format!("the body cannot be read: {error}"));
         while let Some(piece) = pieces.try_next().await.map_err(unread)? {
@@ -69,8 +76,8 @@ async fn receive<T>(
     post, path = "/v1/uploads", request_body(content = Raw, content_type = "application/octet-stream"),
     responses((status = OK, body = Stored))
 )]
-pub(in crate::http) async fn upload_part(State(app): State<App>, body: Body) -> Answer<Stored> {
-    let blob = app.attachments.hold(receive(&app, body, async { Ok(()) }).await?.0);
+pub(in crate::http) async fn upload_part(State(app): State<App>, headers: HeaderMap, body: Body) -> Answer<Stored> {
+    let blob = app.attachments.hold(receive(&app, &headers, body, async { Ok(()) }).await?.0);
     Ok(Json(Stored { hash: blob.hash().to_string(), size: blob.size() }))
 }
 
@@ -109,6 +116,7 @@ pub(in crate::http) async fn put_file(
     Path(AtPath { path }): Path<AtPath>,
     Query(Replacing { replaces, beside }): Query<Replacing>,
     Query(companions): Query<Companions>,
+    headers: HeaderMap,
     body: Body,
 ) -> Answer<File> {
     let check = async {
@@ -116,7 +124,7 @@ pub(in crate::http) async fn put_file(
         let otherwise = if beside == Some(true) { IfTaken::GoBeside } else { IfTaken::Refuse };
         companions.of(path, parse_hash(replaces.as_deref())?.map_or(otherwise, IfTaken::Replace), false)
     };
-    let (file, added) = receive(&app, body, check).await?;
+    let (file, added) = receive(&app, &headers, body, check).await?;
     describe(&app, &app.attachments.add(file, added).await?).await
 }
 
@@ -140,10 +148,12 @@ pub(in crate::http) async fn attach(
     Path(doc): Path<String>,
     Query(Attaching { name, id }): Query<Attaching>,
     Query(companions): Query<Companions>,
+    headers: HeaderMap,
     body: Body,
 ) -> Answer<File> {
     let check = async {
-        let Reply::Text { doc, text, .. } = app.engine.request(Request::Read { doc: doc.into() }).await? else {
+        let Reply::Text { doc, text, .. } = app.engine.request(Request::Read { doc: doc.as_str().into() }).await?
+        else {
             unreachable!("a read is answered with a text")
         };
         if name.contains('/') {
@@ -155,7 +165,23 @@ pub(in crate::http) async fn attach(
         let gap = if text.is_empty() || text.ends_with("\n\n") { "" } else { "\n" };
         Ok((companions.of(path, IfTaken::GoBeside, true)?, doc.identity, gap))
     };
-    let (file, (added, doc, gap)) = receive(&app, body, check).await?;
+    // A first try that was saved counts, whatever would be refused now.
+    let check = async {
+        let Some(id) = id.clone() else { return check.await.map(|it| (false, Ok(it))) };
+        (1..=MAX_NAME_BYTES).contains(&id.len()).then_some(()).ok_or(Rejection::BadId)?;
+        match app.engine.request(Request::Recall { doc: doc.as_str().into(), id }).await {
+            Ok(_) => Ok((true, check.await)),
+            Err(problem) if problem.code == Code::EditLost => Err(problem),
+            Err(Problem { maybe_saved_before, .. }) => {
+                check.await.map(|it| (false, Ok(it))).map_err(|it| Problem { maybe_saved_before, ..it })
+            }
+        }
+    };
+    let (file, (is_a_retry, checked)) = receive(&app, &headers, body, check).await?;
+    if is_a_retry && let Some(first) = attached_before(&app, file.blob(), name.clone()).await? {
+        return Ok(Json(first));
+    }
+    let (added, doc, gap) = checked?;
     let Json(file) = describe(&app, &app.attachments.add(file, added).await?).await?;
     let id = id.unwrap_or_else(|| driftline_node::hex(&driftline_node::random::<12>()));
     let claim = crate::http::people::Claim::of(&app.engine, &caller, doc.clone(), &id).await;
@@ -163,6 +189,20 @@ pub(in crate::http) async fn attach(
         app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}\n", link_to(&file)) }).await?;
     app.credits.note(claim, ids.0);
     Ok(Json(file))
+}
+
+/// What has become of the file with these bytes, which may be renamed, in the trash or emptied from it by now.
+async fn attached_before(app: &App, blob: Blob, name: String) -> Result<Option<File>, Problem> {
+    let look = app.attachments.look(move |state, _| {
+        let catalog = state.keeper.catalog();
+        let listed = catalog.live().iter().filter(|(_, file)| file.entry().contents.file == blob);
+        let listed = listed.max_by_key(|(path, file)| (last_part(path) == name, file.entry().stamp.at));
+        let other =
+            || catalog.entries().find(|it| it.contents.file == blob).cloned().or(state.keeper.addition_of(blob));
+        let listed = listed.map(|(path, file)| File::of(state, path, file));
+        Ok(listed.or_else(|| other().map(|it| File::of_entry(state, &it.path, &it))))
+    });
+    look.await
 }
 
 fn ending(path: &str) -> String {

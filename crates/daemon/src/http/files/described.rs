@@ -5,12 +5,15 @@ use crate::http::warnings::{Topic, Warning};
 use driftline_attachments::catalog::{self, Entry};
 use driftline_attachments::driver::State;
 use driftline_attachments::keeper::Progress;
+use driftline_attachments::store::Note;
 use driftline_attachments::{Blob, Reach};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The rest are told as these are settled.
 const CROSSINGS_TOLD: usize = 5;
+/// For so long a file is told of that was deleted while it was moved. Whoever wants to keep it need do nothing.
+const KEPT_IS_TOLD_SECONDS: u64 = 28 * 86_400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -34,6 +37,15 @@ pub enum FileReach {
     AnotherSite,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum FileHold {
+    /// What is left of it is for text.
+    Budget,
+    /// The link is paused, or outside its schedule.
+    Silence,
+}
+
 /// A preview, or an original.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(as = FilePart)]
@@ -43,7 +55,11 @@ pub struct Part {
     pub here: bool,
     pub received: u64,
     pub state: FileState,
-    /// How far it has got, if it was added on this peer.
+    /// With `waiting`: what keeps it off this site's link, if anything does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub held_by: Option<FileHold>,
+    /// How far it has got, if it was added on this peer, or is here and may be at no other site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub reach: Option<FileReach>,
@@ -60,6 +76,10 @@ pub struct File {
     /// How many of its bytes are.
     pub received: u64,
     pub state: FileState,
+    /// With `waiting`: what keeps it off this site's link, if anything does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub held_by: Option<FileHold>,
     /// The peer that added or restored it.
     pub by: String,
     /// When, on that peer's clock.
@@ -86,7 +106,7 @@ pub struct File {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub emptied_by: Option<String>,
-    /// How far it has got, if it was added on this peer.
+    /// How far it has got, if it was added on this peer, or is here and may be at no other site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub reach: Option<FileReach>,
@@ -114,8 +134,12 @@ pub struct FileSummary {
     pub bytes_here: u64,
     pub fetching: usize,
     pub no_room: usize,
-    /// Added on this peer, and not known to be at another site. Originals count apart from their files.
+    /// Here, and not known to be at another site, whoever added them and whether or not they are listed. Originals count apart from their files.
+    /// In a fleet of one site, those that no other member is known to have.
     pub only_here: usize,
+    /// How many of those were added on this peer.
+    #[serde(default)]
+    pub only_here_own: usize,
     pub only_here_bytes: u64,
     /// How much of that has left for another site.
     pub sent_bytes: u64,
@@ -126,6 +150,9 @@ pub struct FileSummary {
     /// Where a file was moved to, and where it was replaced by someone who had not heard of that.
     #[serde(skip)]
     crossed: Vec<(String, String)>,
+    /// Whole sentences, each of which names a file.
+    #[serde(skip)]
+    notices: Vec<String>,
 }
 
 pub(super) fn name_of(state: &State, entry: &Entry) -> String {
@@ -140,7 +167,7 @@ fn emptying<'a>(State { keeper, .. }: &'a State, file: &catalog::File) -> Option
 }
 
 impl Part {
-    fn of(State { keeper, .. }: &State, blob: Blob) -> Part {
+    fn of(State { keeper, is_silent, .. }: &State, blob: Blob) -> Part {
         let state = match keeper.progress(blob) {
             Progress::Here => FileState::Here,
             Progress::Fetching => FileState::Fetching,
@@ -154,14 +181,19 @@ impl Part {
             Reach::AnotherSite => FileReach::AnotherSite,
         });
         let (hash, received) = (blob.hash().to_string(), keeper.store().held_bytes(blob));
-        Part { size: blob.size(), hash, here: state == FileState::Here, received, state, reach }
+        let hold = keeper.is_near_budget().then_some(FileHold::Budget).or(is_silent.then_some(FileHold::Silence));
+        let held_by = hold.filter(|_| state == FileState::Waiting);
+        Part { size: blob.size(), hash, here: state == FileState::Here, received, state, held_by, reach }
     }
 }
 
 impl File {
     pub(super) fn of(all: &State, path: &str, file: &catalog::File) -> File {
-        let entry @ Entry { contents, .. } = file.entry();
-        let Part { size, hash, here, received, state, reach } = Part::of(all, contents.file);
+        File { emptied_by: emptying(all, file).map(|it| name_of(all, it)), ..File::of_entry(all, path, file.entry()) }
+    }
+
+    pub(super) fn of_entry(all: &State, path: &str, entry @ Entry { contents, .. }: &Entry) -> File {
+        let Part { size, hash, here, received, state, held_by, reach } = Part::of(all, contents.file);
         let sent = |reach| if reach == FileReach::AnotherSite { size } else { all.keeper.sent_bytes(contents.file) };
         File {
             path: path.into(),
@@ -170,6 +202,7 @@ impl File {
             here,
             received,
             state,
+            held_by,
             by: name_of(all, entry),
             at: entry.stamp.at,
             preview: contents.preview.map(|blob| Part::of(all, blob)),
@@ -177,7 +210,7 @@ impl File {
             width: contents.pixels.map(|(width, _)| width),
             height: contents.pixels.map(|(_, height)| height),
             rival_of: (entry.path != path).then(|| entry.path.clone()),
-            emptied_by: emptying(all, file).map(|it| name_of(all, it)),
+            emptied_by: None,
             reach,
             sent: reach.map(sent),
         }
@@ -189,11 +222,6 @@ impl FileSummary {
         let all = [
             (self.no_room, "The disk has no room for", "Text goes on as usual."),
             (
-                self.rivals,
-                "People who were apart put different files at the same path, so a new name is given to",
-                "Rename or remove one of each pair.",
-            ),
-            (
                 self.emptied,
                 "An operator emptied the trash of files that others still wanted, and no peer in reach has",
                 "Add each again, or remove it.",
@@ -204,11 +232,26 @@ impl FileSummary {
         let crossed = self.crossed.iter().take(CROSSINGS_TOLD).map(|(old, new)| {
             format!("{old} is out of date: it was moved there while someone replaced it at {new}. Remove it, and move the newer one there.")
         });
-        Vec::from_iter(counted.chain(crossed)).into_iter().map(|text| Warning { topic: Topic::Attachments, text })
+        Vec::from_iter(counted.chain(crossed).chain(self.notices.iter().cloned()))
+            .into_iter()
+            .map(|text| Warning { topic: Topic::Attachments, text })
     }
 
     pub(super) fn of(state @ State { keeper, .. }: &State) -> FileSummary {
         let mut sum = FileSummary { crossed: keeper.catalog().out_of_date(), ..FileSummary::default() };
+        let rivals = keeper.catalog().rivals().map(|(path, file)| {
+            let wanted = &file.entry().path;
+            format!("People who were apart put two files at {wanted}, so one is listed as {path}. Remove or rename either, and the other has the name.")
+        });
+        let kept = keeper
+            .catalog()
+            .kept_by_a_move()
+            .filter(|(_, it)| state.now.saturating_sub(it.stamp.at) < KEPT_IS_TOLD_SECONDS);
+        let kept = kept.map(|(listed, deleted)| {
+            let (by, old, new) = (name_of(state, deleted), &deleted.path, &listed.path);
+            format!("{by} deleted {old} while someone moved it, so it is still listed as {new}. Remove that if it is not wanted.")
+        });
+        sum.notices = rivals.take(CROSSINGS_TOLD).chain(kept.take(CROSSINGS_TOLD)).collect();
         for (path, file) in keeper.catalog().live() {
             let Entry { contents, path: wanted, .. } = file.entry();
             let progress = keeper.progress(contents.file);
@@ -219,13 +262,12 @@ impl FileSummary {
             sum.no_room += usize::from(progress == Progress::NoRoom);
             sum.rivals += usize::from(path != wanted);
             sum.emptied += usize::from(progress != Progress::Here && emptying(state, file).is_some());
-            for blob in [contents.file].into_iter().chain(contents.original) {
-                if keeper.reach(blob).is_some_and(|reach| reach < Reach::AnotherSite) {
-                    sum.only_here += 1;
-                    sum.only_here_bytes += blob.size();
-                    sum.sent_bytes += keeper.sent_bytes(blob);
-                }
-            }
+        }
+        for blob in super::safety::at_stake(state) {
+            sum.only_here += 1;
+            sum.only_here_own += usize::from(keeper.store().notes(blob).any(|it| matches!(it, Note::Added(_))));
+            sum.only_here_bytes += blob.size();
+            sum.sent_bytes += keeper.sent_bytes(blob);
         }
         sum
     }

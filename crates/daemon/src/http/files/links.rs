@@ -19,6 +19,7 @@ use percent_encoding::percent_decode_str;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -79,20 +80,45 @@ impl Gone {
 
     /// Those that the document called `doc` links to.
     fn linked_in(&self, doc: &str, text: &str) -> BTreeSet<String> {
-        let linked = |link: regex::Captures| {
-            if let Some(name) = link.get(1) {
-                return self.by_name.get(&*composed(last_part(name.as_str()))).cloned();
-            }
-            let target = percent_decode_str(link.iter().skip(2).flatten().next()?.as_str()).decode_utf8_lossy();
-            let mut parts = Vec::from_iter(doc.split('/'));
-            parts.truncate(if target.starts_with('/') { 0 } else { parts.len() - 1 });
-            for part in target.split('/').filter(|part| !["", "."].contains(part)) {
-                if part == ".." { _ = parts.pop() } else { parts.push(part) }
-            }
-            Some(composed(&parts.join("/")).into_owned()).filter(|path| self.paths.contains_key(path))
+        let linked = |(_, target)| match target {
+            Target::Name(name) => self.by_name.get(&name).cloned(),
+            Target::Path(path) => self.paths.contains_key(&path).then_some(path),
         };
-        LINK.captures_iter(text).filter_map(linked).collect()
+        links_in(doc, text).filter_map(linked).collect()
     }
+}
+
+/// Where a link leads.
+pub(super) enum Target {
+    /// To the file with this last part, in whichever folder.
+    Name(String),
+    Path(String),
+}
+
+impl Target {
+    pub fn means(&self, path: &str) -> bool {
+        match self {
+            Target::Name(name) => name == last_part(path),
+            Target::Path(it) => it == path,
+        }
+    }
+}
+
+/// Those of the document called `doc`, each with the bytes of `text` that spell it.
+pub(super) fn links_in<'a>(doc: &'a str, text: &'a str) -> impl Iterator<Item = (Range<usize>, Target)> + 'a {
+    LINK.captures_iter(text).filter_map(move |link| {
+        if let Some(name) = link.get(1) {
+            return Some((name.range(), Target::Name(composed(last_part(name.as_str())).into_owned())));
+        }
+        let spelt = link.iter().skip(2).flatten().next()?;
+        let target = percent_decode_str(spelt.as_str()).decode_utf8_lossy();
+        let mut parts = Vec::from_iter(doc.split('/'));
+        parts.truncate(if target.starts_with('/') { 0 } else { parts.len() - 1 });
+        for part in target.split('/').filter(|part| !["", "."].contains(part)) {
+            if part == ".." { _ = parts.pop() } else { parts.push(part) }
+        }
+        Some((spelt.range(), Target::Path(composed(&parts.join("/")).into_owned())))
+    })
 }
 
 async fn check(app: &App, checked: &mut Checked) -> Result<Vec<BrokenLink>, Problem> {

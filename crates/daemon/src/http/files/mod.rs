@@ -3,10 +3,12 @@
 pub(super) mod bytes;
 mod described;
 pub(super) mod links;
+pub(super) mod relinking;
+pub(super) mod safety;
 pub(super) mod trash;
 
 pub use bytes::Stored;
-pub use described::{File, FileReach, FileState, FileSummary, Files, Part};
+pub use described::{File, FileHold, FileReach, FileState, FileSummary, Files, Part};
 pub use links::BrokenLink;
 pub use trash::{FileTrash, RestoreFile, TrashedFile};
 
@@ -24,8 +26,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(400);
-/// The status must not wait for a slow disk.
-const PATIENCE_OF_STATUS: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -70,6 +70,9 @@ fn why_missing(state: &driver::State, standing: &driver::Standing, path: &str) -
         }
         Some((_, by)) => Code::NoSuchFile.because(format!("{by} has put {path} in the trash")),
         None if !standing.chosen.has_name(path) => Rejection::NotHeld.into(),
+        None if !standing.is_complete => {
+            Code::Joining.because(format!("{path} is not listed so far, and more is arriving"))
+        }
         None => Refusal::NoSuchFile(path.into()).into(),
     }
 }
@@ -102,11 +105,6 @@ async fn describe(app: &App, path: &str) -> Answer<File> {
         Ok(Json(File::of(state, &path, file)))
     });
     look.await
-}
-
-/// None if the attachments' disk is slow to answer.
-pub(super) async fn summary(app: &App) -> Option<FileSummary> {
-    tokio::time::timeout(PATIENCE_OF_STATUS, app.attachments.glance(FileSummary::of)).await.ok()
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,0 +1,177 @@
+//! What peers say of attachments, and where links to them lead, on real peers.
+
+use crate::attachments::{gets, lists, make, on_disk, paths, put};
+use crate::fleet::place;
+use crate::hostile::http;
+use crate::station::{Station, fleet, until};
+use driftline::attachments::IfTaken;
+use driftline::http::files::{FileHold, FileReach};
+use driftline_protocol::api::Reach;
+use std::fs;
+
+fn ask(station: &Station, request: &str, more: &str, body: &[u8]) -> String {
+    let head = format!("host: localhost\r\nauthorization: Bearer {}\r\n{more}", station.client().token);
+    http(station, request, &head, body)
+}
+
+async fn warns(station: &Station, words: &str) {
+    station.reaches(words, |it| it.warnings.iter().any(|it| it.text.contains(words))).await;
+}
+
+async fn restart(station: &mut Station, is_at_sea: bool) {
+    station.stop();
+    if is_at_sea { station.start_at_sea(["ada"]).await } else { station.start().await }
+}
+
+#[tokio::test]
+async fn every_holder_of_a_file_that_has_not_left_says_so() {
+    let [ada] = fleet(["ada"], "").await;
+    let mut laptops = Vec::new();
+    for name in ["bo", "mate"] {
+        let mut station = Station::new(name);
+        station.settings.site = "vessel".into();
+        station.says(&format!("join {} {} --metered", ada.says("invite"), place(&station)));
+        station.start().await;
+        until("it may write", async || station.append(name, "!").await.ok()).await;
+        laptops.push(station);
+    }
+    let [bo, mate] = &laptops[..] else { unreachable!() };
+    let (_, original) = (make(bo, "small", 100), make(bo, "original", 50_000));
+    let [small, full] = ["small", "original"].map(|it| fs::File::open(bo.path(it)).unwrap());
+    driftline::attachments::upload_shrunk(&bo.client(), "ice/a.jpg", small, Some(full), IfTaken::Refuse).await.unwrap();
+    let file = lists(mate, "ice/a.jpg", |it| it.original.as_ref().unwrap().here).await;
+    assert_eq!(file.original.unwrap().size, original.len() as u64);
+    for station in [bo, mate] {
+        let has_one = |it: &driftline::http::status::Status| it.files.as_ref().is_some_and(|it| it.only_here == 1);
+        let status = station.reaches("the text is everywhere", |it| it.reach == Reach::Everyone && has_one(it)).await;
+        assert_eq!(status.reach_with_files, Reach::ThisPeer);
+        assert!(ask(station, "GET /metrics", "", b"").contains("driftline_unsent 1"));
+        assert!(station.says("status").contains("No other site has 1 file"));
+    }
+    warns(mate, "the only copy of 1 attachment that others added, or that it no longer lists: ice/a.jpg").await;
+    ada.says("files fetch ice/a.jpg --original --no-wait");
+    for station in [bo, mate] {
+        station.reaches("all is safe", |it| it.reach_with_files == Reach::Everyone && it.warnings.is_empty()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_second_copy_of_a_file_that_came_from_ashore_is_not_unsent() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let (valve, _) = (make(&ada, "valve", 40_000), make(&bo, "valve", 40_000));
+    put(&ada, "manual/valve", "valve", IfTaken::Refuse).await.unwrap();
+    gets(&bo, "manual/valve", &valve).await;
+    restart(&mut bo, true).await;
+    assert_eq!(put(&bo, "jobs/valve", "valve", IfTaken::Refuse).await.unwrap().reach, Some(FileReach::AnotherSite));
+}
+
+#[tokio::test]
+async fn a_ruined_or_missing_only_copy_is_named_until_it_is_added_again() {
+    let [mut ada] = fleet(["ada"], "").await;
+    let mut files = Vec::new();
+    for name in ["rotten", "missing"] {
+        make(&ada, name, 40_000);
+        files.push(put(&ada, name, name, IfTaken::Refuse).await.unwrap());
+    }
+    fs::write(on_disk(&ada, &files[0]), [0; 40_000]).unwrap();
+    ada.refuses("files cat rotten", "damaged");
+    ada.stop();
+    fs::remove_file(on_disk(&ada, &files[1])).unwrap();
+    let said = ada.output("doctor", "");
+    assert!(!said.status.success());
+    assert!(["`rotten`", "`missing`"].iter().all(|it| String::from_utf8_lossy(&said.stdout).contains(it)));
+    ada.start().await;
+    ada.reaches("it counts both", |it| it.losses == 2 && it.problem.is_some()).await;
+    assert!(ada.says("losses").contains("rotten: This attachment was added here"));
+    put(&ada, "rotten", "rotten", IfTaken::Refuse).await.unwrap();
+    ada.says("rm missing");
+    assert!(ada.says("losses").contains("Nothing has been lost"));
+}
+
+#[tokio::test]
+async fn a_fetch_that_a_pause_holds_up_says_so() {
+    let [ada, bo] = fleet(["ada", "bo"], "").await;
+    bo.says("budget 20MB");
+    bo.reaches("it is in contact", |it| it.confirmed).await;
+    make(&ada, "a", 100_000);
+    put(&ada, "a", "a", IfTaken::Refuse).await.unwrap();
+    lists(&bo, "a", |_| true).await;
+    bo.says("pause");
+    bo.says("files fetch a --no-wait");
+    lists(&bo, "a", |it| it.held_by == Some(FileHold::Silence)).await;
+}
+
+#[tokio::test]
+async fn a_retried_attach_changes_nothing_and_a_bad_request_adds_nothing() {
+    let [ada, _bo] = fleet(["ada", "bo"], "").await;
+    ada.says("append manual/pump.md");
+    let attach = |id: &str| ask(&ada, &format!("POST /v1/docs/manual%2Fpump.md/files?name=a.pdf&id={id}"), "", b"seal");
+    assert!(attach("").starts_with("HTTP/1.1 400"));
+    let resumed = ask(&ada, "PUT /v1/files/b", "content-range: bytes 6-9/10\r\n", b"rest");
+    assert!(resumed.starts_with("HTTP/1.1 400") && paths(&ada).await.is_empty());
+    assert!(attach("one").starts_with("HTTP/1.1 200"));
+    ada.says("rm manual/a.pdf");
+    assert!(attach("one").starts_with("HTTP/1.1 200"));
+    ada.says("folders protect manual --editors member:bo");
+    assert!(attach("one").contains(r#""path":"manual/a.pdf""#) && attach("two").starts_with("HTTP/1.1 403"));
+    assert_eq!((paths(&ada).await.len(), &*ada.says("cat manual/pump.md")), (0, "[a.pdf](a.pdf)\n"));
+}
+
+#[tokio::test]
+async fn two_cameras_that_use_one_name_keep_their_own_links() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    ada.says("append logs/both.md");
+    until("bo has it", async || bo.read("logs/both.md").await.ok()).await;
+    restart(&mut bo, true).await;
+    let photos = [(&ada, 100), (&bo, 200)].map(|(station, size)| {
+        let photo = make(station, "image.jpg", size);
+        station.says(&format!("attach logs/{}.md image.jpg", station.settings.name));
+        station.says("attach logs/both.md image.jpg");
+        photo
+    });
+    restart(&mut bo, false).await;
+    let shown = |doc: &str| {
+        let text = String::from_utf8(ada.output(&format!("cat logs/{doc}.md"), "").stdout).unwrap();
+        let links = text.split("](").skip(1).map(|it| it.split(')').next().unwrap().to_owned());
+        let sizes = links.map(|link| ask(&ada, &format!("HEAD /v1/files/logs%2F{link}"), "", b""));
+        let size = |answer: String| photos.iter().map(Vec::len).find(|it| answer.contains(&format!("length: {it}\r")));
+        std::collections::BTreeSet::from_iter(sizes.filter_map(size))
+    };
+    let expected = [[100].into(), [200].into(), [100, 200].into()];
+    until("each link leads to its own", async || (["ada", "bo", "both"].map(shown) == expected).then_some(())).await;
+    ada.reaches("nobody need settle it", |it| it.files.as_ref().is_some_and(|it| it.rivals == 0)).await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_deleted_while_its_folder_is_renamed_is_told_of() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    let wrong = make(&ada, "wrong", 100);
+    put(&ada, "m/wrong.pdf", "wrong", IfTaken::Refuse).await.unwrap();
+    gets(&bo, "m/wrong.pdf", &wrong).await;
+    restart(&mut bo, true).await;
+    ada.says("mv m manual");
+    bo.says("rm m/wrong.pdf");
+    restart(&mut bo, false).await;
+    warns(&bo, "bo deleted m/wrong.pdf while someone moved it, so it is still listed as manual/wrong.pdf").await;
+    bo.says("rm manual/wrong.pdf");
+    assert!(!bo.says("status").contains("wrong.pdf"));
+}
+
+#[tokio::test]
+async fn files_end_with_the_documents_of_a_folder_that_two_have_renamed() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    ada.says("append m/d.md");
+    until("bo has it", async || bo.read("m/d.md").await.ok()).await;
+    restart(&mut bo, true).await;
+    for (station, folder) in [(&ada, "one"), (&bo, "other")] {
+        make(station, &format!("{folder}.pdf"), 100);
+        station.says(&format!("attach m/d.md {folder}.pdf"));
+        station.says(&format!("mv m {folder}"));
+    }
+    restart(&mut bo, false).await;
+    until("the links work", async || {
+        let folder = if ada.says("ls").contains("one/d.md") { "one" } else { "other" };
+        (paths(&ada).await == ["one", "other"].map(|it| format!("{folder}/{it}.pdf"))).then_some(())
+    })
+    .await;
+}

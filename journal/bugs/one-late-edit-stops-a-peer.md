@@ -3,7 +3,7 @@
 - Class: hang
 - State: mended
 - Found by: an independent check of the record against every promise
-- Cases: `late_edit_stops_the_peer`
+- Cases: `late_edit_stops_the_peer`, `return_into_a_thinned_table_stops_the_ship`
 - Test: `a_late_edit_is_reviewed_in_bounded_pieces` in `rigs/lab/tests/simulated/conflicts/costs.rs`
 
 **How it showed.** A peer had rewritten a text of 3 kB by thousands of small patches. When one late edit came, it answered nothing for 8 to 33 s at a time.

@@ -4,6 +4,7 @@
 //! The engine shares one thread with the HTTP server, since every request needs the peer anyway. The disk syncs on
 //! another, and the end of each sync brings a turn, which hands out what was waiting for it.
 
+mod awaits;
 mod billing;
 mod capture;
 mod clients;

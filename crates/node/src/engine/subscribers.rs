@@ -1,5 +1,6 @@
 //! Who follows what over a live socket. A subscriber gets every change of what it watches, in order, or is cut off.
 
+use super::awaits::Awaits;
 use super::outbox::{self, Outbox};
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
@@ -34,7 +35,7 @@ struct Subscriber {
     watches: HashMap<Arc<str>, Watch>,
     /// By the identity as the peer's outputs have it: each watch's key there, and whether it wants runs.
     by_identity: BTreeMap<Arc<str>, Vec<(Arc<str>, bool)>>,
-    awaits: Vec<(Arc<str>, Span, u64)>,
+    awaits: Awaits,
     /// What the last look has found for it, and what earlier ones found, in order, that waits for the disk.
     found: Vec<News>,
     held: VecDeque<(Mark, News)>,
@@ -184,7 +185,7 @@ impl Subscribers {
     pub fn await_edit(&mut self, id: SubscriberId, doc: Arc<str>, ids: Span, tag: u64) -> Result<(), Problem> {
         match self.all.get_mut(&id) {
             Some(subscriber) if subscriber.awaits.len() < MAX_AWAITS && doc.len() <= MAX_IDENTITY_BYTES => {
-                subscriber.awaits.push((doc, ids, tag));
+                subscriber.awaits.add(doc, ids, tag);
                 Ok(())
             }
             _ => Err(Code::Busy.because("this socket awaits too much already")),
@@ -264,7 +265,7 @@ impl Subscribers {
     /// Finds what subscribers can only be told by looking. `stirred` says that anything may have changed.
     pub fn review(&mut self, now: Instant, peer: &Inspector, stirred: bool) {
         self.states.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.watches.is_empty());
-        self.awaits.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.awaits.is_empty());
+        self.awaits.wanted |= stirred && self.all.values().any(|subscriber| subscriber.awaits.len() > 0);
         self.all_awaits.wanted |= self.awaits.wanted;
         for (id, doc) in std::mem::take(&mut self.new_watches) {
             if let Some(Subscriber { found, watches, .. }) = self.all.get_mut(&id) {
@@ -277,12 +278,12 @@ impl Subscribers {
         }
         if self.awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
-            self.find_shown(|doc, ids| peer.have().covers(ids) && peer.shows(doc, ids));
+            self.find_shown(peer, |doc, ids| peer.have().covers(ids) && peer.shows(doc, ids));
             self.awaits = Job { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
         }
         if self.all_awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
-            self.find_shown(|doc, ids| peer.shows(doc, ids));
+            self.find_shown(peer, |doc, ids| peer.shows(doc, ids));
             let pause = ALL_AWAITS_PERIOD.max(started.elapsed() * AWAITS_SHARE);
             self.all_awaits = Job { wanted: false, not_before: Some(now + pause) };
         }
@@ -299,10 +300,9 @@ impl Subscribers {
         }
     }
 
-    fn find_shown(&mut self, shows: impl Fn(&str, Span) -> bool) {
+    fn find_shown(&mut self, peer: &Inspector, shows: impl Fn(&str, Span) -> bool) {
         for Subscriber { found, awaits, .. } in self.all.values_mut() {
-            let shown = awaits.extract_if(.., |(doc, ids, _)| shows(doc, *ids));
-            found.extend(shown.map(|(.., tag)| News::Shown(tag)));
+            found.extend(awaits.take_shown(|stream| peer.may_show_up_to(stream), &shows).map(News::Shown));
         }
     }
 }

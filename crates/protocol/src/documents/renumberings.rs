@@ -27,6 +27,10 @@ impl Renumberings {
         new
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     /// The ids that an edit has now, given those that it was saved under.
     pub fn current(&self, First(ids): First<Span>) -> Span {
         self.all.iter().fold(ids, |ids, (renumbering, _)| renumbering.span(ids))

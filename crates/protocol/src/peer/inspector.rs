@@ -19,7 +19,7 @@ use crate::naming::{is_hidden, sealed_by};
 use crate::network::Network;
 use crate::reports::{ReportCount, place};
 use crate::store::DiskError;
-use driftline_text::{Document, Span, Version};
+use driftline_text::{Document, Span, StreamId, Version};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -282,6 +282,17 @@ impl Inspector<'_> {
         self.1
             .find(self.0, doc)
             .is_some_and(|doc| documents.presence(doc).has_come() && read::shows(documents, doc, First(ids)))
+    }
+
+    /// It [shows](Inspector::shows) no edit of this stream that ends beyond this counter, in any document.
+    pub fn may_show_up_to(&self, stream: StreamId) -> u64 {
+        let documents = &self.0.replica.documents;
+        if !documents.stranded.is_empty() || !documents.renumberings.is_empty() {
+            return u64::MAX;
+        }
+        // A preview, or a base that has come ahead, is of a checkpoint.
+        let end = |ids: &Version| ids.ranges(stream).last().map_or(0, |it| it.end);
+        end(documents.have()).max(end(&documents.progress.newest().cut))
     }
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.

@@ -74,7 +74,7 @@ pub fn respond(
     from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
-    let mending = neighbours::mend(text, seals, clashes, kept);
+    let mending = if from.is_none() { neighbours::mend(text, seals, clashes, kept) } else { Default::default() };
     if mending.seals.is_empty() {
         let mut response = due(text, seals, clashes, kept, from, &is_crew);
         if response.rest.is_none() {

@@ -77,5 +77,5 @@ fn blocks(ids: Span) -> Range<u64> {
 fn blocks_of(seal: &Seal) -> Option<impl Iterator<Item = (StreamId, u64)>> {
     let count = seal.all_runs().fold(0, |count, run| (run.ids.len / BLOCK).saturating_add(count));
     (!seal.is_about_all() && count <= MOST_BLOCKS)
-        .then(|| seal.all_runs().flat_map(|run| blocks(run.ids).map(|block| (run.ids.start.stream, block))))
+        .then(|| seal.names().flat_map(|ids| blocks(ids).map(move |block| (ids.start.stream, block))))
 }

@@ -18,6 +18,8 @@ use std::ops::Range;
 
 /// A longer seal, or one beside a longer change, stays broken.
 const LONGEST_MENDED: u64 = 100_000;
+/// So do those that a review has not come to after so many [steps](super::text::Meter). If it has mended any, another follows.
+const MOST_STEPS: usize = 2_000_000;
 
 #[derive(Default)]
 pub struct Mending {
@@ -33,9 +35,14 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
         kept.iter().filter(|(_, it)| it.seen != UNCUT && matches!(it.demand, Demand::Swap | Demand::Lines)),
     );
     let (mut mending, mut gone, mut left) = (Mending::default(), Vec::new(), Vec::new());
+    let most = text.steps() + MOST_STEPS;
     for clash in clashes.iter().filter(|it| !swaps.is_empty() && !it.seals.iter().any(|&at| seals[at].is_fence())) {
         let broken = clash.seals.iter().filter(|&&at| !seals[at].is_answer);
-        let mend = |seal| moved_over(text, seal, &swaps).filter(|_| !have_changed_one_line(text, seal, seals, kept));
+        let mend = |seal| {
+            text.charge(swaps.len() / 4);
+            let moved = (text.steps() <= most).then(|| moved_over(text, seal, &swaps))?;
+            moved.filter(|_| !have_changed_one_line(text, seal, seals, kept))
+        };
         let mended = Vec::from_iter(broken.map(|&at| Some((at, mend(seals[at])?))));
         if mended.iter().all(Option::is_some) { &mut gone } else { &mut left }.push(&clash.extent);
         mending.seals.extend(mended.into_iter().flatten());

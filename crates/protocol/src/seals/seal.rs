@@ -1,12 +1,12 @@
 //! One author's word on how a passage should read, and how a reader checks it.
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
-use super::text::{LINE_REACH, Text, hull};
+use super::text::{LINE_REACH, Text, hull, widened};
 use super::{entries, fences, sections};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
-use driftline_text::{Id, Span};
+use driftline_text::{Id, Span, StreamId};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ pub const LONGEST_REPEATED: u64 = 8;
 const MOST_BEARINGS: usize = 1;
 /// How many runs of its line a seal has on each side.
 const MOST_CONTEXT_RUNS: usize = 12;
+/// Stands for the start of a text, as if that were a character. No stream has this number.
+pub const START: Span = Span { start: Id { stream: StreamId(u64::MAX), counter: 0 }, len: 1 };
 const NEAR_CONTEXT: usize = 48;
 const SHORTEST_PARAGRAPH: usize = 80;
 const LONGEST_COMPARED: usize = 20_000;
@@ -251,6 +253,12 @@ impl Seal {
         self.context[0].iter().chain(self.passage.all_runs()).chain(&self.context[1])
     }
 
+    /// The characters near which an edit may affect it. Lines that began the text name its [`START`].
+    pub fn names(&self) -> impl Iterator<Item = Span> {
+        let start = (self.demand == Demand::Lines && self.passage.left.is_none()).then_some(START);
+        self.all_runs().map(|run| run.ids).chain(start)
+    }
+
     /// Whether an edit anywhere may affect it, and not only one near the characters that it names.
     pub fn is_about_all(&self) -> bool {
         self.demand == Demand::FirstText || self.bounds.has_cut_the_end || self.passage.all_runs().next().is_none()
@@ -472,7 +480,8 @@ impl Seal {
             // Where a neighbour is gone, a second copy would be within its own length.
             let start = start.unwrap_or(lines.start.saturating_sub(lines.len())).min(lines.start);
             let end = end.unwrap_or(lines.end + lines.len()).clamp(lines.end, text.len());
-            let mut beside = [start..lines.start, lines.end..end].into_iter();
+            let far = widened(&lines, LONGEST_COMPARED.max(lines.len()));
+            let mut beside = [start.max(far.start)..lines.start, lines.end..end.min(far.end)].into_iter();
             if let Some(twin) = beside.find(|beside| share_a_line(text, beside.clone(), lines.clone())) {
                 return hull([twin, lines]).map(|both| {
                     Verdict::Broken(if text.is_whole_lines(both.clone()) { both } else { text.words_around(both) })

@@ -7,7 +7,7 @@ use super::changed::{Changed, Stretch};
 use super::disputes::Touched;
 use super::notes::Note;
 use super::passage::{Origin, Origins, Passage, Run};
-use super::seal::{Bounds, Demand, Seal, Verdict};
+use super::seal::{Bounds, Demand, START, Seal, Verdict};
 use super::text::{IdSet, Stretches, Text, covers, widened};
 use super::{conflicts, entering, moves};
 use crate::change::Index;
@@ -414,15 +414,14 @@ pub fn seals_near(text: Text, changed: &Changed, seals: &[&Seal]) -> Vec<usize> 
 
 /// Whether an edit that has these characters `around` it may change the verdict on `seal`.
 pub fn may_affect(around: &IdSet, seal: &Seal) -> bool {
-    seal.is_about_all() || seal.all_runs().any(|run| around.touches(run.ids))
+    seal.is_about_all() || seal.names().any(|ids| around.touches(ids))
 }
 
 /// [`Sealing::before`] needs no published seal that names none of these, unless [`needs_distant_seals`].
 pub fn ids_near(text: Text, changed: &Changed) -> impl Iterator<Item = Span> {
-    Stretches::from_iter(changed.0.iter().map(|it| widened(&it.old, NEAR)))
-        .0
-        .into_iter()
-        .flat_map(move |it| text.ids(it))
+    let near = Stretches::from_iter(changed.0.iter().map(|it| widened(&it.old, NEAR)));
+    let start = near.touch(&(0..0)).then_some(START);
+    near.0.into_iter().flat_map(move |it| text.ids(it)).chain(start)
 }
 
 /// Adds to the places `among` those of every other seal that may be part of one of their conflicts that `matter`. One that

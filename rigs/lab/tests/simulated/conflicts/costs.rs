@@ -97,6 +97,16 @@ fn a_line_above_a_footer_or_under_a_heading_costs_the_same_however_many_are_ther
 }
 
 #[test]
+fn a_reader_pays_the_same_for_each_line_of_a_log_that_has_the_newest_first() {
+    let costs = [100, 1000].map(|lines| {
+        let (rng, mut fleet) = (&mut rng(), at_sea("Season begins.\n"));
+        (0..lines).for_each(|_| fleet.splice(SHIP, 0..0, &line(rng)));
+        steps(&mut fleet, |fleet| assert!(fleet.conflicts(SHIP).unwrap().is_empty()))
+    });
+    assert_grows_at_most(10, costs);
+}
+
+#[test]
 fn an_append_to_an_endless_line_costs_the_same_however_long_that_is() {
     let (rng, mut fleet) = (&mut rng(), at_sea(""));
     let mut write = |count: usize| {

@@ -16,3 +16,5 @@ Two *replacements* of one file are not relinked: the manual's link means whichev
 
 A rival used to be pinned to its odd name when the other file left, so that no link would change what it showed. That broke the link of anyone who settled two versions by deleting one,
 and the pin beat a deletion that was made meanwhile. With links seen to by their writer, the pin is gone.
+
+Fresh seeds then showed what else the pin had done, in 17 of 3,000: without it, the version that stayed seemed to have crossed the other's rename, and followed it. A rename now leaves no line while another version stays at the path.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-819 mended, 42 partly mended, 54 open, and 11 that no program can mend.
+821 mended, 42 partly mended, 54 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -369,6 +369,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A file that was exported from a trimmed view was said to hold edits that the peer lacked](export-from-a-trimmed-view.md) | wrong | mended | `an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks` |
 | [An export says that it covers a folder which has not arrived](export-passes-over-an-arriving-folder.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
 | [A file with no base that is imported on two peers apart stands twice](file-imported-on-two-peers-apart.md) | wrong | mended | `a_new_file_that_is_imported_on_two_peers_apart_stands_twice_as_a_conflict` |
+| [A file that has crossed by parcel is called unsent for good](file-sent-by-parcel-stayed-unsent.md) | wrong | mended | `a_preview_goes_with_its_entry_and_a_file_when_it_is_asked_for` |
 | [The page, `status` and the metrics call a laptop safe while it has the only copy of a file](files-were-called-safe.md) | wrong | mended | `every_holder_of_a_file_that_has_not_left_says_so` |
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
 | [An edit that died twice is `exact` though the fleet had deleted its anchor](first-anchor-is-forgotten.md) | wrong | mended | `a_look_between_two_issues_keeps_the_first_anchor` |
@@ -624,6 +625,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`join --find-again` ignored the ticket's address for a member that it knew](find-again-ignored-new-addresses.md) | hang | mended | `a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address` |
 | [A folder is `leaving` for ever once the only base has dropped one](folder-leaves-for-ever.md) | hang | mended | `a_camp_drops_a_folder_though_the_only_voter_has_chosen_few` |
 | [A fork went unnamed, and the peers of one side lost each other](fork-not-named.md) | hang | mended | `two_sides_that_have_removed_each_other_both_name_the_fork` |
+| [One laptop without room stops a file for all who are beyond it](full-hub-stopped-a-file-for-everyone.md) | hang | mended | `a_hub_with_no_room_passes_a_file_on` |
 | [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | mended | `rigs/lab/tests/simulated/full_disks.rs` |
 | [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `import_is_quadratic_beside_a_long_word` |
 | [A large return, or reading its reports, stops the peer for many seconds](large-return-stops-the-peer.md) | hang | mended | `the_reports_of_many_documents_read_their_bundle_once` |

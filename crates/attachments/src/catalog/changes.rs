@@ -1,10 +1,11 @@
 //! What each thing that a person can do to attachments does to the tables.
 
 use super::departures::Mark;
-use super::emptyings::order_line;
+use super::emptyings::{copy_line, order_line};
 use super::lineage::Lineage;
 use super::moves::{Move, Moves, Seen};
 use super::{Catalog, Contents, Entry, File, Line, Receipt, Stamp, State, TABLE, number_of};
+use crate::Blob;
 use driftline_protocol::api::{Rejection, Rewrite, Table};
 use driftline_protocol::check_name;
 use driftline_protocol::naming::composed;
@@ -118,7 +119,16 @@ impl<'a> Changes<'a> {
     }
 
     pub(super) fn add_unchecked(&mut self, entry: &Entry, lineage: &Lineage) {
-        self.table_unchecked(&entry.path).add.push(entry.line() + &lineage.ending());
+        let text = self.line_of(entry, lineage.clone());
+        self.table_unchecked(&entry.path).add.push(text);
+    }
+
+    fn line_of(&mut self, entry: &Entry, mut lineage: Lineage) -> String {
+        let shed = lineage.shed_steps();
+        if !shed.is_empty() {
+            self.table_unchecked(&entry.path).add.push(Mark::line(0, entry.id, &entry.path, &shed));
+        }
+        entry.line() + &lineage.ending()
     }
 
     pub(super) fn remove_unchecked(&mut self, line: &Line) {
@@ -126,7 +136,12 @@ impl<'a> Changes<'a> {
     }
 
     pub(super) fn mark(&mut self, line: &Line, to: &str) {
-        self.table_unchecked(&line.entry.path).add.push(Mark::line(line, to));
+        self.table_unchecked(&line.entry.path).add.push(Mark::line(
+            line.number,
+            line.entry.id,
+            to,
+            &line.lineage.past_steps,
+        ));
     }
 
     /// Ends a line whose heir is at that path. It goes at once only if the heir is in the same table.
@@ -139,7 +154,7 @@ impl<'a> Changes<'a> {
         let moving = self.moving.iter().filter(|it| entry.path.starts_with(&it.from));
         let known = self.catalog.moves_around(&entry.path).into_iter().chain(moving).map(|it| it.number);
         let lineage = Lineage { seen: Seen::default().and(known), step: None, ..lineage };
-        let text = entry.line() + &lineage.ending();
+        let text = self.line_of(entry, lineage);
         if entry.state == State::Emptied {
             self.fleets_table().add.push(order_line(number_of(&text), entry.id, entry.contents.blobs()));
         }
@@ -158,14 +173,26 @@ impl<'a> Changes<'a> {
     fn list_at(&mut self, file: &File, to: &str) {
         let moved = file.lines.iter().filter(|line| line.entry.path != to);
         for (from, family) in BTreeSet::from_iter(moved.map(|line| (&line.entry.path, line.family()))) {
-            // If this is only a rival or an old version, the file itself stays.
-            let has_left = self.catalog.live.get(from).is_some_and(|it| std::ptr::eq(it, file));
+            // If another version stays at that path, the file has not left it.
             let mut others = self.catalog.live.values().filter(|it| !std::ptr::eq(*it, file)).flat_map(|it| &it.lines);
-            if has_left || !others.any(|line| (&line.entry.path, line.family()) == (from, family)) {
+            if !others.any(|line| (&line.entry.path, line.family()) == (from, family)) {
                 self.note_move([from.clone(), to.into()], Some(family));
             }
         }
+        let catalog = self.catalog;
+        let is_same = |it: &&Line| it.entry.state == State::Replaced && file.entries().any(|of| of.id == it.entry.id);
+        let others = catalog.trash.values().filter(|it| !std::ptr::eq(*it, file)).flat_map(|it| &it.lines);
+        let may_follow = |it: &&Line| catalog.crossed_by(it).iter().any(|(it, _)| it.family.is_none());
+        self.keep_in_place(others.map(|it| &**it).filter(is_same).filter(may_follow).map(|it| &it.entry).collect());
         self.refile(file, to, State::Live);
+    }
+
+    /// For replaced versions that somebody lists in spite of that. They must not follow a rename, and void the listed line there.
+    fn keep_in_place(&mut self, replaced: Vec<&Entry>) {
+        for id in BTreeSet::from_iter(replaced.into_iter().map(super::trash_id)) {
+            let file = &self.catalog.trash[&id];
+            self.refile(file, &file.entry().path, State::Replaced);
+        }
     }
 
     /// Writes each of the file's entries anew, at that path and in that state.
@@ -266,6 +293,8 @@ impl<'a> Changes<'a> {
         if let Some(to) = to.map(|to| format!("{}/", composed(to.trim_end_matches('/')))).filter(|to| *to != prefix) {
             self.moving = Some(self.note_move([prefix.clone(), to.trim_start_matches('/').into()], None));
         }
+        let both = self.catalog.replaced_and_listed().map(|(line, _)| &line.entry);
+        self.keep_in_place(Vec::from_iter(both.filter(|it| self.moving.is_some() && it.path.starts_with(&prefix))));
         let files = Vec::from_iter(self.catalog.live.iter().filter(|(path, _)| path.starts_with(&prefix)));
         for &(path, file) in &files {
             let Some(to) = to.map(|to| to.trim_end_matches('/')) else {
@@ -293,6 +322,14 @@ impl<'a> Changes<'a> {
         };
         self.list_at(file, &to);
         Ok(to)
+    }
+
+    /// Tells its sender that a parcel has brought it here. Of what is known to be only a preview, nobody need hear.
+    pub fn note_copy(&mut self, blob: Blob) {
+        let by = self.stamp.by;
+        if !self.catalog.is_only_a_preview(blob) && self.catalog.unpackers(blob).all(|it| it != by) {
+            self.fleets_table().add.push(copy_line(by, blob));
+        }
     }
 
     /// It counts only if an operator writes it.

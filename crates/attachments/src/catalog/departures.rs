@@ -24,9 +24,10 @@ pub(super) struct Mark {
 }
 
 impl Mark {
-    pub fn line(of: &Line, to: &str) -> String {
-        let past = Vec::from_iter(of.lineage.past_steps.iter().map(|it| format!("{it:x}"))).join(",");
-        format!("V\t{:x}\t{:x}\t{}\t{past}", of.number, of.entry.id, folder_of(to))
+    /// A `number` of zero marks no line, and only keeps the `past_steps`.
+    pub fn line(number: u64, id: u64, to: &str, past_steps: &[u64]) -> String {
+        let past = Vec::from_iter(past_steps.iter().map(|it| format!("{it:x}"))).join(",");
+        format!("V\t{number:x}\t{id:x}\t{}\t{past}", folder_of(to))
     }
 
     pub fn parse(row: &Row) -> Option<Mark> {

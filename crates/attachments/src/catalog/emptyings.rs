@@ -2,11 +2,14 @@
 //!
 //! An operator's *order* names the blobs of an entry that it has emptied the trash of. That deletes nothing, since another line may
 //! have them. A *proof* says that none had, once the order was stable. [`Changes::tidy`](super::Changes::tidy) writes it.
+//!
+//! It also says who has unpacked a blob from a parcel, since a site with no link can ask nobody.
 
 use super::{Line, Row};
 use crate::Blob;
 use crate::blob::Tag;
 use driftline_protocol::api::Firmness;
+use driftline_protocol::identity::PeerId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One emptying of one blob.
@@ -35,12 +38,18 @@ pub(super) fn proof_line(number: u64, blob: Blob) -> String {
     format!("P\t{number:x}\t{}", blob.tag)
 }
 
+/// `C PEER TAG`, with tabs.
+pub(super) fn copy_line(peer: PeerId, blob: Blob) -> String {
+    format!("C\t{}\t{}", peer.0, blob.tag)
+}
+
 /// What the fleet's table says.
 #[derive(Default)]
 pub(super) struct Emptyings {
     orders: Vec<(Tag, Order)>,
     proofs: BTreeMap<(Tag, u64), Firmness>,
     numbers: BTreeSet<u64>,
+    pub copies: BTreeSet<(Tag, PeerId)>,
 }
 
 impl Emptyings {
@@ -62,6 +71,7 @@ impl Emptyings {
                 let firmest = self.proofs.entry((Tag::parse(tag)?, hex(number)?)).or_insert(firmness);
                 *firmest = firmness.max(*firmest);
             }
+            ["C", peer, tag, ..] => _ = self.copies.insert((Tag::parse(tag)?, PeerId(peer.parse().ok()?))),
             _ => {}
         }
         Some(())

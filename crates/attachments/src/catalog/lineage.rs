@@ -8,8 +8,8 @@ use super::moves::Seen;
 
 /// How many of a line's fields are the [`Entry`](super::Entry)'s.
 const ENTRY_FIELDS: usize = 9;
-/// A peer that is later than so many steps and changes of one file lists it twice.
-const MOST_STEPS: usize = 32;
+/// A line lists no more. The older half then goes into a [mark](super::departures::Mark), which stays behind.
+const MOST_STEPS: usize = 16;
 
 /// `SEEN FAMILY STEPS`, with tabs. The steps end with `!` if the line is the last of them itself.
 #[derive(Clone, Debug, Default)]
@@ -43,10 +43,15 @@ impl Lineage {
     /// What follows the entry in its line. It is empty for a new file that has met no rename and replaces none.
     pub fn ending(&self) -> String {
         let family = self.family.map(|it| format!("{it:x}")).unwrap_or_default();
-        let steps = Vec::from_iter(self.steps().map(|it| format!("{it:x}")));
-        let steps = steps[steps.len().saturating_sub(MOST_STEPS)..].join(",");
+        let steps = Vec::from_iter(self.steps().map(|it| format!("{it:x}"))).join(",");
         let mark = if self.step.is_some() { "!" } else { "" };
         format!("\t{}\t{family}\t{steps}{mark}", self.seen).trim_end_matches('\t').into()
+    }
+
+    /// Takes out those for which its line has no room.
+    pub fn shed_steps(&mut self) -> Vec<u64> {
+        let count = Some(self.past_steps.len()).filter(|&it| it > MOST_STEPS).map_or(0, |it| it - MOST_STEPS / 2);
+        self.past_steps.drain(..count).collect()
     }
 
     /// The past ones, and its own.

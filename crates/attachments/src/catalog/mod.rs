@@ -24,6 +24,7 @@ use crate::blob::Tag;
 use departures::{Ended, Mark};
 use driftline_protocol::api::Firmness;
 use driftline_protocol::change::MAX_NAME_BYTES;
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::{ATTACHMENTS, BROUGHT_BACK};
 use driftline_protocol::selection::{Selection, folder_of};
 use emptyings::Emptyings;
@@ -273,6 +274,12 @@ impl Catalog {
         self.uses.get(&blob).into_iter().flatten().map(|line| &line.entry)
     }
 
+    /// Whether it is listed or in the trash, and nowhere as a file or an original.
+    pub fn is_only_a_preview(&self, blob: Blob) -> bool {
+        self.uses.contains_key(&blob)
+            && self.uses(blob).all(|it| it.contents.file != blob && it.contents.original != Some(blob))
+    }
+
     /// Whether a checkpoint has every line that keeps it.
     pub(crate) fn is_cut(&self, blob: Blob) -> bool {
         self.uses
@@ -291,6 +298,11 @@ impl Catalog {
                 || self.marks_of(line).iter().all(|it| it.firmness < Firmness::Stable)
         };
         self.uses.contains_key(&blob) || self.old_uses.get(&blob).into_iter().flatten().any(is_news)
+    }
+
+    /// The peers that have said that a parcel has brought it to them.
+    pub fn unpackers(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
+        self.emptyings.copies.range((blob.tag, PeerId(0))..=(blob.tag, PeerId(u16::MAX))).map(|&(_, peer)| peer)
     }
 
     /// Every emptying of it that is known here, in whichever folder.

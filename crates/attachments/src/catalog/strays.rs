@@ -5,7 +5,7 @@
 
 use super::departures::Ended;
 use super::lineage::{Lineage, step_of};
-use super::moves::Move;
+use super::moves::{Move, Seen};
 use super::{Catalog, Changes, Entry, File, Line, State};
 use driftline_protocol::check_name;
 use driftline_protocol::identity::PeerId;
@@ -16,9 +16,13 @@ use std::sync::Arc;
 impl Catalog {
     /// The first renames that this line has crossed, each with where it leads. There are several if their authors were apart.
     pub(super) fn crossed_by(&self, line: &Line) -> Vec<(&Move, String)> {
-        let is_meant = |it: &&Move| !line.lineage.seen.has(it) && it.family.is_none_or(|it| it == line.family());
-        let crossed = self.moves_around(&line.entry.path).into_iter().filter(is_meant);
-        let crossed = Vec::from_iter(crossed.filter_map(|it| Some((it, it.apply(&line.entry.path)?))));
+        self.crossed_at(&line.entry.path, &line.lineage.seen, line.family())
+    }
+
+    fn crossed_at(&self, path: &str, seen: &Seen, family: u64) -> Vec<(&Move, String)> {
+        let is_meant = |it: &&Move| !seen.has(it) && it.family.is_none_or(|it| it == family);
+        let crossed = self.moves_around(path).into_iter().filter(is_meant);
+        let crossed = Vec::from_iter(crossed.filter_map(|it| Some((it, it.apply(path)?))));
         let is_first = |it: &Move| !crossed.iter().any(|(other, _)| it.seen.has(other));
         crossed.iter().filter(|(it, to)| is_first(it) && check_name(to).is_ok()).cloned().collect()
     }
@@ -42,15 +46,29 @@ impl Catalog {
         self.live.values().flat_map(|file| &file.lines).filter(|line| self.can_follow(line, chosen))
     }
 
-    /// The replaced versions that have crossed a rename which has kept them listed, wherever their replacements have gone since.
+    /// The replaced versions, each with where the same entry is listed, if it is.
+    pub(super) fn replaced_and_listed(&self) -> impl Iterator<Item = (&Arc<Line>, &str)> {
+        let lines = self.trash.values().flat_map(|file| &file.lines).filter(|it| it.entry.state == State::Replaced);
+        lines.flat_map(|line| {
+            let listed =
+                self.uses(line.entry.contents.file).filter(|it| (it.id, it.state) == (line.entry.id, State::Live));
+            listed.map(move |it| (line, it.path.as_str()))
+        })
+    }
+
+    /// Those of them that are listed only because they have crossed folders' renames, wherever their replacements have gone since.
     fn outdated(&self, chosen: &Selection) -> Vec<&Arc<Line>> {
-        let trashed = self.trash.values().flat_map(|file| &file.lines);
-        let is_listed = |it: &Entry| {
-            self.uses(it.contents.file)
-                .any(|other| (other.id, other.state) == (it.id, State::Live) && other.path != it.path)
+        let leads_to = |line: &Line, listed: &str| {
+            let step = |(path, seen): &(String, Seen)| {
+                let (it, to) =
+                    self.crossed_at(path, seen, line.family()).into_iter().find(|it| it.0.family.is_none())?;
+                Some((to, seen.clone().and(it.seen.numbers()).and([it.number])))
+            };
+            let first = (line.entry.path.clone(), line.lineage.seen.clone());
+            std::iter::successors(Some(first), step).skip(1).any(|(path, _)| path == listed)
         };
-        let replaced = trashed.filter(|line| line.entry.state == State::Replaced && is_listed(&line.entry));
-        replaced.filter(|line| self.can_follow(line, chosen)).collect()
+        let outdated = self.replaced_and_listed().filter(|(line, listed)| leads_to(line, listed));
+        outdated.map(|(line, _)| line).filter(|line| self.can_follow(line, chosen)).collect()
     }
 
     /// The listed files that somebody deleted while another moved them, each with that deletion.

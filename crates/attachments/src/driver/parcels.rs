@@ -4,7 +4,7 @@
 
 use super::{Attachments, State, disk_problem};
 use crate::Blob;
-use crate::catalog::{self, Entry, TABLE};
+use crate::catalog::{self, Catalog, Changes, Entry, TABLE};
 use crate::store::Note;
 use driftline_node::problem::Problem;
 use driftline_protocol::api::{Enclosure, Enclosures};
@@ -50,7 +50,7 @@ impl Attachments {
         let unasked = new.map(|it| it.contents.file).filter(|&it| it.size() > 0 && !names.contains(&name_of(it)));
         let mut left = LeftBehind { unasked: BTreeSet::from_iter(unasked).len(), ..LeftBehind::default() };
         let choose = move |state: &mut State| {
-            let held = state.keeper.store().blobs().iter().copied().filter(|&it| state.keeper.catalog().keeps(it));
+            let held = state.keeper.store().blobs().iter().copied().filter(|&it| state.keeper.may_be_needed(it));
             (Vec::from_iter(held.filter(|&it| names.contains(&name_of(it)))), wishes(state))
         };
         let ((mut blobs, wishes), mut enclosed, mut room) = (self.step(choose).await, Vec::new(), MOST_BYTES);
@@ -73,7 +73,7 @@ impl Attachments {
 
     /// Stores what a parcel has enclosed, and returns how much of that was new. Its entries may come in another.
     pub async fn take_enclosures(&self, enclosed: &[Arc<[u8]>]) -> Result<usize, Problem> {
-        let mut new = 0;
+        let (mut new, mut come) = (0, Vec::new());
         for bytes in enclosed {
             let Some(blob) = Blob::new(blake3::hash(bytes), bytes.len() as u64) else { continue };
             if !self.step(move |state| state.keeper.store().is_whole(blob)).await {
@@ -84,6 +84,14 @@ impl Attachments {
                 self.step(move |state| state.keeper.receive(&draft)).await.map_err(disk_problem)?;
                 new += 1;
             }
+            come.push(blob);
+        }
+        if !come.is_empty() {
+            let plan = move |changes: &mut Changes, _: &Catalog| {
+                come.into_iter().for_each(|blob| changes.note_copy(blob));
+                Ok(())
+            };
+            let _or_its_sender_goes_on_warning = self.change(false, plan).await;
         }
         Ok(new)
     }

@@ -1,6 +1,7 @@
 //! One neighbour: the questions and answers that stand between the two, and the transfers each way.
 
 use super::message::{Answer, Distance, Message, Over, Question, Urgency};
+use super::passing::Passing;
 use crate::blob::Tag;
 use crate::store::{Disk, Store, data_bytes};
 use crate::{Blob, RANGE_BYTES};
@@ -153,6 +154,11 @@ impl Link {
         self.outgoing.values().find(|it| it.blob.tag == tag).map(|it| (it.blob, it.urgency))
     }
 
+    /// The ranges that each of the neighbour's transfers waits for, in order.
+    pub fn owed(&self) -> impl Iterator<Item = (Blob, &VecDeque<u32>)> + Clone {
+        self.outgoing.values().filter(|_| self.is_open).map(|it| (it.blob, &it.owed))
+    }
+
     /// Has the blob come by this link, or with None no longer.
     pub fn fetch(&mut self, blob: Blob, rank: Option<Rank>) {
         self.waiting.values_mut().for_each(|waiting| _ = waiting.remove(&(blob.size(), blob)));
@@ -210,7 +216,7 @@ impl Link {
     }
 
     /// Sends all but slices.
-    pub fn speak(&mut self, store: &Store<impl Disk>, out: &mut Outbox) {
+    pub fn speak(&mut self, store: &Store<impl Disk>, passing: &Passing, out: &mut Outbox) {
         for transfer in std::mem::take(&mut self.ended) {
             self.send(&Message::Stop { transfer }, out);
         }
@@ -231,7 +237,11 @@ impl Link {
         }
         let mut gets = Vec::new();
         for (&transfer, incoming) in &mut self.incoming {
-            let (blob, urgency, mut runs) = (incoming.blob, incoming.rank.urgency, incoming.ask_for_more(store));
+            let (blob, urgency) = (incoming.blob, incoming.rank.urgency);
+            let mut runs = match passing.lacking(blob) {
+                Some(ranges) => incoming.ask_for(ranges),
+                None => incoming.ask_for_more(store),
+            };
             if std::mem::replace(&mut incoming.told, urgency) != urgency && runs.is_empty() {
                 runs.push(0..0);
             }
@@ -242,18 +252,25 @@ impl Link {
     }
 
     /// Sends the next slice, if there is room and one is here. Returns which it was, and whether it could be read.
-    pub fn serve(&mut self, store: &mut Store<impl Disk>, out: &mut Outbox) -> Option<(Blob, u32, bool)> {
+    pub fn serve(
+        &mut self,
+        store: &mut Store<impl Disk>,
+        passing: &Passing,
+        out: &mut Outbox,
+    ) -> Option<(Blob, u32, bool)> {
         if !self.is_open || self.queued_bytes >= if self.neighbour.is_local { LOCAL_QUEUE_BYTES } else { QUEUE_BYTES } {
             return None;
         }
-        let is_ready = |it: &Outgoing| it.owed.front().is_some_and(|&range| store.has_range(it.blob, range));
+        let is_here = |blob, range| store.has_range(blob, range) || passing.slice(blob, range).is_some();
+        let is_ready = |it: &Outgoing| it.owed.front().is_some_and(|&range| is_here(it.blob, range));
         let ready = self.outgoing.iter_mut().filter(|(_, it)| is_ready(it));
         let (&transfer, outgoing) = ready.min_by_key(|(transfer, it)| (it.urgency, **transfer))?;
         let (blob, range) = (outgoing.blob, outgoing.owed[0]);
-        let Some(slice) = store.slice(blob, range) else { return Some((blob, range, false)) };
+        let slice = passing.slice(blob, range).map(Vec::from).or_else(|| store.slice(blob, range));
+        let Some(slice) = slice else { return Some((blob, range, false)) };
         outgoing.owed.pop_front();
         // Neighbouring ranges share the top of their proofs, so each pair of hashes crosses once.
-        let proof = &slice[..slice.len() - data_bytes(blob, range)];
+        let proof = &slice[..slice.len().saturating_sub(data_bytes(blob, range))];
         let shared = proof.iter().zip(&outgoing.proof).take_while(|(new, old)| new == old).count();
         outgoing.proof = proof.into();
         self.send(&Message::Slice { transfer, range, shared: shared as u16, rest: &slice[shared..] }, out);
@@ -275,13 +292,28 @@ impl Incoming {
             let range = self.next;
             self.next += 1;
             if !store.has_range(self.blob, range) {
-                self.awaited.push_back(range);
-                match runs.last_mut() {
-                    Some(run) if run.end == range => run.end += 1,
-                    _ => runs.push(range..range + 1),
-                }
+                self.await_one(range, &mut runs);
             }
         }
         runs
+    }
+
+    /// The same for a blob that is only passed on.
+    fn ask_for(&mut self, ranges: impl Iterator<Item = u32>) -> Vec<Range<u32>> {
+        let mut runs = Vec::new();
+        for range in ranges {
+            if (self.awaited.len() as u32) < WINDOW_RANGES && !self.awaited.contains(&range) {
+                self.await_one(range, &mut runs);
+            }
+        }
+        runs
+    }
+
+    fn await_one(&mut self, range: u32, runs: &mut Vec<Range<u32>>) {
+        self.awaited.push_back(range);
+        match runs.last_mut() {
+            Some(run) if run.end == range => run.end += 1,
+            _ => runs.push(range..range + 1),
+        }
     }
 }

@@ -3,10 +3,12 @@
 //! A peer that lacks a blob asks its neighbours, and those that lack it too ask theirs. Questions and answers *stand* until they
 //! are changed, so nothing is polled or timed, and a link that is quiet costs nothing. The peer then fetches from the neighbour
 //! with the nearest copy. One that only knows the way fetches the blob itself, keeps it, and passes each range on as it comes.
+//! If it has no room, it [only passes them on](passing).
 //! So a blob crosses a site's link once, however many peers there want it.
 
 mod link;
 mod message;
+mod passing;
 
 pub use link::Outbox;
 pub use message::{Over, Reach, Urgency, When};
@@ -17,6 +19,7 @@ use crate::{Blob, RANGE_BYTES};
 use driftline_protocol::network::background::{Happening, Neighbour, Pipe};
 use link::{Heard, Link, Rank, Topic};
 use message::{Answer, Distance, Question};
+use passing::Passing;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How a peer wants a blob for itself.
@@ -54,8 +57,9 @@ pub struct Exchange {
     aims: BTreeMap<Blob, Aim>,
     /// The link by which each blob is coming.
     sources: BTreeMap<Blob, Pipe>,
-    /// These could not be written. They are neither fetched nor relayed until [`Exchange::try_again`].
+    /// These could not be written. They are fetched only for others until [`Exchange::try_again`].
     unwritable: BTreeSet<Tag>,
+    passing: Passing,
     /// How much of each undelivered blob has set out for another site.
     sent_bytes: BTreeMap<Blob, u64>,
     /// Those whose questions, answers or source may have to change.
@@ -124,6 +128,7 @@ impl Exchange {
                     self.news.extend(delivered.filter_map(|&tag| store.whole_with(tag)));
                     self.stale.extend(tags);
                 }
+                Heard::Slice(blob, range, slice) if self.passing.has(blob) => self.passing.hold(blob, range, slice),
                 Heard::Slice(blob, range, slice) => {
                     let is_carried = link.neighbour.is_local && !store.is_whole(blob);
                     let noted = if is_carried { store.note(blob, Note::Carried, "") } else { Ok(()) };
@@ -147,8 +152,7 @@ impl Exchange {
                 self.review(store, tag);
             }
             for link in self.links.values_mut() {
-                link.speak(store, out);
-                while let Some((blob, range, is_sound)) = link.serve(store, out) {
+                while let Some((blob, range, is_sound)) = link.serve(store, &self.passing, out) {
                     if !is_sound {
                         // Once is enough: the store may go on believing in a range that it cannot read.
                         self.stale.extend(unread.insert(blob).then_some(blob.tag));
@@ -159,6 +163,8 @@ impl Exchange {
                     }
                 }
             }
+            self.passing.follow(self.links.values().flat_map(Link::owed), store);
+            self.links.values_mut().for_each(|link| link.speak(store, &self.passing, out));
             if self.stale.is_empty() {
                 return;
             }
@@ -173,11 +179,23 @@ impl Exchange {
             let ((blob, urgency), over) = (link.fetched(tag)?, link.topic(tag).their_question.supply?);
             Some((blob, Want { urgency, over }))
         });
+        let relayed = relayed.reduce(|(blob, one), (_, other)| (blob, one.and(other))).filter(|_| whole.is_none());
         let needed = own.into_iter().chain(relayed).reduce(|(blob, one), (_, other)| (blob, one.and(other)));
-        let needed = needed.filter(|_| whole.is_none() && !self.unwritable.contains(&tag));
-        self.choose_source(store, tag, needed);
+        let needed = needed.filter(|_| whole.is_none());
+        let is_offered =
+            |&(_, want): &(Blob, Want)| self.links.values().any(|link| link.offer(tag, want.over).is_some());
+        let is_under_way = |blob| self.sources.contains_key(&blob) && !self.passing.has(blob);
+        if needed.filter(is_offered).is_some_and(|(blob, _)| !is_under_way(blob) && !store.has_room_for(blob)) {
+            self.unwritable.insert(tag);
+        }
+        let is_unwritable = self.unwritable.contains(&tag);
+        if self.passing.set(tag, relayed.filter(|_| is_unwritable).map(|(blob, _)| blob)) {
+            // The transfer has been asking for other ranges.
+            self.choose_source(tag, None);
+        }
+        self.choose_source(tag, if is_unwritable { relayed } else { needed });
 
-        let may_fetch = whole.is_none() && !self.unwritable.contains(&tag);
+        let (own, may_fetch) = (own.filter(|_| !is_unwritable), whole.is_none());
         let Aim { asks, is_a_copy, is_delivered, .. } = whole.map(|blob| self.aim(blob)).unwrap_or_default();
         let is_answered = |when: &When| is_delivered && *when == When::Ever;
         // What one neighbour is told rests only on the others, so nothing comes back to where it came from.
@@ -218,16 +236,13 @@ impl Exchange {
     }
 
     /// Always the very nearest, or two neighbours could each wait for the other.
-    fn choose_source(&mut self, store: &Store<impl Disk>, tag: Tag, needed: Option<(Blob, Want)>) {
+    fn choose_source(&mut self, tag: Tag, needed: Option<(Blob, Want)>) {
         let old = self.sources.extract_if(Blob::tagged(tag), |_, _| true).next();
-        let mut new = needed.and_then(|(blob, Want { urgency, over })| {
+        let new = needed.and_then(|(blob, Want { urgency, over })| {
             let offers = self.links.iter().filter_map(|(&pipe, link)| Some((link.offer(tag, over)?, pipe)));
             let (distance, pipe) = offers.min_by_key(|&(distance, pipe)| (distance, old != Some((blob, pipe))))?;
             Some((blob, pipe, Rank { urgency, is_relayed: distance.all > 1 }))
         });
-        if new.take_if(|(blob, ..)| old.is_none() && !store.has_room_for(*blob)).is_some() {
-            self.unwritable.insert(tag);
-        }
         if let Some((blob, pipe)) = old.filter(|&old| new.is_none_or(|(blob, pipe, _)| (blob, pipe) != old)) {
             self.links.get_mut(&pipe).into_iter().for_each(|link| link.fetch(blob, None));
         }

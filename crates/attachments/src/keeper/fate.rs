@@ -28,6 +28,11 @@ impl<D: Disk> Keeper<D> {
             && !self.store.notes(blob).any(is_pin)
     }
 
+    /// Unless this is false, a site that asks for it should get it, even if no table here lists it.
+    pub fn may_be_needed(&self, blob: Blob) -> bool {
+        !(self.is_doomed(blob) || self.is_emptied(blob) && self.vantage.held.is_all())
+    }
+
     pub(super) fn is_doomed(&self, blob: Blob) -> bool {
         self.is_emptied(blob) && self.catalog.orders(blob).iter().all(|it| it.proof.is_some())
     }
@@ -50,6 +55,12 @@ impl<D: Disk> Keeper<D> {
     /// Which answers count.
     pub(super) fn when(&self, blob: Blob) -> When {
         Some(self.doubts(blob)).filter(|&it| it != 0).map_or(When::Ever, When::Now)
+    }
+
+    /// By the word of the peer that unpacked it. That has no date, so it does not count once the blob has been emptied.
+    pub(super) fn has_come_by_parcel(&self, blob: Blob) -> bool {
+        let is_elsewhere = |peer| !self.crew.here.contains(&peer) && !self.crew.gone.contains(&peer);
+        self.catalog.orders(blob).is_empty() && self.catalog.unpackers(blob).any(is_elsewhere)
     }
 
     /// It has been at another site, by a note or because it came from there.

@@ -221,12 +221,6 @@ impl<D: Disk> Keeper<D> {
         Vec::from_iter(self.store.notes(blob).filter(is_old)).into_iter().try_for_each(|it| self.store.forget(blob, it))
     }
 
-    /// Another site has said that it has all of it, or has sent it, by no link.
-    pub fn hear_of_a_copy(&mut self, blob: Blob) -> io::Result<()> {
-        self.stale.insert(blob);
-        if self.judge(blob).asks.is_some() { self.note_delivery(blob, true) } else { Ok(()) }
-    }
-
     /// The additions made here whose bytes are here, and of which the tables that this peer has show no trace. If those are
     /// complete and current, then the fleet has lost their lines, as with a disk or the abandoned side of a fork.
     pub fn unlisted(&self) -> Vec<Entry> {
@@ -349,7 +343,9 @@ impl<D: Disk> Keeper<D> {
             let _or_next_time = self.store.forget(blob, Note::Requested);
         }
         let (mut is_noted, mut aim) = (self.spare(blob), self.judge(blob));
-        if aim.asks.is_some() && self.exchange.reach(blob, self.when(blob)) == Reach::AnotherSite {
+        let has_arrived =
+            || self.exchange.reach(blob, self.when(blob)) == Reach::AnotherSite || self.has_come_by_parcel(blob);
+        if aim.asks.is_some() && has_arrived() {
             is_noted &= self.note_delivery(blob, true).is_ok();
             aim = self.judge(blob);
         }

@@ -29,8 +29,8 @@ struct Play<'a> {
     emptied: BTreeSet<u64>,
     /// The copies that the story has spoiled, and that nobody has looked at since.
     damaged: BTreeSet<(usize, Blob)>,
-    /// The blobs whose last copies the story has taken, or may have, in a way that no rule can prevent.
-    forfeit: BTreeSet<Blob>,
+    /// The blobs of which the story has spoiled a copy that another site may have counted on.
+    spoiled: BTreeSet<Blob>,
     /// By peer: the ids that it has listed since it last lacked a folder.
     known: Vec<BTreeSet<u64>>,
     counts: &'a mut Counts,
@@ -58,14 +58,14 @@ fn play_with<'a>(seed: u64, counts: &'a mut Counts, blobs: usize, act: fn(&mut P
         rng.fill_bytes(&mut bytes);
         bytes
     }));
-    let ((saved, emptied, damaged, forfeit), known) = (Default::default(), vec![BTreeSet::new(); sites.len()]);
+    let ((saved, emptied, damaged, spoiled), known) = (Default::default(), vec![BTreeSet::new(); sites.len()]);
     let mut play = Play {
         fleet: Fleet::new(rng.random(), &sites, tariffs),
         pool,
         saved,
         emptied,
         damaged,
-        forfeit,
+        spoiled,
         known,
         counts,
     };
@@ -218,7 +218,8 @@ impl Play<'_> {
         let before = self.paths_of(peer);
         match (self.fleet.rng.random_range(0..10), listed, trashed) {
             (0..4, Some((path, _)), _) => {
-                let rivals = self.fleet.peers[peer].keeper.catalog().rivals().filter(|(_, it)| it.entry().path == path);
+                let live = self.fleet.peers[peer].keeper.catalog().live().iter();
+                let rivals = live.filter(|(listed, file)| **listed != path && file.entries().any(|it| it.path == path));
                 let rivals = Vec::from_iter(rivals.map(|(listed, _)| listed.clone()));
                 self.fleet.change(peer, |changes| changes.trash(&path, None)).unwrap();
                 let (mut rest, after) = (before, self.paths_of(peer));
@@ -326,7 +327,7 @@ impl Play<'_> {
         inode.synced.clone_from(&inode.now);
         drop(volume);
         self.damaged.insert((peer, blob));
-        self.forfeit.extend(is_spare.then_some(blob));
+        self.spoiled.extend(is_spare.then_some(blob));
         self.count(if is_spare { "bytes damaged" } else { "tree damaged" }, true);
     }
 
@@ -376,7 +377,7 @@ impl Play<'_> {
     fn is_excused(&self, blob: Blob) -> bool {
         // A peer that was removed can restore a file that the fleet has rightly deleted.
         let is_restored = |it: &Entry| self.emptied.contains(&it.id) && it.contents.blobs().any(|it| it == blob);
-        self.forfeit.contains(&blob) || self.fleet.unawaited.iter().any(is_restored)
+        self.fleet.unawaited.iter().any(is_restored)
     }
 
     fn blobs_listed_in(&self, catalog: &Catalog) -> BTreeSet<Blob> {
@@ -418,7 +419,10 @@ impl Play<'_> {
                 |it: Note| matches!(it, Note::Added(id) if self.saved.contains_key(&id) && !self.emptied.contains(&id));
             let mut answered_for = self.blobs_listed_in(keeper.catalog());
             answered_for.extend(listed.iter().filter(|&&blob| keeper.store().notes(blob).any(is_its_own)));
-            for blob in answered_for.into_iter().filter(|&it| keeper.store().is_whole(it) && listed.contains(&it)) {
+            for blob in answered_for
+                .into_iter()
+                .filter(|&it| keeper.store().is_whole(it) && listed.contains(&it) && !self.spoiled.contains(&it))
+            {
                 if keeper.reach(blob).is_none_or(|it| it == Reach::AnotherSite) {
                     let is_elsewhere =
                         |it: usize| peers[it].site != peers[peer].site && has_copy(&self.fleet, it, blob);

@@ -69,3 +69,44 @@ fn a_read_that_fails_once_hides_no_file() {
         assert_eq!(fleet.peers[0].keeper.progress(blob), Progress::Here);
     }
 }
+
+#[test]
+fn a_line_that_has_left_stays_ended_however_often_its_heir_changes() {
+    let mut fleet = two_sites();
+    fleet.add(0, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+    fleet.change(0, |changes| changes.rename("ice/a", None, "crew/0")).unwrap();
+    for number in 0..100 {
+        fleet
+            .change(0, |changes| changes.rename(&format!("crew/{number}"), None, &format!("crew/{}", number + 1)))
+            .unwrap();
+    }
+    assert_eq!(sizes(&fleet), [("crew/100", 1)]);
+}
+
+#[test]
+fn a_hub_with_no_room_passes_a_file_on() {
+    let mut fleet = Fleet::new(0, &[0, 0, 1, 2], vec![FREE; 3]);
+    fleet.set_links(&[[0, 1], [0, 2], [0, 3]]);
+    fleet.peers[0].disk.0.borrow_mut().is_full = true;
+    let blob = fleet.add(2, "ice/a", &[&bytes(2_000_000)], IfTaken::Refuse, false).unwrap().contents.file;
+    fleet.share_all_tables();
+    (0..50).for_each(|_| assert!(fleet.deliver()));
+    fleet.restart(3, false);
+    fleet.drain();
+    let progress = [0, 1, 3].map(|peer| fleet.peers[peer].keeper.progress(blob));
+    assert_eq!(progress, [Progress::NoRoom, Progress::Here, Progress::Here]);
+}
+
+#[test]
+fn renaming_one_of_two_versions_leaves_the_path_to_the_other() {
+    let mut fleet = two_sites();
+    fleet.add(0, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap();
+    fleet.share_all_tables();
+    for peer in 0..2 {
+        fleet.add(peer, "ice/a", &[&bytes(peer + 1)], IfTaken::Replace(blake3::hash(&bytes(9))), false).unwrap();
+    }
+    fleet.share_all_tables();
+    fleet.change(0, |changes| changes.rename("ice/a", None, "ice/b")).unwrap();
+    fleet.settle_strays(0, &[]);
+    assert_eq!(sizes(&fleet), [("ice/a", 1), ("ice/b", 2)]);
+}

@@ -106,7 +106,7 @@ async fn a_full_disk_lets_a_file_be_deleted_and_not_added() {
     let mut filler = std::fs::File::create(filler).unwrap();
     for number in 0.. {
         filler.write_all(&[1; 1 << 20]).unwrap();
-        if ada.append(&number.to_string(), &"x".repeat(100_000)).await.is_err() {
+        if ada.append(&number.to_string(), "x").await.is_err() {
             break;
         }
     }

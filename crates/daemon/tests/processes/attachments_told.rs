@@ -175,3 +175,37 @@ async fn files_end_with_the_documents_of_a_folder_that_two_have_renamed() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_camp_warns_of_a_file_that_has_moved_out_of_its_sight_and_sends_it_by_parcel() {
+    let [ada] = fleet(["ada"], "").await;
+    let mut camp = crate::fleet::join("camp", &ada.says("invite"), "--folders ice --metered").await;
+    until("it may write", async || camp.output("append ice/log", "Day 1.").status.success().then_some(())).await;
+    let _ = (make(&camp, "small", 100), make(&camp, "original", 50_000));
+    let [small, full] = ["small", "original"].map(|it| fs::File::open(camp.path(it)).unwrap());
+    driftline::attachments::upload_shrunk(&camp.client(), "ice/a.jpg", small, Some(full), IfTaken::Refuse)
+        .await
+        .unwrap();
+    lists(&ada, "ice/a.jpg", |it| it.here).await;
+    ada.says("mv ice/a.jpg archive/a.jpg");
+    warns(&camp, "the only copy of 1 attachment").await;
+    // The old line is cleared no later than the bytes of a file that is emptied afterwards.
+    make(&camp, "spare", 10);
+    let spare = put(&camp, "ice/spare", "spare", IfTaken::Refuse).await.unwrap();
+    lists(&ada, "ice/spare", |_| true).await;
+    ada.says("rm ice/spare");
+    ada.says("trash empty ice/spare --yes");
+    until("those have gone", async || (!on_disk(&camp, &spare).exists()).then_some(())).await;
+    restart(&mut camp, true).await;
+    ada.says("files fetch archive/a.jpg --original --no-wait");
+    until("it has come, and the camp knows", async || {
+        for (from, to) in [(&ada, &camp), (&camp, &ada)] {
+            let _none_yet = fs::remove_dir_all(to.path("post"));
+            from.says(&format!("pack --for {} {}", to.settings.site, to.path("post").display()));
+            to.says("unpack post");
+        }
+        camp.status().await.files.filter(|it| it.only_here == 0)
+    })
+    .await;
+    lists(&ada, "archive/a.jpg", |it| it.original.as_ref().unwrap().here).await;
+}

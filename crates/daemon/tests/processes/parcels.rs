@@ -193,4 +193,6 @@ async fn a_preview_goes_with_its_entry_and_a_file_when_it_is_asked_for() {
     let mut bytes = Vec::new();
     attachments::download(&ada.client(), &listed().await, &mut bytes).await.unwrap();
     assert!(bytes == photo);
+    let knows = async || camp.status().await.files.is_some_and(|it| it.only_here == 0);
+    Post(0).exchange_until("the camp knows that it has come", [&ada, &camp], knows).await;
 }

@@ -18,12 +18,8 @@ const PATHS_TOLD: usize = 3;
 
 /// The files that are here, and that no other site is known to have. In a fleet of one site, those that no other member has.
 pub(super) fn at_stake(State { keeper, sites, members, .. }: &State) -> impl Iterator<Item = Blob> {
-    let is_a_preview = |blob| {
-        let mut uses = keeper.catalog().uses(blob).map(|it| it.contents).peekable();
-        uses.peek().is_some() && uses.all(|it| it.file != blob && it.original != Some(blob))
-    };
     let has_a_keeper = |blob| *members <= 1 || *sites <= 1 && keeper.reach(blob) == Some(FileReach::ThisSite);
-    keeper.at_stake().filter(move |&blob| !is_a_preview(blob) && !has_a_keeper(blob))
+    keeper.at_stake().filter(move |&blob| !keeper.catalog().is_only_a_preview(blob) && !has_a_keeper(blob))
 }
 
 /// Of the files at stake that `driftline files` does not show as this peer's own.

@@ -17,3 +17,4 @@ The danger is a base in memory that is older than the last import, which would i
 A wrong guess: that a removed file is one with no name. The random days found a logger that writes by way of a hard link, on their 21st seed. It is now one that its path no longer leads to.
 
 **Spare bases** save the corrections. One goes back only to a file with the same inode, change time and bytes. The bases also vanish when another folder is put in the mirror's place, and there an old base would turn a stranger's file into deletes.
+What is left of the base of a renamed file is kept too. Without that, seed 7700067 brought lines of one document into another, unmarked.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-821 mended, 42 partly mended, 54 open, and 11 that no program can mend.
+823 mended, 42 partly mended, 55 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,6 +9,7 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
+| [Under `mirror`, a second editor's stale save can take a line out, with only a report on that laptop](a-second-editors-line-goes-only-to-a-report.md) | lost | open | `known_issue_after_a_stray_read_a_second_editors_line_goes_only_to_a_report` |
 | [A rare choice drops both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | open | see its file |
 | [A laptop with a wrecked table answers without its own edit, which a shipmate in contact has](a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) | wrong | open | see its file |
 | [Restored voters answer with old text while a sound ship in contact has the newer](old-disks-answer-while-a-sound-ship-feeds-them.md) | wrong | open | see its file |
@@ -22,7 +23,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | promise | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | promise | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [On a very thin link, a checkpoint delays the warning that a paste is on its way](a-checkpoint-delays-the-warning-of-a-paste.md) | promise | open | see its file |
-| [Under `mirror`, a change that is repeated on an older text can pass for a choice of wording](a-cherry-pick-passes-for-a-choice-of-wording.md) | promise | open | see its file |
+| [Under `mirror`, a change that is repeated on an older text can pass for a choice of wording](a-cherry-pick-passes-for-a-choice-of-wording.md) | promise | open | `known_issue_a_change_that_is_repeated_on_an_older_text_passes_for_a_choice` |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | promise | open | `the_first_seeds_pass` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | promise | open | see its file |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | promise | open | see its file |
@@ -288,6 +289,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
+| [A quiet day in a rotated log gave its oldest archive a false conflict](a-quiet-day-spoilt-the-oldest-archive.md) | wrong | mended | `the_empty_archives_of_quiet_days_move_up_like_any_others` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [A refused Apply looked like a success](a-refused-apply-looked-like-a-success.md) | wrong | mended | `an Apply that is refused says so, though its conflict has gone` |
 | [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
@@ -716,6 +718,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A click away from a document was undone if it was renamed or deleted at that moment](a-click-away-from-a-document-was-undone.md) | promise | mended | `a click that leaves a document is not undone by the news that it is in the trash` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
 | [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
+| [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |

@@ -145,6 +145,7 @@ impl Export {
 /// Those that a metered site has not asked for are left out, with a warning. Any other that has not come is a failure.
 async fn export_attachments(attached: &Attached<'_>) -> Result<()> {
     attached.follow_renames().await;
+    attached.warn_of_spellings();
     let (unasked, due): (Vec<_>, Vec<_>) =
         attached.lay_out().into_iter().partition(|(it, _)| it.state == FileState::OnRequest);
     let written = RefCell::new(HashSet::new());

@@ -9,7 +9,7 @@ use super::export::Exporter;
 use super::import::{WAIT_OR_REPLACE_ONE, Walk};
 use super::names::{Paths, composed, document_of};
 use super::writes::peek;
-use super::{compare, folders, note};
+use super::{compare, folders, note, protected_folders, warn};
 use crate::http::doc_versions::DocVersion;
 use anyhow::{Context, Result};
 use driftline_node::hex;
@@ -123,7 +123,7 @@ impl Exporter<'_> {
             layout.files.insert(identity.clone(), Ok(file.clone()));
             taken.insert(name.clone());
         }
-        self.move_all(documents, &moving, &mut layout).await;
+        self.move_all(documents, &moving, &protected_folders(self.peer).await?, &mut layout).await;
 
         if self.purpose.is_mirror() {
             let seen = HashSet::<_>::from_iter(known.iter().map(|it| &it.file).chain(layout.files.values().flatten()));
@@ -159,7 +159,7 @@ impl Exporter<'_> {
 
     /// Gives a path to each document that has none yet. Every file that is `moving` first steps aside, since two documents
     /// may have swapped names. If this is stopped there, the file's base still says where it belongs.
-    async fn move_all(&self, documents: &[DocVersion], moving: &[&Known], layout: &mut Layout) {
+    async fn move_all(&self, documents: &[DocVersion], moving: &[&Known], protected: &[String], layout: &mut Layout) {
         let mut aside = HashMap::new();
         for Known { file, identity, .. } in moving {
             let mut places = (1..).map(|n| file.with_file_name(format!("{}{n}", name_aside(identity))));
@@ -170,7 +170,7 @@ impl Exporter<'_> {
                 None => drop(layout.files.insert(identity.clone(), Ok(file.clone()))),
             }
         }
-        let mut paths = Paths::new(&self.root);
+        let mut paths = Paths::giving_way_to(&self.root, protected);
         let given = HashSet::<_>::from_iter(layout.files.values().flatten().cloned());
         for DocVersion { name, identity, .. } in documents {
             let mut place = paths.of(name).and_then(|file| match given.contains(&file) {
@@ -191,6 +191,7 @@ impl Exporter<'_> {
             }
             layout.files.entry(identity.clone()).or_insert(place);
         }
+        paths.warnings().for_each(|warning| warn(&warning));
     }
 
     fn step_aside(&self, identity: &str, file: &Path, aside: &Path) -> Result<()> {

@@ -42,6 +42,7 @@ use crate::cli::words::harmless;
 use crate::client::{Client, document_path};
 use crate::http::doc_versions::{DocVersion, DocVersions};
 use crate::http::documents::{Compare, Compared};
+use crate::http::protections::ProtectedFolder;
 use anyhow::Result;
 use base::Base;
 use driftline_protocol::common;
@@ -61,6 +62,11 @@ pub enum Outcome {
 /// By name.
 pub async fn all_documents(peer: &Client) -> Result<Vec<DocVersion>> {
     peer.get("/v1/doc-versions").await.map(|it: DocVersions| it.documents)
+}
+
+/// Nobody who may not change one is to make its files move, by a folder whose name differs only in case.
+async fn protected_folders(peer: &Client) -> Result<Vec<String>> {
+    Ok(peer.get::<Vec<ProtectedFolder>>("/v1/protections").await?.into_iter().map(|it| it.folder).collect())
 }
 
 /// The document's text, and what it misses of the one that `base` came from.

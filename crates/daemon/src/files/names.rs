@@ -55,6 +55,8 @@ struct Listing {
     placed: HashSet<(String, Kind)>,
     /// Folded. Links count too, so that none is followed or replaced.
     taken: HashSet<String>,
+    /// The new entries that have had to be set apart from another.
+    set_apart: Vec<String>,
 }
 
 impl Paths<'_> {
@@ -69,18 +71,37 @@ impl Paths<'_> {
         Ok(Paths { root, listings: [(PathBuf::new(), top)].into() })
     }
 
+    /// Lets these folders have their plain names, before any that differ from them only in case.
+    pub fn giving_way_to<'a>(root: &'a Dir, folders: &[String]) -> Paths<'a> {
+        let mut paths = Paths::new(root);
+        for folder in folders {
+            let _or_its_files_say_why = paths.place(PathBuf::new(), folder.trim_end_matches('/'), Kind::Folder);
+        }
+        paths
+    }
+
+    /// Of the new files and folders that are not spelt as their names are, since others are spelt alike.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let all = self.listings.iter().flat_map(|(folder, it)| it.set_apart.iter().map(|entry| folder.join(entry)));
+        all.map(|path| format!("{} is spelt so to set it apart from a name that is alike, so links to it miss it; rename one of the two", path.display()))
+    }
+
     pub fn of(&mut self, document: &str) -> io::Result<PathBuf> {
         self.below(PathBuf::new(), document)
     }
 
-    pub fn below(&mut self, mut path: PathBuf, document: &str) -> io::Result<PathBuf> {
-        let mut parts = document.split('/').map(escape).rev().collect::<Vec<_>>();
+    pub fn below(&mut self, path: PathBuf, document: &str) -> io::Result<PathBuf> {
+        self.place(path, document, Kind::File)
+    }
+
+    fn place(&mut self, mut path: PathBuf, name: &str, last: Kind) -> io::Result<PathBuf> {
+        let mut parts = name.split('/').map(escape).rev().collect::<Vec<_>>();
         while let Some(mut part) = parts.pop() {
             if !self.listings.contains_key(&path) {
                 self.listings.insert(path.clone(), Listing::read(self.root, &path, None)?);
             }
             let listing = self.listings.entry(path.clone()).or_default();
-            let kind = |rest: &[String]| if rest.is_empty() { Kind::File } else { Kind::Folder };
+            let kind = |rest: &[String]| if rest.is_empty() { last } else { Kind::Folder };
             // Somebody's own file may have a longer name than one that is made here.
             if !listing.finds(&part, kind(&parts)) {
                 parts.extend(break_off(&mut part));
@@ -131,7 +152,9 @@ impl Listing {
             let (stem, rest) = part.split_at(part.find('.').unwrap_or(part.len()));
             let counted = (2..).map(|count| format!("{stem}{COUNTER}{count}{rest}"));
             let mut spellings = (!is_reserved(stem)).then(|| part.clone()).into_iter().chain(counted);
-            spellings.find(|spelling| self.taken.insert(folded(spelling))).expect("there are always more numbers")
+            let spelling = spellings.find(|it| self.taken.insert(folded(it))).expect("there are always more numbers");
+            self.set_apart.extend((spelling != part && !is_reserved(stem)).then(|| spelling.clone()));
+            spelling
         })
     }
 }

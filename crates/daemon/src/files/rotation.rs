@@ -63,11 +63,19 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
     let others = others(bases, &Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default(), file);
     let is_the_log_begun_anew = || {
         let mut logs = others.iter().filter(|it| it.file_name().and_then(|it| it.to_str()) == log_of(file));
-        logs.any(|log| base_of(log).is_some_and(|its| its.text.is_empty() || has_left(log, &its)))
+        // An empty one may have been moved, and not have come back yet.
+        log_of(file).and_then(|log| base_of(&file.with_file_name(log))).is_some_and(|its| its.text.is_empty())
+            || logs.any(|log| base_of(log).is_some_and(|its| its.text.is_empty() || has_left(log, &its)))
+    };
+    // The archive of a quiet day has no lines to know it by, and the next newer one does not wait for it.
+    let is_replaced = save.former_file.is_some() && !is_moved_to(file);
+    let was_its_file = |other: &Path, its: Base| match text.is_empty() {
+        true => (its.text.is_empty() || is_replaced) && is_recent(bases, other, file, save.former_stamp),
+        false => text.starts_with(&its.text) && has_left(other, &its),
     };
     let has_taken_its_place = |other: &Path| {
         is_an_archive_of(other, file)
-            && base_of(other).is_some_and(|its| text.starts_with(&its.text) && has_left(other, &its))
+            && base_of(other).is_some_and(|its| was_its_file(other, its))
             && is_the_log_begun_anew()
     };
     let has_the_old_lines = |its: Base| old.is_subset(&its.text.lines().collect());

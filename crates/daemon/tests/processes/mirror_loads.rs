@@ -128,3 +128,16 @@ async fn without_inotify_a_colleagues_line_can_be_corrected_after_some_saves() {
     it.save("Cook\nDig\nLog\nWind 12 kn\n").await;
     it.shows("Cook\nDig\nLog\nWind 12 kn\n").await;
 }
+
+/// Ada loads and saves, Bo loads and saves, `grep` reads, and Ada saves. Just so does one writer who reopens the file.
+#[tokio::test]
+#[should_panic(expected = "only a report has it")]
+async fn known_issue_after_a_stray_read_a_second_editors_line_goes_only_to_a_report() {
+    let mut it = Stepped::of("Log\n").await;
+    for text in ["Log\nFuel\n", "Log\nFuel\nWind 10 kn\n", "Log\nFuel\nWind 12 kn\n"] {
+        it.load();
+        it.save(text).await;
+    }
+    assert!(it.0.says("mirror work --replaced").contains("Wind 10 kn"));
+    assert!(it.keeps("Wind 10 kn").await, "only a report has it");
+}

@@ -43,10 +43,15 @@ pub async fn has_said(station: &Station, words: &str) {
     until(&format!("it says {words:?}"), async || said().contains(words).then_some(())).await
 }
 
+/// Once the file of a `new` document is there, the look that has written an earlier one has ended.
+pub async fn end_of_the_look(station: &Station, new: &str) {
+    write(station, new, "Done\n").await;
+    has(station, &format!("work/{new}"), Some("Done\n")).await;
+}
+
 /// As `git clean -x` does, but at one stroke.
 pub fn remove_the_bases(station: &Station) {
-    fs::rename(station.path("work/.driftline-bases"), station.path("cleaned")).unwrap();
-    fs::remove_dir_all(station.path("cleaned")).unwrap();
+    fs::rename(station.path("work/.driftline-bases"), tempfile::tempdir_in(station.path("")).unwrap().keep()).unwrap();
 }
 
 #[tokio::test]
@@ -60,6 +65,7 @@ async fn a_rotated_log_is_not_taken_from_a_logger_that_cannot_be_seen() {
     ada.shows("").await;
     write(&ada, "log", "Iced\n").await;
     has(&ada, "work/log", Some("Iced\n")).await;
+    end_of_the_look(&ada, "other").await;
     logger.write_all(b"2\n").unwrap();
     ada.shows("Iced\n2\n").await;
 }
@@ -78,11 +84,9 @@ async fn a_logger_is_followed_though_its_kept_file_and_the_bases_are_removed() {
             text += &line;
             has(&ada, "work/log", Some(&text)).await;
         }
-        // Once this file is written, the look that wrote the log has ended.
-        write(&ada, &format!("round {round}"), "Done\n").await;
-        has(&ada, &format!("work/round {round}"), Some("Done\n")).await;
+        end_of_the_look(&ada, &format!("round {round}")).await;
         remove_the_bases(&ada);
-        kept_files(&ada).into_iter().for_each(|it| fs::remove_file(it).unwrap());
+        kept_files(&ada).into_iter().filter(|_| round > 0).for_each(|it| fs::remove_file(it).unwrap());
     }
     logger.write_all(b"Last\n").unwrap();
     drop(logger);
@@ -122,8 +126,7 @@ async fn a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines() 
         let mut logger = logger(&ada);
         logger.write_all(b"Lost\n").unwrap();
         ada.shows("1\nLost\n").await;
-        write(&ada, "other", "Done\n").await;
-        has(&ada, "work/other", Some("Done\n")).await;
+        end_of_the_look(&ada, "other").await;
         put_the_copy_back(&mut ada).await;
         if writes_meanwhile {
             logger.write_all(b"2\n").unwrap();

@@ -54,6 +54,27 @@ async fn a_log_has_only_its_new_rows_after_each_kind_of_rotation() {
 }
 
 #[tokio::test]
+async fn the_empty_archives_of_quiet_days_move_up_like_any_others() {
+    for options in ["create", "nocreate", "copytruncate"] {
+        let (mut it, mut days) = (Stepped::of("").await, Vec::new());
+        for (day, is_quiet) in [false, false, true, false, false, true, true, false, false].into_iter().enumerate() {
+            let rows = if is_quiet { String::new() } else { format!("{day} noon,12\n{day} night,14\n") };
+            logger(&it.0).write_all(rows.as_bytes()).unwrap();
+            it.shows(&rows).await;
+            days.push(rows);
+            rotate(&it, options);
+            it.shows("").await;
+            let archives = everything(&it.0).await.into_iter().skip(1).map(|it| it.1);
+            assert_eq!(
+                Vec::from_iter(archives),
+                Vec::from_iter(days.iter().rev().take(2).cloned()),
+                "{options}, day {day}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_colleagues_note_goes_with_its_log_only_where_they_can_still_read_it() {
     for (options, left) in [("create", ""), ("create, compress", "Iced\n")] {
         let mut it = Stepped::of("1\n2\n").await;

@@ -2,7 +2,7 @@
 
 use crate::editors::{has, mirror};
 use crate::files::{everything, put_file, write, write_and_close};
-use crate::mirror_loggers::{has_said, remove_the_bases};
+use crate::mirror_loggers::{end_of_the_look, has_said, remove_the_bases};
 use crate::station::{Station, fleet, until};
 use serde_json::Value;
 use std::fs;
@@ -68,8 +68,7 @@ async fn a_mirror_whose_bases_are_cleaned_away_goes_on_as_before() {
     let _mirror = mirror(&ada);
     has(&ada, "work/b.jpg", Some("b.jpg")).await;
     has(&ada, "work/log", Some("Pump\nSet 45 psi.\n")).await;
-    write(&ada, "other", "Done\n").await;
-    has(&ada, "work/other", Some("Done\n")).await;
+    end_of_the_look(&ada, "other").await;
     remove_the_bases(&ada);
     let records = || fs::read_dir(ada.path("work/.driftline-bases/attached")).into_iter().flatten().flatten();
     let count = || records().filter(|it| it.path().extension().is_some()).count();
@@ -238,4 +237,27 @@ async fn a_mirror_leaves_room_on_its_disk() {
     let said = fs::File::create(ada.path("stderr")).unwrap();
     let _mirror = crate::editors::Running(command.stdout(Stdio::null()).stderr(said).spawn().unwrap());
     has_said(&ada, "cannot export survey.mp4: the disk has no room").await;
+}
+
+#[tokio::test]
+async fn a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of() {
+    let [ada] = fleet(["ada"], "").await;
+    write(&ada, "manuals/pump", "45 psi\n").await;
+    write(&ada, "Manuals/note", "A note\n").await;
+    ada.says("folders protect manuals --editors ada");
+    ["A.png", "a.png"].into_iter().for_each(|name| attach(&ada, name, name));
+    let said = crate::files::warnings(&ada, "export work");
+    assert!(said.contains("Manuals%~2 is spelt so") && said.contains("a%~2.png is spelt so"), "{said}");
+    assert!(ada.path("work/manuals/pump").exists());
+    assert_eq!(crate::files::warnings(&ada, "export work"), "");
+}
+
+#[tokio::test]
+async fn attach_gives_no_two_files_names_that_differ_only_in_case() {
+    let [ada] = fleet(["ada"], "").await;
+    for name in ["IMG.PNG", "IMG.png", "img.png"] {
+        put_file(&ada, name, name);
+        ada.says(&format!("attach log {name}"));
+    }
+    assert_eq!(paths(&ada).await, ["IMG (2).png", "IMG.PNG", "img (3).png"]);
 }

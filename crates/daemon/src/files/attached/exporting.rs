@@ -4,7 +4,7 @@ use super::{Attached, Attachment, Manner};
 use crate::attachments::download;
 use crate::files::bases::{draft_of, folder_of, kept_name};
 use crate::files::names::Paths;
-use crate::files::{Bases, Outcome, folders};
+use crate::files::{Bases, Outcome, folders, warn};
 use crate::platform::{free_bytes_beside, has_writer, rename_to_new, sync_folder};
 use anyhow::{Context, Result, ensure};
 use std::collections::HashSet;
@@ -17,8 +17,15 @@ const KEPT_FREE_BYTES: u64 = 64 << 20;
 impl Attached<'_> {
     /// Each attachment, with the file that it has or is to get.
     pub fn lay_out(&self) -> Vec<(&Attachment, io::Result<PathBuf>)> {
-        let mut paths = Paths::new(self.root);
+        let mut paths = Paths::giving_way_to(self.root, &self.protected);
         self.listed.values().map(|it| (it, paths.of(&it.path))).collect()
+    }
+
+    /// For the files that are yet to be written.
+    pub fn warn_of_spellings(&self) {
+        let mut paths = Paths::giving_way_to(self.root, &self.protected);
+        self.listed.values().filter(|it| it.here).for_each(|it| drop(paths.of(&it.path)));
+        paths.warnings().for_each(|warning| warn(&warning));
     }
 
     /// None if this peer has yet to get its bytes, and the file does not have them either.

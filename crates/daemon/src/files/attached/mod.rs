@@ -48,6 +48,7 @@ pub struct Attached<'a> {
     /// By path.
     pub listed: BTreeMap<String, Attachment>,
     pub is_complete: bool,
+    protected: Vec<String>,
     /// The hashes of those, and of the files in the trash.
     known: HashSet<String>,
     /// Those of them whose bytes are on this peer. Of any other, a file in the folder may be the last copy.
@@ -68,7 +69,8 @@ impl Attached<'_> {
         let held = all.filter(|&(_, is_here)| is_here).map(|(hash, _)| hash.clone()).collect();
         let listed = files.into_iter().map(|it| (it.path.clone(), it)).collect();
         let (trashed, originals) = (trash.into_iter().map(|it| (it.path, it.hash)).collect(), Originals::find(root));
-        Ok(Attached { peer, root, manner, records, originals, listed, is_complete, known, held, trashed })
+        let protected = super::protected_folders(peer).await?;
+        Ok(Attached { protected, peer, root, manner, records, originals, listed, is_complete, known, held, trashed })
     }
 
     /// None if there is no such file. On another thread, so that a mirror's documents do not wait for it.

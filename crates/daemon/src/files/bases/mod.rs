@@ -265,9 +265,13 @@ impl Bases {
         Stamp::of(&self.dir, self.key(file, "base").as_ref())
     }
 
-    /// The base of `file` as it is stored, unless that takes more than so many bytes.
-    pub fn packed(&self, file: &Path, most: usize) -> Option<Vec<u8>> {
-        let key = self.key(file, "base");
+    pub fn set_vacated(&self, file: &Path, left: &Base) -> io::Result<()> {
+        self.write(&key(file, VACATED), Path::new(""), left).map(drop)
+    }
+
+    /// The base of `file` as it is stored, or what is left of it if that `is_vacated`. None if it takes more than so many bytes.
+    pub fn packed(&self, file: &Path, is_vacated: bool, most: usize) -> Option<Vec<u8>> {
+        let key = self.key(file, if is_vacated { VACATED } else { "base" });
         (self.dir.metadata(&key).ok()?.len() <= most as u64)
             .then(|| self.dir.read(&key).ok())?
             .filter(|it| it.len() <= most)

@@ -21,9 +21,9 @@ struct Lifeline {
     file: File,
     base: Base,
     base_stamp: Option<Stamp>,
-    /// It stays open, so that its last half line waits as the program's own would.
+    /// It is open for as long as the file may be, so that a last half line waits.
     copy: Option<File>,
-    /// The length at which the base was found to have all of it.
+    /// The length at which the base, or a copy that is closed, had all of it.
     idle_at: Option<u64>,
     has_told_its_loss: bool,
     failure: Option<String>,
@@ -63,6 +63,7 @@ impl Lifelines {
         self.0.retain(|kept, it| {
             if leads_to(root, kept, &it.file) {
                 it.copy = None;
+                let _or_it_is_tried_again = it.give_its_base_back(root, kept);
                 return true;
             } else if !it.has_told_its_loss && files().iter().any(|file| leads_to(root, file, &it.file)) {
                 return false;
@@ -111,7 +112,15 @@ impl Lifeline {
                 false => self.copy = Some(self.bring_back(root, kept, &bytes)?),
             }
         }
+        if let Some(mut copy) = self.copy.take_if(|_| has_writer == Some(false)) {
+            self.idle_at = Some(copy.stream_position()?);
+        }
         Ok(may_grow)
+    }
+
+    /// Without one, a kept file is taken for litter.
+    fn give_its_base_back(&self, root: &Dir, kept: &Path) -> io::Result<()> {
+        if Bases::open_to_read(root)?.knows(kept) { Ok(()) } else { Bases::open(root)?.accept(kept, &self.base) }
     }
 
     fn bring_back(&self, root: &Dir, kept: &Path, bytes: &[u8]) -> io::Result<File> {
@@ -119,10 +128,8 @@ impl Lifeline {
         if peek(root, kept).is_ok_and(|there| !bytes.starts_with(&there)) {
             return Err(io::Error::other("another file has its name; move that away"));
         }
-        let (bases, draft) = (Bases::open(root)?, draft_of(kept));
-        if !bases.knows(kept) {
-            bases.accept(kept, &self.base)?;
-        }
+        let draft = draft_of(kept);
+        self.give_its_base_back(root, kept)?;
         root.create_dir_all(folder_of(kept))?;
         let _or_it_is_not_there = root.remove_file(&draft);
         let mut copy = root.open_with(&draft, &creating(false))?;

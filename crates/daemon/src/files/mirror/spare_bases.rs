@@ -2,6 +2,7 @@
 //! may have any older text of a file, so the next correction to each of its lines would be a conflict.
 
 use crate::files::Bases;
+use crate::files::base::Base;
 use crate::files::stamp::Stamp;
 use crate::files::writes::peek;
 use cap_std::fs::Dir;
@@ -19,8 +20,8 @@ pub struct SpareBases {
 }
 
 struct Spare {
-    /// Of the file, and of its base.
-    stamps: (Stamp, Stamp),
+    /// Of the file, and of its base. None for what is left of the base of a path that has been vacated.
+    stamps: Option<(Stamp, Stamp)>,
     packed: Vec<u8>,
 }
 
@@ -30,10 +31,10 @@ impl SpareBases {
         let Ok(bases) = Bases::open_to_read(root) else { return };
         for (file, stamp) in files {
             let stamps = stamp.zip(bases.stamp_of(file));
-            if self.all.get(file).map(|it| it.stamps) != stamps {
+            if stamps.is_none() || self.all.get(file).and_then(|it| it.stamps) != stamps {
                 self.bytes -= self.all.remove(file).map_or(0, |it| it.packed.len());
                 let room = MAX_BYTES_OF_ONE.min(MAX_BYTES - self.bytes);
-                if let Some((stamps, packed)) = stamps.zip(bases.packed(file, room)) {
+                if let Some(packed) = bases.packed(file, stamps.is_none(), room) {
                     self.bytes += packed.len();
                     self.all.insert(file.clone(), Spare { stamps, packed });
                 }
@@ -44,13 +45,20 @@ impl SpareBases {
     /// Only to the very files that had them, untouched: the folder may be another one by now.
     pub fn give_back(self, root: &Dir) -> std::io::Result<()> {
         let bases = Bases::open(root)?;
-        let is_untouched = |file: &Path, spare: &Spare| Stamp::of(root, file) == Some(spare.stamps.0);
-        for (file, spare) in self.all.iter().filter(|(file, spare)| is_untouched(file, spare) && !bases.knows(file)) {
-            let base = Bases::unpacked(&spare.packed);
-            if let Some(base) = base.filter(|it| peek(root, file).is_ok_and(|bytes| it.is_of(&bytes))) {
-                bases.accept(file, &base)?;
+        for (file, Spare { stamps, packed }) in self.all.iter().filter(|(file, _)| !bases.knows(file)) {
+            let Some(base) = Bases::unpacked(packed) else { continue };
+            match stamps {
+                None => bases.set_vacated(file, &base)?,
+                Some((stamp, _)) if Stamp::of(root, file) == Some(*stamp) && is_of(root, file, &base) => {
+                    bases.accept(file, &base)?
+                }
+                Some(_) => {}
             }
         }
         Ok(())
     }
+}
+
+fn is_of(root: &Dir, file: &Path, base: &Base) -> bool {
+    peek(root, file).is_ok_and(|bytes| base.is_of(&bytes))
 }

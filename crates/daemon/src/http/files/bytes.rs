@@ -160,6 +160,7 @@ pub(in crate::http) async fn attach(
             return Err(Code::BadName.because("the file goes beside the document, so its name has no slash"));
         }
         let path = format!("{}{name}", &doc.name[..doc.name.rfind('/').map_or(0, |slash| slash + 1)]);
+        let path = apart_from_twins(&app, path).await?;
         app.attachments.require_writable(&path).await?;
         // Otherwise the link would be taken for part of the last list or table.
         let gap = if text.is_empty() || text.ends_with("\n\n") { "" } else { "\n" };
@@ -189,6 +190,25 @@ pub(in crate::http) async fn attach(
         app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}\n", link_to(&file)) }).await?;
     app.credits.note(claim, ids.0);
     Ok(Json(file))
+}
+
+/// With a number, if another attachment's path differs only in case. An export would give one of the two another name,
+/// which its link misses.
+async fn apart_from_twins(app: &App, path: String) -> Result<String, Problem> {
+    let look = app.attachments.look(move |state, _| {
+        let (live, name) = (state.keeper.catalog().live(), last_part(&path));
+        let folder = &path[..path.len() - name.len()];
+        let near = || live.range(folder.to_owned()..).map(|it| it.0).take_while(|it| it.starts_with(folder));
+        let has_a_twin = |path: &String| {
+            let folded = path.to_lowercase();
+            !live.contains_key(path) && near().any(|it| it.len() == path.len() && it.to_lowercase() == folded)
+        };
+        let (stem, ending) = name.split_at(name.rfind('.').unwrap_or(name.len()));
+        let mut paths =
+            [path.clone()].into_iter().chain((2..).map(|number| format!("{folder}{stem} ({number}){ending}")));
+        Ok(paths.find(|it| !has_a_twin(it)).expect("there are fewer files than numbers"))
+    });
+    look.await
 }
 
 /// What has become of the file with these bytes, which may be renamed, in the trash or emptied from it by now.

@@ -190,6 +190,7 @@ impl Judge {
             match self.typed.contains(line) && (self.has_other_loads || self.has_unseen_loads) {
                 // An editor's delete of one may reach two documents, after a rename.
                 true if COMMON.contains(&line) => reported.max(now.offered(line)),
+                // A lone writer who had reopened the file would have left the same reads and bytes.
                 true if self.has_unseen_loads || self.read.contains(line) => reported,
                 true => reported.min(now.offered(line)),
                 false => 0,

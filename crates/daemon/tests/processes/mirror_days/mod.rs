@@ -84,6 +84,15 @@ async fn days_that_once_went_wrong_go_well() {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(true).await, Ok(()), "seed {seed}:\n{}", day.story());
     }
+    let mut day = Day::begin(&ada, 7700067).await;
+    assert_eq!(day.with_cleanings().live(false).await, Ok(()), "{}", day.story());
+}
+
+#[tokio::test]
+#[should_panic(expected = "is gone, though no editor deleted it")]
+async fn known_issue_a_change_that_is_repeated_on_an_older_text_passes_for_a_choice() {
+    let [ada] = fleet(["ada"], "-").await;
+    Day::begin(&ada, 91601453).await.live(false).await.unwrap();
 }
 
 /// Nobody's buffer is ever stale here, so every conflict is needless.

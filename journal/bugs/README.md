@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-823 mended, 42 partly mended, 55 open, and 11 that no program can mend.
+833 mended, 46 partly mended, 56 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -55,6 +55,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | promise | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | promise | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
+| [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
 | [Smaller misses that have no file of their own](smaller-misses.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
@@ -64,7 +65,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [A clock that is a month ahead drops an author's wordings for conflicts](wrong-clock-drops-the-sides-of-conflicts.md) | promise | open | see its file |
+| [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
 | [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so` |
+| [Retiring their holder dropped a revoked laptop's edits](retiring-a-holder-dropped-revoked-edits.md) | lost | partly mended | `the_only_holder_of_revoked_edits_is_not_retired_until_someone_has_decided` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
@@ -73,8 +76,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
+| [A ship's backup brought back a document that was deleted for good](a-backup-published-an-emptied-document.md) | security | partly mended | `a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | partly mended | `one_host_s_announcements_push_out_no_other_s` |
+| [The erasures and protections of an abandoned side were forgotten in silence](bring-home-forgot-erasures-and-protections.md) | security | partly mended | `the_attachments_of_a_forks_abandoned_side_come_home_once_and_its_orders_are_named` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [An erased secret stayed in a notice of a new order, and in the table of a returning ship](erased-secret-stayed-in-notices-and-spare-texts.md) | security | partly mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
@@ -149,6 +154,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a drop, nothing said that the base had the last copy](base-did-not-name-a-dropped-folder.md) | lost | mended | `a_base_names_a_camp_that_may_have_dropped_its_edits_until_another_full_peer_has_them` |
 | [A person deleted one of two equal copies while a peer deleted the other](both-equal-copies-were-deleted.md) | lost | mended | `one_of_two_restores_is_left_if_a_person_deletes_one_while_their_authors_delete_the_other` |
 | [The CodeMirror binding stopped saving, and said that all was saved](bound-editor-stopped-saving.md) | lost | mended | `a bound editor goes on saving after %s` |
+| [`bring-home` and `doctor --salvage` dropped attachments in silence](bring-home-and-salvage-dropped-attachments.md) | lost | mended | `the_attachments_of_a_forks_abandoned_side_come_home_once_and_its_orders_are_named` |
 | [After `bring-home`, the fleet deleted an absent member's text on its return](bring-home-deleted-an-absent-members-text.md) | lost | mended | `an_absent_members_text_outlasts_an_emptying_or_a_retyping_that_is_held_back` |
 | [`bring-home` left out the edits of a laptop that had heard of its retirement](bring-home-left-out-a-retired-authors-edits.md) | lost | mended | `the_edits_of_a_laptop_that_has_heard_of_its_retirement_come_home` |
 | [`bring-home` left out a newcomer's text, the deletes of a trashed document, and a retired laptop](bring-home-left-out-edits.md) | lost | mended | `a_newcomer_is_not_taken_for_a_revoked_peer_of_its_number_and_its_trashed_correction_comes_whole` |
@@ -174,6 +180,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An emptying took the whole of a document that a removed ship was using](emptying-took-a-removed-ships-manual.md) | lost | mended | `a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited` |
 | [Emptying a document by name took an edit that came after the operator had looked](emptying-took-an-edit-that-had-just-come.md) | lost | mended | `emptying_by_name_is_refused_for_an_edit_that_came_after_the_list` |
 | [Emptying a name from the trash also took an older document of that name, with a ship's edit](emptying-took-an-edited-namesake.md) | lost | mended | `emptying_by_name_spares_an_edited_namesake` |
+| [Emptying the trash took what the operator was never shown](emptying-took-what-was-never-listed.md) | lost | mended | `emptying_takes_only_what_the_last_list_showed` |
 | [An erasure discarded a revoked laptop's voyage](erasure-dropped-revoked-edits.md) | lost | mended | `an_erasure_of_the_documents_history_leaves_what_can_be_brought_back` |
 | [An old erasure ran again, and a new one missed a stranded secret](erasure-ran-again.md) | lost | mended | `a_kill_does_not_repeat_an_erasure_and_a_wipe_just_after_one_can_be_undone` |
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
@@ -296,6 +303,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A renamed attachment lost its file's changes, mode or spelling](a-renamed-attachment-left-its-file-behind.md) | wrong | mended | `a_changed_picture_follows_a_rename_but_replaces_no_twin_of_a_deleted_one` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [A replacement brought back text that a colleague had deleted](a-replacement-undid-a-delete.md) | wrong | mended | `a_paste_is_refused_rather_than_type_over_a_delete_that_it_has_not_seen` |
+| [A restore from the trash took the wrong attachment, a document's name, or the author's credit](a-restore-took-the-wrong-attachment-or-name.md) | wrong | mended | `a_restore_takes_the_last_deleted_keeps_its_author_and_takes_nobodys_name` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
 | [A rival's line could stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | mended | `a_rivals_line_is_one_conflict_with_the_text_that_was_typed_anew_though_lines_were_added_after_that` |
@@ -351,6 +359,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A document that vanished together with both copies of the store's head was never fetched again](document-vanished-with-the-head.md) | wrong | mended | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
 | [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `a_socket_waits_for_an_old_disk_to_catch_up_unless_it_is_an_editors` |
 | [The page saved a draft a second time on an old disk](draft-doubled-on-an-old-disk.md) | wrong | mended | `typing that may have been saved does not go in again, though nothing stands in its place` |
+| [Dropping one folder also dropped those that had only attachments](dropping-a-folder-dropped-those-with-only-attachments.md) | wrong | mended | `dropping_one_folder_keeps_those_that_have_only_attachments_or_only_trash` |
 | [After a rename, `edit` saved a wholly new text into another document](edit-saved-into-another-document.md) | wrong | mended | `an_edit_stays_with_its_document_through_a_rename_though_every_word_changes` |
 | [A holder's edits did not follow text that another put back or moved](edits-did-not-follow-put-back-text.md) | wrong | mended | `a_removed_holder_that_cannot_vouch_for_the_text_makes_its_edits_in_anothers` |
 | [The editor showed an emoji that the peer had as two U+FFFD](emoji-in-halves.md) | wrong | mended | `an emoji that comes in halves is saved whole, and a lone half is shown as it is saved` |
@@ -437,6 +446,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A late edit took a word of one character that `import` had corrected](late-edit-took-an-imported-digit.md) | wrong | mended | `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` |
 | [A late give-up puts back text that somebody else has put back too](late-give-up-doubles-its-text.md) | wrong | mended | `giving_up.py late_give_up_doubles_its_text` |
 | [A give-up that is agreed after the command has timed out leaves the document empty](late-give-up-leaves-it-empty.md) | wrong | mended | `the_name_never_reads_empty_whenever_a_give_up_is_cut_short` |
+| [A ship that left a thief's council undid its own changes to attachments](leaving-a-thief-undid-changes-to-attachments.md) | wrong | mended | `a_ship_that_leaves_a_thief_keeps_its_changes_to_attachments_and_not_the_thiefs` |
 | [A line between two added lines was a conflict](line-between-two-added-lines.md) | wrong | mended | `a_line_may_come_between_two_that_were_added_one_after_the_other` |
 | [A section that two people added in different places stood twice, unmarked](lines-added-in-two-places-were-unmarked.md) | wrong | mended | `a_step_that_both_add_in_different_places_is_a_conflict_and_a_tick_is_none` |
 | [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | mended | `an_edit_that_the_carrier_lacked_is_moved_with_its_passage` |
@@ -466,6 +476,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old voter counted itself among the voters that confirm it](old-voter-counted-itself.md) | wrong | mended | `an_old_voter_does_not_count_itself_among_those_that_confirm_it` |
 | [Two peers could differ unseen in a document that had come to rest before they met](older-documents-were-never-compared.md) | wrong | mended | `a_difference_is_found_though_other_documents_have_come_to_rest_since` |
 | [One correction inside a conflict can end it, though the text is still garbled](one-correction-can-end-a-conflict.md) | wrong | mended | `a_correction_of_one_sides_word_leaves_the_conflict` |
+| [One protected folder stopped `restore --all` half way](one-protected-folder-stopped-restore-all.md) | wrong | mended | `going_back_is_held_to_its_preview_and_one_protected_folder_stops_no_other` |
 | [A sound peer called its order a guess, in a document that it had not shown yet](order-guessed-in-an-arriving-document.md) | wrong | mended | `changes_that_die_before_their_document_has_arrived_leave_no_guess_of_its_order` |
 | [A removal was made twice, and a revocation was dropped, by the file that keeps orders](order-was-carried-out-twice.md) | wrong | mended | `a_removal_whose_answer_a_restart_has_taken_is_not_done_again` |
 | [Leaving a document during an upload drops the link, and Replace and Restore leave links on the wrong file](page-dropped-an-uploads-link.md) | wrong | mended | `a file gets its link though its document is left during the upload` |
@@ -506,6 +517,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`policy` said that the council might still agree to what it had never asked for](request-that-was-never-made-called-pending.md) | wrong | mended | `a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending` |
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
 | [On a peer with some folders, a restore of all documents does not say that it leaves the rest](restore-all-does-not-name-its-folders.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
+| [`restore --all` restored the wrong attachments](restore-all-restored-the-wrong-attachments.md) | wrong | mended | `going_back_restores_the_attachments_that_were_listed_here_then` |
 | [Bases that came back from a backup doubled lines, with no conflict](restored-base-doubled-lines.md) | wrong | mended | `lines_that_come_again_from_a_backup_of_the_folder_stand_once_or_are_a_conflict` |
 | [The council was restored beside four living voters](restored-beside-slow-voters.md) | wrong | mended | `slow_voters_that_wait_for_a_paused_leader_are_not_given_up` |
 | [Two restores at once doubled texts, and a large one stopped half-way](restores-at-once-doubled-texts.md) | wrong | mended | `two_runs_at_once_leave_one_copy` |
@@ -526,6 +538,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Importing a salvage published documents again that had been deleted or renamed](salvage-brought-back-deleted-documents.md) | wrong | mended | `a_salvage_brings_back_no_document_that_was_deleted_or_renamed` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
+| [A salvage on a full stick left a torn file under the document's name](salvage-left-a-torn-file.md) | wrong | mended | `a_salvage_that_runs_out_of_room_leaves_no_torn_file` |
 | [A salvage left out renames and deletions that were stranded](salvage-left-out-stranded-renames.md) | wrong | mended | `a_salvage_has_the_names_that_a_retired_peer_gave_at_sea` |
 | [A salvage had crossed lines of a trashed document in the wrong order](salvage-reordered-the-trash.md) | wrong | mended | `a_salvage_has_crossed_lines_of_a_trashed_document_in_their_order` |
 | [A search answered 404 if any document was renamed meanwhile](search-failed-beside-a-rename.md) | wrong | mended | `a_search_finds_every_document_while_they_are_renamed` |
@@ -533,6 +546,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A second `give-up` brought back text that had been deleted since the first](second-give-up-brought-deleted-text-back.md) | wrong | mended | `a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_since` |
 | [A second holder that wrote on through its return scrambled its log](second-holder-scrambled-its-log.md) | wrong | mended | `a_second_holder_that_writes_on_through_its_return_keeps_its_entries_in_order` |
 | [Typing that was placed twice forgot which changes it had crossed](second-restart-hid-a-late-conflict.md) | wrong | mended | `typing that crossed a change still says so after a second restart (sent: %s)` |
+| [A second `restore --all` made a thief's emptied document twice](second-restore-all-made-a-document-twice.md) | wrong | mended | `going_back_twice_makes_a_thiefs_emptied_document_once` |
 | [Shipmates who typed together at sea raised conflicts, and their seals piled up](shipmates-object-to-each-other.md) | wrong | mended | `shipmates_who_take_turns_at_rewriting_each_others_words_raise_nothing` |
 | [An edit was called shown on a peer that lacked its folder](shown-in-a-folder-that-is-not-held.md) | wrong | mended | `a_camp_does_not_say_that_it_shows_an_edit_to_a_folder_that_it_lacks` |
 | [A side had its rival's correction in it](side-had-a-rivals-correction.md) | wrong | mended | `a_correction_inside_a_rivals_paste_is_no_part_of_the_other_side` |
@@ -705,6 +719,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Revoke on the page could hit a member of the thief's choice](page-revoked-by-name.md) | security | mended | `the page names a member by its key, which no renaming changes` |
 | [After a folder had been copied, other users could read the password of a proxy](proxy-password-after-a-copy.md) | security | mended | `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` |
 | [Reports quoted an emptied document, and an erased one in a dropped folder](reports-quoted-what-had-gone.md) | security | mended | `no_report_quotes_an_emptied_document` |
+| [After a restore from a stick, every user could read the attachments](restored-attachments-were-readable-by-all.md) | security | mended | `a_start_makes_the_attachments_private_again` |
 | [An operator whose roster was old revoked the wrong laptop, and was told of success](revocation-by-an-old-roster.md) | security | mended | `an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked` |
 | [An accepted revocation was dropped in silence when its request ended](revocation-ended-with-its-request.md) | security | mended | `an_accepted_revocation_outlasts_its_request_and_a_restart` |
 | [A start under `sudo` took the folder if `key` was lost, and left a token readable](root-kept-a-key-that-it-put-back.md) | security | mended | `a_lost_key_is_put_back_as_its_owners_whoever_starts_the_peer` |

@@ -126,3 +126,23 @@ test("a document that is deleted for good takes no typing", async () => {
   expect(await page.locator(".cm-content").textContent()).not.toContain("typed");
   expect(await button(page, "New entry").count()).toBe(0);
 });
+
+test("going back in time restores the attachments that it has listed, and no other", async () => {
+  const peer = await lonePeer();
+  await peer.create("ice.md", "Old.");
+  const address = (name: string) => `/files/${name}`;
+  for (const name of ["chart.pdf", "wrong.pdf"]) await peer.ask("PUT", address(name), name);
+  const moment = (await peer.status()).now + 1;
+  await expect.poll(async () => (await peer.status()).now).toBeGreaterThanOrEqual(moment);
+  await peer.ask("DELETE", address("chart.pdf"));
+  const page = await visit(peer);
+  await press(page, "Go back in time");
+  await page.getByLabel("The moment").fill(new Date(moment * 1000).toISOString().slice(0, 19).replace(/:00$/, ""));
+  await press(page, "See what would change");
+  await comesToSay(page, "chart.pdf out of the trash, it is an attachment");
+  await peer.ask("DELETE", address("wrong.pdf"));
+  await press(page, "Restore 1 document");
+  await comesToSay(page, "1 document changed after the preview");
+  const { files } = await peer.ask<{ files: { path: string }[] }>("GET", "/files");
+  expect(files.map(({ path }) => path)).toEqual(["chart.pdf"]);
+});

@@ -54,10 +54,15 @@ pub async fn upload_shrunk(
         IfTaken::GoBeside => vec!["beside=true".into()],
     };
     if let Some(original) = original {
-        let Stored { hash, .. } = peer.call(Method::POST, "/v1/uploads", body_of(original)?).await?;
+        let Stored { hash, .. } = hold(peer, original).await?;
         query.push(format!("original={hash}"));
     }
     peer.call(Method::PUT, &format!("{}?{}", file_path(path), query.join("&")), body_of(file)?).await
+}
+
+/// Has the peer keep these bytes for an hour, so that another request can name them.
+pub async fn hold(peer: &Client, file: fs::File) -> Result<Stored> {
+    peer.call(Method::POST, "/v1/uploads", body_of(file)?).await
 }
 
 /// Adds `file` beside a document, and a link to it at the document's end.

@@ -120,7 +120,10 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   const [preview, setPreview] = useState("Working out what this would free…");
   useEffect(() => {
     void ask<Expelled>("POST", `/fleet/${way}`, { names: keys, preview: true })
-      .then((it) => describe(it) + (way === "revoke" ? `${describeInvited(it)} ${it.takes_out}` : ""), explain)
+      .then(
+        (it) => `${describe(it)}${way === "revoke" ? describeInvited(it) : ""} ${it.takes_out ?? ""}`.trimEnd(),
+        explain,
+      )
       .then(setPreview);
   }, [way, who]);
   const request = `${label} ${names(who.map(({ name }) => name))}`;

@@ -170,7 +170,7 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
 }
 
 function inWords({ outcome, from_trash, added, deleted, detail }: RestoredDocument): string {
-  if (outcome === "newer") return "left alone: it had no text here at that time";
+  if (outcome === "newer") return `left alone: ${detail ?? "it had no text here at that time"}`;
   if (outcome === "unknown") return `left alone: ${detail ?? "its history here begins later"}`;
   if (outcome === "failed") return `failed: ${detail}`;
   if (outcome === "changed") return "left alone: it has changed since the preview";

@@ -17,8 +17,8 @@ import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import "./names.css";
 
-const WHOLE = "/trash";
-const LIST = "/trash?viewer=page";
+/** The peer empties the trash only of what this viewer's last list had. */
+const WHOLE = "/trash?viewer=page";
 const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
 
 type Filled = [folder: string, documents: number];
@@ -31,8 +31,8 @@ interface Doomed {
 }
 
 export function TrashPage() {
-  const trash = usePolled<Trashed[]>(LIST, 4000);
-  const files = usePolled<{ files: TrashedAttachment[] }>("/file-trash", 4000)?.files ?? [];
+  const trash = usePolled<Trashed[]>(WHOLE, 4000);
+  const files = usePolled<{ files: TrashedAttachment[] }>("/file-trash?viewer=page", 4000)?.files ?? [];
   const isOperator = useComputed(() => status.value!.operator).value;
   const [doomed, setDoomed] = useState<Doomed>();
   const [folders, setFolders] = useState<Filled[]>();
@@ -99,7 +99,7 @@ export function TrashPage() {
                     onClick={() =>
                       setDoomed({
                         what: name,
-                        path: `${trashPath(identity)}?seen=${contents ?? 0}`,
+                        path: `${trashPath(identity)}?viewer=page&seen=${contents ?? 0}`,
                         seen: trash.filter((it) => it.identity === identity),
                       })
                     }
@@ -207,9 +207,12 @@ function EmptyDialog({ what, path, seen, onClose }: Doomed & { onClose: () => vo
     const known = new Map(seen.map(({ identity, contents }) => [identity, contents]));
     const isUnseen = ({ identity, contents }: Trashed) =>
       known.has(identity) ? known.get(identity) !== contents : path === WHOLE;
-    if ((await ask<Trashed[]>("GET", LIST)).some((it) => isUnseen(it) && !(path === WHOLE && it.edited)))
-      throw new Problem("busy", "More has been put in the trash since you asked. Cancel, and look at it again.");
-    await ask("DELETE", path).then(pollAgain).then(onClose);
+    const more = new Problem("busy", "More has been put in the trash since you asked. Cancel, and look at it again.");
+    if ((await ask<Trashed[]>("GET", WHOLE)).some((it) => isUnseen(it) && !(path === WHOLE && it.edited))) throw more;
+    const { unseen } = await ask<Refiled>("DELETE", path);
+    pollAgain();
+    if (unseen) throw more;
+    onClose();
   }
   const submit = { label: "Delete for good", busyLabel: "Deleting…", isGrave: true, run };
   return (

@@ -471,6 +471,7 @@ export interface FileTrash {
 }
 
 export interface TrashedFile {
+  arrived: string | null;
   at: number;
   by: string;
   hash: string;
@@ -732,6 +733,7 @@ export interface RefileMany {
 export interface Refiled {
   docs: Filed[];
   files?: number;
+  unseen?: string[];
 }
 
 export interface Removal {
@@ -778,6 +780,13 @@ export interface Report {
   remains: [number, string][];
   stretches: [number, number][];
   text: string;
+}
+
+export interface RestBroughtHome {
+  brought: string[];
+  differing: string[];
+  faults: string[];
+  lacking: [string, string][];
 }
 
 export interface Restore {
@@ -986,6 +995,7 @@ export interface Token {
 }
 
 export interface TopFolder {
+  attachments: number;
   bytes: number | null;
   documents: number | null;
   kept_for: string[];

@@ -85,7 +85,7 @@ impl<'a> Changes<'a> {
         all
     }
 
-    fn table(&mut self, path: &str) -> &mut Rewrite {
+    pub(super) fn table(&mut self, path: &str) -> &mut Rewrite {
         let rewrite = self.table_unchecked(path);
         rewrite.names.push(path.into());
         rewrite
@@ -205,7 +205,8 @@ impl<'a> Changes<'a> {
             let stamp = if state == line.entry.state { line.entry.stamp } else { self.stamp };
             let (_, Lineage { past_steps, .. }) = written.entry(line.entry.id).or_insert_with(|| {
                 let entry = Entry { path: path.into(), state, stamp, ..line.entry.clone() };
-                (entry, Lineage { family: line.lineage.family, ..Lineage::default() })
+                let added = line.lineage.added.or(Some(line.entry.stamp).filter(|it| *it != stamp));
+                (entry, Lineage { family: line.lineage.family, added, ..Lineage::default() })
             });
             for step in line.lineage.steps().chain(catalog.steps_ahead_of(line)).chain([line.number]) {
                 past_steps.extend((!past_steps.contains(&step)).then_some(step));
@@ -330,6 +331,12 @@ impl<'a> Changes<'a> {
         if !self.catalog.is_only_a_preview(blob) && self.catalog.unpackers(blob).all(|it| it != by) {
             self.fleets_table().add.push(copy_line(by, blob));
         }
+    }
+
+    /// The same with no path given, on a peer that has documents whose names pass `is_a_document`.
+    pub fn restore_among(&mut self, id: u64, is_a_document: impl Fn(&str) -> bool) -> Result<String, Refusal> {
+        let Entry { path, contents, .. } = self.catalog.trash.get(&id).ok_or(Refusal::NotInTrash)?.entry();
+        self.restore(id, is_a_document(path).then(|| self.catalog.beside(path, contents.file)).as_deref())
     }
 
     /// It counts only if an operator writes it.

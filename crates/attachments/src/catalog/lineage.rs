@@ -4,14 +4,16 @@
 //! and one may be late, after somebody has deleted the file at its new path. To make that harmless, each such *step* has a number
 //! that every peer works out alike, and all later lines of the entry list it. A line that only repeats a listed step is void.
 
+use super::Stamp;
 use super::moves::Seen;
+use driftline_protocol::identity::PeerId;
 
 /// How many of a line's fields are the [`Entry`](super::Entry)'s.
 const ENTRY_FIELDS: usize = 9;
 /// A line lists no more. The older half then goes into a [mark](super::departures::Mark), which stays behind.
 const MOST_STEPS: usize = 16;
 
-/// `SEEN FAMILY STEPS`, with tabs. The steps end with `!` if the line is the last of them itself.
+/// `SEEN FAMILY STEPS ADDED`, with tabs. The steps end with `!` if the line is the last of them itself.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lineage {
     /// The moves that it has not crossed.
@@ -23,6 +25,8 @@ pub(super) struct Lineage {
     pub past_steps: Vec<u64>,
     /// The step that wrote it. None if a person did.
     pub step: Option<u64>,
+    /// Who added the file, and when, if it has been in the trash since. The entry's stamp then says who took it in or out.
+    pub added: Option<Stamp>,
 }
 
 /// The number of the step that takes this line to that path.
@@ -33,11 +37,13 @@ pub(super) fn step_of(line: &str, to: &str) -> u64 {
 impl Lineage {
     pub fn parse(line: &str) -> Lineage {
         let mut fields = line.split('\t').skip(ENTRY_FIELDS);
-        let [seen, family, steps] = std::array::from_fn(|_| fields.next().unwrap_or_default());
+        let [seen, family, steps, added] = std::array::from_fn(|_| fields.next().unwrap_or_default());
         let hex = |text: &str| u64::from_str_radix(text, 16).ok();
         let mut past_steps = Vec::from_iter(steps.trim_end_matches('!').split(',').filter_map(hex));
         let step = past_steps.pop_if(|_| steps.ends_with('!'));
-        Lineage { seen: Seen::parse(seen), family: hex(family), past_steps, step }
+        let stamp = |(by, at): (&str, &str)| Some(Stamp { by: PeerId(by.parse().ok()?), at: at.parse().ok()? });
+        let added = added.split_once('@').and_then(stamp);
+        Lineage { seen: Seen::parse(seen), family: hex(family), past_steps, step, added }
     }
 
     /// What follows the entry in its line. It is empty for a new file that has met no rename and replaces none.
@@ -45,7 +51,8 @@ impl Lineage {
         let family = self.family.map(|it| format!("{it:x}")).unwrap_or_default();
         let steps = Vec::from_iter(self.steps().map(|it| format!("{it:x}"))).join(",");
         let mark = if self.step.is_some() { "!" } else { "" };
-        format!("\t{}\t{family}\t{steps}{mark}", self.seen).trim_end_matches('\t').into()
+        let added = self.added.map(|Stamp { by, at }| format!("{}@{at}", by.0)).unwrap_or_default();
+        format!("\t{}\t{family}\t{steps}{mark}\t{added}", self.seen).trim_end_matches('\t').into()
     }
 
     /// Takes out those for which its line has no room.

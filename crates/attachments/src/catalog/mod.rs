@@ -4,6 +4,7 @@
 //! them kept still has a line. If several then claim one path, the latest has it, and the *rivals* are listed beside it.
 //! When that one leaves, the next takes the path, so that links to it still lead somewhere.
 
+mod abandoned;
 mod changes;
 mod departures;
 mod emptyings;
@@ -15,6 +16,7 @@ mod strays;
 mod tidying;
 mod two_names;
 
+pub use abandoned::Homecoming;
 pub use changes::{Addition, Changes, IfTaken, Refusal};
 pub use emptyings::Order;
 pub use entry::{Contents, Entry, Stamp, State};
@@ -81,6 +83,16 @@ impl File {
     /// Whether it took the place of another file.
     pub fn is_a_replacement(&self) -> bool {
         self.lines.iter().any(|line| line.lineage.family.is_some())
+    }
+
+    /// Who first added it, and when. The trash does not change that.
+    pub fn added(&self) -> Stamp {
+        self.lines[0].lineage.added.unwrap_or(self.entry().stamp)
+    }
+
+    /// Each of its entries, with the line as the table has it.
+    pub fn lines(&self) -> impl Iterator<Item = (&Entry, &str)> {
+        self.lines.iter().map(|line| (&line.entry, &*line.text))
     }
 
     /// Those of all its lines.
@@ -232,6 +244,15 @@ impl Catalog {
     /// By a number that every peer gives it.
     pub fn trash(&self) -> &BTreeMap<u64, File> {
         &self.trash
+    }
+
+    /// The same, the last to be put there first. Within one second, that is the one whose line was written last.
+    pub fn trash_in_order(&self) -> Vec<(u64, &File)> {
+        let places = HashMap::<_, _>::from_iter(self.tables.values().flatten().map(|it| it.number).zip(0..));
+        let mut all = Vec::from_iter(self.trash.iter().map(|(&id, file)| (id, file)));
+        let key = |line: &Arc<Line>| (line.entry.stamp.at, places[&line.number]);
+        all.sort_by_cached_key(|(_, file)| Reverse(file.lines.iter().map(key).max()));
+        all
     }
 
     /// Those that an operator has emptied the trash of.

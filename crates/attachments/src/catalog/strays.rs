@@ -157,6 +157,7 @@ impl<'a> Changes<'a> {
             let lineage = Lineage {
                 seen: line.lineage.seen.clone().and(it.seen.numbers()).and([it.number]),
                 family: line.lineage.family,
+                added: line.lineage.added,
                 past_steps: line.lineage.steps().chain([line.number]).collect(),
                 step: Some(step_of(&line.text, &path)),
             };

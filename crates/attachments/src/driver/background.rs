@@ -90,7 +90,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
         }
         let operator = standing.filter(|it| it.is_operator).map(|it| it.stamp.by);
         let (news, share) = (std::mem::take(&mut news), first_share.filter(|_| scrubs));
-        let step = attachments.step(move |State { keeper, .. }| {
+        let step = attachments.step(move |State { keeper, arrivals, .. }| {
             news.into_iter().for_each(|news| hear(keeper, news));
             if retries {
                 keeper.try_again();
@@ -98,7 +98,8 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             let blobs = keeper.store().blobs();
             let start = share.and_then(|share| blobs.iter().nth(blobs.len() * share / 256).copied());
             let has_more_to_scrub = scrubs && keeper.scrub(start, RANGES_IN_A_SCRUB_STEP);
-            let unlisted = reads.then(|| BTreeSet::from_iter(keeper.unlisted().iter().map(|entry| entry.id)));
+            let unlisted = reads.then(|| keeper.unlisted().into_iter().chain(arrivals.orphans().map(|it| it.0)));
+            let unlisted = unlisted.map(|entries| BTreeSet::from_iter(entries.map(|it| it.id)));
             let is_untold = || operator.is_some_and(|me| keeper.catalog().has_untold_emptyings(me));
             let waits = reads && (keeper.awaits_checkpoint() || is_untold());
             (has_more_to_scrub, !keeper.store().blobs().is_empty(), unlisted, waits)

@@ -20,7 +20,7 @@ pub struct Files(Arc<Path>);
 impl Files {
     /// Those of the peer that lives in this folder.
     pub fn of(folder: &driftline_node::Folder) -> Files {
-        Files(folder.path().join("attachments").into())
+        Files(folder.attachments().into())
     }
 
     /// Reads every blob that should be whole, and changes nothing. It is for a peer that is stopped.

@@ -2,6 +2,8 @@
 //!
 //! All that touches the disk runs on threads of its own, so the peer's text never waits for an attachment.
 
+mod abandoned;
+mod arrivals;
 mod background;
 mod files;
 mod parcels;
@@ -9,6 +11,8 @@ mod pictures;
 mod tables;
 mod upload;
 
+pub use abandoned::{BroughtFiles, OldFile, OldFiles, OldList};
+pub use arrivals::{Arrivals, Then};
 pub use files::Files;
 pub use parcels::LeftBehind;
 pub use upload::{Upload, Uploaded};
@@ -86,6 +90,8 @@ pub struct State {
     pub is_silent: bool,
     /// By this peer's clock, at the last look.
     pub now: u64,
+    /// When each file came and went here.
+    pub arrivals: Arrivals,
 }
 
 /// How the peer stood when the catalog was last brought up to date.
@@ -170,6 +176,7 @@ impl Attachments {
                 sites: 0,
                 is_silent: false,
                 now: 0,
+                arrivals: Arrivals::of(folder),
             })),
             disk,
             bookmark: Default::default(),
@@ -180,6 +187,7 @@ impl Attachments {
             wake: Default::default(),
         }));
         tokio::spawn(background::run(attachments.clone(), engine.listen_in_background(), clock_scale));
+        tokio::spawn(abandoned::replay_captured(attachments.clone(), folder.clone(), clock_scale));
         attachments
     }
 
@@ -224,14 +232,16 @@ impl Attachments {
             let (now, news) = tables::read(node, before);
             Ok((Standing::of(node, &now), now, news, node.profile.metered || node.peer.network().is_metered()))
         });
-        let (standing, now, tables::News { readings, names, crew, members, sites }, is_metered) = read.await?;
+        let (standing, now, tables::News { readings, names, crew, members, sites, generations, now_ms }, is_metered) =
+            read.await?;
         let (vantage, had_tables) = (now.vantage.clone(), std::mem::replace(bookmark, now).has_tables());
         if had_tables || standing.has_tables || self.0.disk.path("").exists() {
             let take_in = move |state: &mut State| {
                 (state.names, state.members, state.sites) = (names, members, sites);
                 state.keeper.presume_metered(is_metered);
                 state.keeper.set_crew(crew);
-                state.keeper.read_tables(readings, vantage);
+                state.keeper.read_tables(readings, vantage.clone());
+                state.arrivals.note(state.keeper.catalog(), &vantage, &generations, now_ms);
             };
             self.step(take_in).await;
         }
@@ -308,12 +318,16 @@ impl Attachments {
         if !is_current || !standing.is_current || !standing.is_complete {
             return Ok(());
         }
-        let planned = self.step(move |State { keeper, .. }| {
-            let mut lost = keeper.unlisted();
+        let planned = self.step(move |State { keeper, arrivals, .. }| {
+            let (mut lost, mut orphans) =
+                (keeper.unlisted(), BTreeMap::from_iter(arrivals.orphans().map(|it| (it.0.id, it))));
+            lost.retain(|entry| !orphans.contains_key(&entry.id));
+            orphans.retain(|id, (entry, _)| ids.contains(id) && standing.chosen.has_name(&entry.path));
             lost.retain(|entry| {
                 ids.contains(&entry.id) && standing.chosen.has_name(&entry.path) && !keeper.forget_if_retried(entry)
             });
             let mut changes = Changes::new(keeper.catalog(), standing.stamp);
+            orphans.values().for_each(|(entry, line)| changes.add_as_it_was(entry, line));
             for entry in &lost {
                 tracing::warn!(path = entry.path, "the fleet has lost the entry of an attachment that was added here");
                 changes.add_again(entry);

@@ -76,17 +76,34 @@ pub struct News {
     pub crew: Crew,
     pub members: usize,
     pub sites: usize,
+    /// Of each folder's table.
+    pub generations: BTreeMap<String, u64>,
+    /// By the peer's clock.
+    pub now_ms: u64,
 }
 
 impl News {
-    fn of(node: &NodeView, readings: Vec<Reading>, names: BTreeMap<PeerId, String>) -> News {
+    fn of(
+        node: &NodeView,
+        readings: Vec<Reading>,
+        names: BTreeMap<PeerId, String>,
+        generations: BTreeMap<String, u64>,
+    ) -> News {
         let roster = || node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
         let members = || roster().filter(|it| !it.standing.is_final() || Some(it.id) == node.peer.me());
         let sites = BTreeSet::from_iter(members().map(|it| &it.profile.site));
         let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
         let crew =
             Crew { here, gone: roster().filter(|it| !sites.contains(&it.profile.site)).map(|it| it.id).collect() };
-        News { readings, names, crew, members: members().count(), sites: sites.len() }
+        News {
+            readings,
+            names,
+            crew,
+            members: members().count(),
+            sites: sites.len(),
+            generations,
+            now_ms: node.clock.wall_ms(),
+        }
     }
 }
 
@@ -96,7 +113,9 @@ pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
         roster.map(|it| ((it.id, it.profile.name.clone()), (it.id, it.is_operator()))).unzip();
     let (now, mut bookmark, mut readings) = (checkpoints(node), Bookmark::default(), Vec::new());
     let mut tables = Tables(&mut node.peer);
+    let mut generations = BTreeMap::new();
     for held in tables.held(TABLE) {
+        generations.extend(held.table.folder.clone().map(|folder| (folder, tables.generation(&held.table))));
         let mut place = before.has_read(&held, now);
         if place.is_none()
             && let Ok(lines) = tables.firm_lines(&held.table)
@@ -115,5 +134,5 @@ pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
     }
     readings.extend(before.tables.into_keys().map(|folder| (folder, None)));
     (bookmark.vantage, bookmark.epoch) = (bookmark.vantage_now(node), epoch(node));
-    (bookmark, News::of(node, readings, names))
+    (bookmark, News::of(node, readings, names, generations))
 }

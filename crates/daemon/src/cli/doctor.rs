@@ -1,25 +1,21 @@
 //! `doctor`. It reads a stopped peer's folder and changes nothing in it, so it needs no key and no free space there.
 
 use super::Format;
+use super::salvage::Out;
 use super::words::{count, harmless};
-use crate::files::{Bases, ODDMENTS, Paths};
-use anyhow::{Context, Result, ensure};
-use cap_std::fs::{Dir, OpenOptions};
+use anyhow::{Result, ensure};
 use clap::Args;
+use driftline_attachments::driver::OldFiles;
 use driftline_node::Folder;
 use driftline_node::disk::{self, BadPages, Finding, ScratchDisk};
+use driftline_protocol::Examination;
 use driftline_protocol::store::{Kind, StoreLoss};
-use driftline_protocol::{Examination, Salvaged};
 use serde::Serialize;
-use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-
-/// Fewer readable characters in a row are taken for chance.
-const LEAST_FRAGMENT_CHARS: usize = 8;
 
 #[derive(Args)]
 pub struct Doctor {
-    /// Write all the text that can be read to this folder. No file there is overwritten
+    /// Write all the text and attachments that can be read to this folder. No file there is overwritten
     #[arg(long, value_name = "FOLDER")]
     salvage: Option<PathBuf>,
     #[command(flatten)]
@@ -33,6 +29,8 @@ struct Diagnosis {
     /// Damaged tables and logs that earlier starts have kept.
     set_aside: Vec<PathBuf>,
     salvaged_files: Option<usize>,
+    /// Those of them that are attachments which no other site is known to have.
+    unsent_attachments: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -53,7 +51,7 @@ impl Doctor {
         let has_data = disk::is_data_folder(&data);
         ensure!(has_data || !diagnosis.set_aside.is_empty(), "there is no peer's data in {}", folder.path().display());
 
-        let mut out = self.salvage.as_deref().map(open_folder).transpose()?;
+        let mut out = self.salvage.as_deref().map(Out::open).transpose()?;
         if is_peers_folder {
             let damaged = folder.damaged_files().into_iter();
             diagnosis.damage.extend(damaged.map(|file| Damage {
@@ -70,6 +68,7 @@ impl Doctor {
             }
         }
         let busy = super::words::busy("Reading all of the folder");
+        let mut attachments = None;
         if has_data {
             let unreadable = BadPages::find(&data);
             diagnosis.damage.extend(disk::findings(&data, &unreadable)?.into_iter().map(Damage::from));
@@ -77,6 +76,7 @@ impl Doctor {
             diagnosis.documents = examination.documents();
             diagnosis.damage.extend(lost(&examination).map(|what| Damage { what, is_mendable: false }));
             out.as_mut().map_or(Ok(()), |out| out.salvage(&data, &mut examination, ""))?;
+            attachments = out.is_some().then(|| OldFiles::read(Some(&mut examination), folder));
         }
         for path in driftline_attachments::driver::Files::of(folder).missing()? {
             let what = format!("The attachment `{path}` was added here, and is damaged or missing.");
@@ -94,7 +94,9 @@ impl Doctor {
                     Err(_of_another_format) => out.write_fragments_of(old, &prefix)?,
                 }
             }
-            diagnosis.salvaged_files = Some(out.files);
+            let attachments = attachments.unwrap_or_else(|| OldFiles::read(None, folder))?;
+            diagnosis.unsent_attachments = out.write_attachments(&attachments)?;
+            diagnosis.salvaged_files = Some(out.finish()?);
         }
         drop(busy);
         self.format.print(&diagnosis, |diagnosis| self.in_words(diagnosis))?;
@@ -117,6 +119,10 @@ impl Doctor {
         lines.extend(diagnosis.set_aside.iter().map(|old| format!("An earlier start set {} aside.", old.display())));
         if let Some((files, folder)) = diagnosis.salvaged_files.zip(self.salvage.as_ref()) {
             lines.push(format!("Wrote {} to {}.", count(files, "file"), folder.display()));
+        }
+        if !diagnosis.unsent_attachments.is_empty() {
+            let names = harmless(&crate::http::revoked::some_of(diagnosis.unsent_attachments.iter().cloned()));
+            lines.push(format!("Among them are attachments that no other site is known to have: {names}."));
         }
         lines.join("\n")
     }
@@ -168,77 +174,4 @@ fn lost(examination: &Examination) -> impl Iterator<Item = String> {
             kind => format!("Part of this peer's own records is damaged ({}).", format!("{kind:?}").to_lowercase()),
         }
     }))
-}
-
-/// The folder that salvaged text goes to.
-struct Out {
-    root: Dir,
-    files: usize,
-}
-
-fn open_folder(path: &Path) -> Result<Out> {
-    let root = std::fs::create_dir_all(path).and_then(|()| Dir::open_ambient_dir(path, cap_std::ambient_authority()));
-    let root = root.and_then(|root| Bases::mark_as_salvage(&root).map(|()| root));
-    Ok(Out { root: root.with_context(|| format!("cannot write in {}", path.display()))?, files: 0 })
-}
-
-impl Out {
-    /// With a `prefix`, its documents are oddments too.
-    fn salvage(&mut self, data: &Path, examination: &mut Examination, prefix: &str) -> Result<()> {
-        let root = self.root.try_clone()?;
-        let mut paths = Paths::beside_oddments(&root)?;
-        for salvaged in examination.salvage() {
-            let (name, text) = match salvaged {
-                Salvaged::Document { name, identity, text } if prefix.is_empty() => {
-                    let file = self.write(&mut paths, "", &name, &text)?;
-                    Bases::mark_as_salvaged(&root, &file, &identity).context("cannot note a document's identity")?;
-                    continue;
-                }
-                Salvaged::Document { name, text, .. } => (format!("{prefix}{name}"), text),
-                Salvaged::Loose { name, text } => (format!("{prefix}{name}"), text),
-                Salvaged::Raw { name, bytes } => (format!("{prefix}{name}.fragments"), fragments(&bytes)),
-            };
-            self.write(&mut paths, ODDMENTS, &name, &text)?;
-        }
-        if examination.loss.is_some() { self.write_fragments_of(data, prefix) } else { Ok(()) }
-    }
-
-    fn write_fragments_of(&mut self, data: &Path, prefix: &str) -> Result<()> {
-        let root = self.root.try_clone()?;
-        let mut texts = disk::raw_contents(data).map(|(name, bytes)| (name, fragments(&bytes)));
-        texts.try_for_each(|(name, text)| match text.is_empty() {
-            true => Ok(()),
-            false => {
-                self.write(&mut Paths::new(&root), ODDMENTS, &format!("{prefix}{name}.fragments"), &text).map(drop)
-            }
-        })
-    }
-
-    /// Under another name, if a file of this one says something else.
-    fn write(&mut self, paths: &mut Paths, folder: &str, name: &str, text: &str) -> Result<PathBuf> {
-        let mut write = |name: &str| {
-            let path = paths.below(folder.into(), name)?;
-            self.root.create_dir_all(Path::new(".").join(path.parent().unwrap_or(&path)))?;
-            match self.root.open_with(&path, OpenOptions::new().write(true).create_new(true)) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                    Ok((self.root.read(&path)? == text.as_bytes()).then_some(path))
-                }
-                file => {
-                    file.and_then(|mut file| file.write_all(text.as_bytes()).and(file.sync_all())).map(|()| Some(path))
-                }
-            }
-        };
-        let mut spellings = std::iter::once(name.into()).chain((2..).map(|number| format!("{name} ({number})")));
-        let written =
-            spellings.find_map(|spelling| write(&spelling).transpose()).expect("there are always more numbers");
-        self.files += 1;
-        written.with_context(|| format!("cannot write {}", harmless(name)))
-    }
-}
-
-/// Every stretch of these bytes that reads as text, each on a line of its own.
-fn fragments(bytes: &[u8]) -> String {
-    let stretches =
-        bytes.utf8_chunks().flat_map(|it| it.valid().split(|c: char| c.is_control() && !"\n\r\t".contains(c)));
-    stretches.filter(|text| text.chars().count() >= LEAST_FRAGMENT_CHARS).flat_map(|text| [text, "\n"]).collect()
 }

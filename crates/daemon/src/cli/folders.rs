@@ -1,7 +1,9 @@
 //! `folders`: listing the fleet's top-level folders, and choosing those that this peer holds.
 
 use super::Format;
-use super::words::{bytes, harmless, table};
+use super::names::{UNPRINTED, whole_trash};
+use super::words::{bytes, count, harmless, table};
+use crate::attachments;
 use crate::client::{Client, segment};
 use crate::http::documents::Listed;
 use crate::http::folders::{Choice, Hold, TopFolder, TopFolders};
@@ -10,7 +12,7 @@ use crate::http::status::Status;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use driftline_protocol::naming::composed;
-use driftline_protocol::selection::TOP;
+use driftline_protocol::selection::{TOP, folder_of};
 use std::collections::BTreeSet;
 
 #[derive(Args)]
@@ -80,7 +82,9 @@ impl Folders {
                 .print(&before, |all| format!("{}\n{}", in_words(all).trim_end(), editors_of(&protected)));
         };
         let path = |folder: &str| format!("/v1/protections/{}", segment(folder));
-        let exists = |name: &String| before.folders.iter().any(|it| it.name == *name && it.documents != Some(0));
+        let exists = |name: &String| {
+            before.folders.iter().any(|it| it.name == *name && (it.documents != Some(0) || it.attachments > 0))
+        };
         let named = |words: &[String]| parse_list(words, |name| before.folders.iter().any(|it| it.name == name));
         let (chosen, note) = match action {
             Action::Protect { folder, editors } => {
@@ -118,8 +122,10 @@ impl Folders {
                     before.current || before.chosen.is_some(),
                     "this peer does not know all folders yet; try again when it has caught up"
                 );
-                let all = || before.folders.iter().map(|it| it.name.clone()).collect();
-                let mut chosen = BTreeSet::from_iter(before.chosen.clone().unwrap_or_else(all));
+                let mut chosen = match &before.chosen {
+                    Some(chosen) => chosen.iter().cloned().collect(),
+                    None => all_folders(peer, &before).await?,
+                };
                 for folder in BTreeSet::from_iter(&named(&folders)?) {
                     ensure!(chosen.remove(folder), "this peer holds no folder called {folder}; nothing was changed");
                 }
@@ -142,6 +148,14 @@ impl Folders {
     }
 }
 
+/// On a peer that holds them all. A folder may have only attachments, or only what is in the trash.
+async fn all_folders(peer: &Client, listed: &TopFolders) -> Result<BTreeSet<String>> {
+    let (files, trash) = (attachments::list(peer, None).await?, whole_trash(peer, UNPRINTED).await?);
+    ensure!(files.complete, "this peer does not know all attachments yet; try again when it has caught up");
+    let names = files.files.iter().map(|it| &it.path).chain(trash.iter().map(|it| &it.name));
+    Ok(names.map(|it| folder_of(it).into()).chain(listed.folders.iter().map(|it| it.name.clone())).collect())
+}
+
 fn editors_of(all: &[ProtectedFolder]) -> String {
     let line = |it: &ProtectedFolder| {
         format!("Only {} may change {}/\n", [&it.sites[..], &it.members].concat().join(", "), it.folder)
@@ -151,6 +165,9 @@ fn editors_of(all: &[ProtectedFolder]) -> String {
 
 fn in_words(all: &TopFolders) -> String {
     let state = |folder: &TopFolder| match folder.state {
+        Hold::Held if folder.documents == Some(0) && folder.attachments > 0 => {
+            format!("held, with {}", count(folder.attachments, "attachment"))
+        }
         Hold::Held if folder.documents == Some(0) && all.chosen.is_some() => {
             "held, but empty: perhaps misspelt or renamed".into()
         }

@@ -3,14 +3,19 @@
 use super::doctor::examine;
 use super::say;
 use super::words::{count, harmless};
+use crate::attachments;
 use crate::client::Client;
-use crate::http::forks::{Abandoned, BroughtEdit, BroughtHome};
-use anyhow::{Result, ensure};
+use crate::http::forks::{Abandoned, BroughtEdit, BroughtHome, RestBroughtHome, TheRest};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftline_attachments::Blob;
+use driftline_attachments::driver::OldFiles;
 use driftline_node::Folder;
 use driftline_node::disk::{self, BadPages};
 use driftline_node::problem::{Code, Problem};
-use driftline_protocol::api::AbandonedCopy;
+use driftline_protocol::Examination;
+use driftline_protocol::api::{AbandonedCopy, Protection};
+use serde::de::DeserializeOwned;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -44,7 +49,7 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
             Err(name) => format!("{name} has not come home: it is damaged there."),
             Ok(mut copy) => {
                 copy.owner = owner;
-                match send(peer, &copy).await {
+                match send::<BroughtHome>(peer, "/v1/bring-home", Abandoned::of(&copy)).await {
                     Ok(home) => {
                         edits += home.edits.iter().filter(|it| !it.held_back).count();
                         faults += usize::from(home.edits.iter().any(|it| it.held_back));
@@ -59,24 +64,77 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
         faults += 1;
         say(harmless(&fault))?;
     }
-    say(format!("Brought home {}.", count(edits, "edit")))?;
+    let rest = bring_the_rest(peer, &mut examination, &folder, no_deletes).await;
+    let rest = rest.context("not all has come home, and it is safe to run this again")?;
+    rest.brought.iter().chain(&rest.differing).chain(&rest.faults).try_for_each(|line| say(harmless(line)))?;
+    say(match rest.brought.len() {
+        0 => format!("Brought home {}.", count(edits, "edit")),
+        files => format!("Brought home {} and {}.", count(edits, "edit"), count(files, "attachment")),
+    })?;
     if no_deletes {
         say(format!(
             "Keep {shown}: what other laptops wrote on that side, and a thief deleted, is only in its history, or comes home from their folders."
         ))?;
     }
     ensure!(faults == 0, "keep that folder, for {}; {advice}", count(faults, "document"));
+    ensure!(
+        rest.faults.is_empty(),
+        "keep that folder until you have seen to the {} above",
+        count(rest.faults.len(), "point")
+    );
     Ok(())
+}
+
+/// The attachments, and the operators' orders.
+async fn bring_the_rest(
+    peer: &Client,
+    examination: &mut Examination,
+    folder: &Folder,
+    keeps_files: bool,
+) -> Result<RestBroughtHome> {
+    const PATH: &str = "/v1/bring-home/rest";
+    let old = OldFiles::read(Some(examination), folder).context("cannot list its attachments")?;
+    let mut faults =
+        Vec::from_iter(old.damaged.iter().map(|it| format!("The list of attachments in {it} is damaged there.")));
+    let protections = examination.tables(Protection::TABLE.name).pop().map_or(Some(Vec::new()), |it| it.1);
+    let [erasures, protections] =
+        [("erasures", examination.erasures()), ("protections", protections)].map(|(what, lines)| {
+            faults.extend(lines.is_none().then(|| format!("The list of {what} is damaged there.")));
+            lines.unwrap_or_default()
+        });
+    let mut side = examination.side().context("it has no ledger")?;
+    side.owner = folder.secret().ok().map(|secret| secret.key());
+    let mut rest = TheRest { side, files: old.list.clone(), erasures, protections, keeps_files, apply: false };
+    let bytes_of = |blob: &str| old.bytes_of(Blob::parse(blob)?);
+    let RestBroughtHome { lacking, .. } = send(peer, PATH, Abandoned::of(&rest)).await?;
+    for file in lacking.iter().filter_map(|it| bytes_of(&it.0)) {
+        match std::fs::File::open(&file) {
+            Ok(bytes) => attachments::hold(peer, bytes).await.map(drop)?,
+            Err(error) => faults.push(format!("Cannot read {}: {error}.", file.display())),
+        }
+    }
+    rest.apply = true;
+    let mut home: RestBroughtHome = send(peer, PATH, Abandoned::of(&rest)).await?;
+    for (blob, path) in &home.lacking {
+        if bytes_of(blob).is_some() {
+            home.faults.push(format!("{path}: its bytes have not come home, and may be damaged there."));
+        } else if home.brought.iter().any(|it| it.strip_prefix(path.as_str()).is_some_and(|it| it.starts_with(": "))) {
+            home.differing
+                .push(format!("{path}: that folder lacks some of its bytes, so bring that side's other folders too."));
+        }
+    }
+    home.faults.extend(faults);
+    Ok(home)
 }
 
 fn is_of_one_document(error: &anyhow::Error) -> bool {
     Problem::code_of(error).is_some_and(|code| !matches!(code, Code::Denied | Code::Joining | Code::DiskFull))
 }
 
-async fn send(peer: &Client, copy: &AbandonedCopy) -> Result<BroughtHome> {
-    let (body, began) = (Abandoned::from(copy), Instant::now());
+async fn send<T: DeserializeOwned>(peer: &Client, path: &str, body: Abandoned) -> Result<T> {
+    let began = Instant::now();
     loop {
-        match peer.post("/v1/bring-home", &body).await {
+        match peer.post(path, &body).await {
             Err(error) if Problem::code_of(&error) == Some(Code::Joining) && began.elapsed() < PATIENCE => {
                 tokio::time::sleep(Duration::from_millis(200)).await
             }

@@ -21,6 +21,7 @@ mod reports;
 mod restore;
 mod revoked;
 mod run;
+mod salvage;
 pub(crate) mod service;
 mod setup;
 mod status;

@@ -8,6 +8,7 @@ use crate::files::all_documents;
 use crate::http::documents::Created;
 use crate::http::files::{File, FileTrash, RenameFile, TrashedFile};
 use crate::http::names::{Collision, MOST_AT_ONCE, RefileMany, Refiled, Rename, TakeBack, Trashed};
+use crate::http::revoked::some_of;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_node::problem::{Code, Problem};
@@ -17,7 +18,8 @@ use std::collections::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
 /// Only for a list that is printed: the peer takes it for what the operator has seen.
-const LIST: &str = "/v1/trash?viewer=terminal";
+const PRINTED: &str = "viewer=terminal";
+pub(super) const UNPRINTED: &str = "viewer=nobody";
 
 #[derive(Args)]
 pub struct Move {
@@ -51,7 +53,7 @@ enum Action {
         #[arg(value_name = "DOC", required = true)]
         docs: Vec<String>,
     },
-    /// Delete what is in the trash for good, on every peer; operators only
+    /// Delete what is in the trash for good, on every peer, but for what has arrived since it was listed; operators only
     Empty {
         /// Only these. A document that was edited in the trash goes only if it is named, and `driftline trash` has listed it since
         #[arg(value_name = "DOC")]
@@ -87,17 +89,23 @@ async fn has_met_a_file(peer: &Client, name: &str, answer: &Result<Refiled>) -> 
     Ok(is_missing(answer) && attachments::list(peer, None).await?.files.iter().any(|file| file.path == composed(name)))
 }
 
-/// The attachments in the trash, the last first. With a `name`, only those that had it or whose identity it is.
-async fn trashed_files(peer: &Client, name: Option<&str>) -> Result<Vec<TrashedFile>> {
-    let FileTrash { mut files } = peer.get("/v1/file-trash").await?;
-    files.retain(|file| name.is_none_or(|name| file.path == composed(name) || file.id == name));
-    Ok(files)
+/// The attachment that last had this name, or whose identity it is.
+async fn trashed_file(peer: &Client, name: &str) -> Result<Option<TrashedFile>> {
+    let FileTrash { files } = peer.get(&format!("/v1/file-trash?{UNPRINTED}")).await?;
+    Ok(files.into_iter().find(|file| file.path == composed(name) || file.id == name))
 }
 
-async fn whole_trash(peer: &Client) -> Result<Vec<Trashed>> {
-    let mut all: Vec<Trashed> = peer.get(LIST).await?;
-    all.extend(trashed_files(peer, None).await?.into_iter().map(|TrashedFile { id, path, hash, by, at, .. }| {
-        Trashed { name: path, identity: id, by, at, arrived: None, edited: false, contents: Some(hash) }
+pub(super) async fn whole_trash(peer: &Client, viewer: &str) -> Result<Vec<Trashed>> {
+    let mut all: Vec<Trashed> = peer.get(&format!("/v1/trash?{viewer}")).await?;
+    let FileTrash { files } = peer.get(&format!("/v1/file-trash?{viewer}")).await?;
+    all.extend(files.into_iter().map(|TrashedFile { id, path, hash, by, at, arrived, .. }| Trashed {
+        name: path,
+        identity: id,
+        by,
+        at,
+        arrived,
+        edited: false,
+        contents: Some(hash),
     }));
     Ok(all)
 }
@@ -111,7 +119,7 @@ fn in_words(refiled: &Refiled) -> String {
     if let ([only], None) = (&refiled.docs[..], refiled.files) { harmless(&only.name) } else { counted(refiled) }
 }
 
-fn counted(Refiled { docs, files }: &Refiled) -> String {
+fn counted(Refiled { docs, files, .. }: &Refiled) -> String {
     match files {
         Some(files) if docs.is_empty() => count(*files, "attachment"),
         Some(files) => format!("{} and {}", count(docs.len(), "document"), count(*files, "attachment")),
@@ -205,10 +213,10 @@ pub async fn remove(peer: &Client, Remove { docs, recursive }: Remove) -> Result
 
 pub async fn trash(peer: &Client, Trash { action, format }: Trash) -> Result<()> {
     match action {
-        None => format.print(&whole_trash(peer).await?, |all| list_of(all)),
+        None => format.print(&whole_trash(peer, PRINTED).await?, |all| list_of(all)),
         Some(Action::Restore { docs }) => {
             let trash: Vec<Trashed> =
-                if docs.len() > 1 { peer.get("/v1/trash?viewer=nobody").await? } else { Vec::new() };
+                if docs.len() > 1 { peer.get(&format!("/v1/trash?{UNPRINTED}")).await? } else { Vec::new() };
             // Of several that had one name, the last to be trashed.
             let identities = trash.into_iter().rev().map(|it| (it.name, it.identity)).collect();
             let docs = refile_at_once(peer, &docs, &identities, true, |name| format!("Restored {name}.")).await?;
@@ -218,17 +226,41 @@ pub async fn trash(peer: &Client, Trash { action, format }: Trash) -> Result<()>
             bail!("this deletes for good, on every peer; look at `driftline trash`, and then add `--yes`")
         }
         Some(Action::Empty { docs, .. }) if docs.is_empty() => {
-            say(empty(peer, "/v1/trash", None).await?)?;
-            let left: Vec<Trashed> = peer.get(LIST).await?;
-            if left.is_empty() { Ok(()) } else { say(format!("These stay, unless you name them:\n{}", list_of(&left))) }
+            let gone: Refiled = peer.delete(&format!("/v1/trash?{PRINTED}&attachments=true")).await?;
+            say(deleted(&gone))?;
+            let unseen = gone.unseen;
+            // The next emptying is held to a list that is printed, and a script's should not be held for no reason.
+            let left = whole_trash(peer, if unseen.is_empty() { UNPRINTED } else { PRINTED }).await?;
+            if !left.is_empty() {
+                say(format!(
+                    "These stay. One that was edited goes only if you list the trash and then name it.\n{}",
+                    list_of(&left)
+                ))?;
+            }
+            ensure!(
+                unseen.is_empty(),
+                "{} came after the trash was listed; to delete that too, run this again",
+                some_of(unseen)
+            );
+            Ok(())
         }
         Some(Action::Empty { docs, .. }) => {
-            for_each(&docs, "delete", async |doc| {
-                empty(peer, &format!("/v1/trash/{}?viewer=terminal", segment(doc)), Some(doc)).await
-            })
-            .await
+            let delete = async |doc: &str| {
+                let gone: Refiled =
+                    peer.delete(&format!("/v1/trash/{}?{PRINTED}&attachments=true", segment(doc))).await?;
+                if gone.unseen.is_empty() {
+                    return Ok(deleted(&gone));
+                }
+                say(deleted(&gone))?;
+                bail!("{} came after the trash was listed, and stays; look at `driftline trash`", some_of(gone.unseen))
+            };
+            for_each(&docs, "delete", delete).await
         }
     }
+}
+
+fn deleted(gone: &Refiled) -> String {
+    format!("Deleted {} for good. The space comes back once every member has heard.", in_words(gone))
 }
 
 fn list_of(trash: &[Trashed]) -> String {
@@ -244,7 +276,7 @@ async fn restore(peer: &Client, doc: &str) -> Result<String> {
         async |name: &str| peer.post(&format!("/v1/trash/{}/restore", segment(name)), &TakeBack { id: None }).await;
     let mut answer = ask(doc).await;
     if is_missing(&answer) {
-        if let Some(last) = trashed_files(peer, Some(doc)).await?.first() {
+        if let Some(last) = trashed_file(peer, doc).await? {
             let File { path, .. } =
                 peer.post(&format!("/v1/file-trash/{}/restore", last.id), &serde_json::json!({})).await?;
             return Ok(format!("Restored {}.", harmless(&path)));
@@ -252,18 +284,6 @@ async fn restore(peer: &Client, doc: &str) -> Result<String> {
         answer = ask(&format!("{doc}/")).await;
     }
     Ok(format!("Restored {}.", in_words(&answer?)))
-}
-
-/// Empties the trash of the documents that `path` means. With no `name` all attachments go too, and else those of that name.
-async fn empty(peer: &Client, path: &str, name: Option<&str>) -> Result<String> {
-    let (mut files, answer) = (trashed_files(peer, name).await?, peer.delete(path).await);
-    let docs = if is_missing(&answer) && !files.is_empty() { Vec::new() } else { answer?.docs };
-    files.retain(|_| name.is_none() || docs.is_empty());
-    for file in &files {
-        peer.delete::<IgnoredAny>(&format!("/v1/file-trash/{}", file.id)).await?;
-    }
-    let gone = Refiled { docs, files: Some(files.len()).filter(|&count| count > 0) };
-    Ok(format!("Deleted {} for good. The space comes back once every member has heard.", in_words(&gone)))
 }
 
 pub async fn collisions(peer: &Client, format: Format) -> Result<()> {

@@ -49,7 +49,7 @@ impl Restore {
             let request = RestoreAll { before: before.unwrap_or_default(), apply: yes, plans: None };
             let all: RestoredAll = peer.post("/v1/restore", &request).await?;
             format.print(&all, |all| in_words(all, yes))?;
-            let failed = all.docs.iter().filter(|it| it.outcome == Restoral::Failed).count();
+            let failed = all.docs.iter().filter(|it| yes && it.outcome == Restoral::Failed).count();
             ensure!(failed == 0, "{} could not be restored; it is safe to run this again", count(failed, "document"));
             let unknown = all.docs.iter().filter(|it| yes && it.outcome == Restoral::Unknown).count();
             ensure!(
@@ -94,7 +94,9 @@ fn in_words(RestoredAll { docs, unchanged }: &RestoredAll, is_done: bool) -> Str
                 format!("{place}{} back, {} out{note}", count(*added, "character"), count(*deleted, "character"))
             }
             Restoral::Changed => "left alone: it has changed since the preview".into(),
-            Restoral::Newer => "left alone: it had no text here at that time".into(),
+            Restoral::Newer => {
+                format!("left alone: {}", detail.as_deref().unwrap_or("it had no text here at that time"))
+            }
             Restoral::Unknown => {
                 format!("left alone: {}", detail.as_deref().unwrap_or("this peer's history of it begins later"))
             }

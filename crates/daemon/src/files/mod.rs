@@ -28,7 +28,7 @@ mod stamp;
 mod versions;
 mod writes;
 
-pub use attached::{Attached, Kind, Manner, ORIGINALS, Sorter};
+pub use attached::{Attached, Kind, Manner, ORIGINALS, Sorter, mark_as_attachment};
 pub use bases::{Bases, Idle};
 pub use edit::edit;
 pub use export::{Exporter, Purpose};

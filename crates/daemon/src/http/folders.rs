@@ -40,6 +40,10 @@ pub struct TopFolder {
     pub documents: Option<u64>,
     /// Of their texts.
     pub bytes: Option<u64>,
+    /// How many attachments this peer lists in it.
+    #[serde(default)]
+    #[schema(required)]
+    pub attachments: usize,
     /// The shipmates that reach the fleet through this peer, and hold it.
     pub kept_for: Vec<String>,
 }
@@ -60,7 +64,17 @@ pub(super) fn chosen(node: &NodeView) -> Option<Vec<String>> {
     Folders(&node.peer).chosen().folders().map(|folders| Vec::from_iter(folders.iter().cloned()))
 }
 
-fn describe(node: &NodeView) -> TopFolders {
+async fn describe(app: &App) -> Result<TopFolders, Problem> {
+    let count = app.attachments.glance(|state| {
+        let mut counts = BTreeMap::<String, usize>::new();
+        state.keeper.catalog().live().keys().for_each(|path| *counts.entry(folder_of(path).into()).or_default() += 1);
+        counts
+    });
+    let attachments = count.await;
+    app.engine.inspect(move |node| Ok(with_attachments(node, &attachments))).await
+}
+
+fn with_attachments(node: &NodeView, attachments: &BTreeMap<String, usize>) -> TopFolders {
     let (folders, voter) = (Folders(&node.peer), node.peer.council().status().voter);
     let sizes = BTreeMap::from_iter(folders.sizes().into_iter().flatten().map(|it| (&it.name, it)));
     let arriving = BTreeSet::from_iter(folders.arriving().into_iter().map(folder_of));
@@ -82,10 +96,14 @@ fn describe(node: &NodeView) -> TopFolders {
             state,
             documents: is_known.then_some(documents),
             bytes: is_known.then_some(bytes),
+            attachments: attachments.get(name).copied().unwrap_or_default(),
             kept_for,
         }
     };
-    let all = BTreeSet::from_iter(sizes.keys().copied().chain(named)).into_iter().map(folder).collect();
+    let all = BTreeSet::from_iter(sizes.keys().copied().chain(named).chain(attachments.keys()))
+        .into_iter()
+        .map(folder)
+        .collect();
     TopFolders { chosen: chosen(node), voter, current: !folders.awaits_sizes(), folders: all }
 }
 
@@ -97,7 +115,7 @@ async fn fetch(app: &App) -> Result<TopFolders, Problem> {
     while asked.elapsed() < WAIT_FOR_SIZES && app.engine.inspect(is_on_its_way).await? {
         tokio::time::sleep(LOOK_EVERY).await;
     }
-    app.engine.inspect(|node| Ok(describe(node))).await
+    describe(app).await
 }
 
 /// List the fleet's top-level folders, with their sizes, and say which this peer holds
@@ -121,5 +139,5 @@ pub(super) async fn choose(State(app): State<App>, Body(Choice { chosen }): Body
     let checked = chosen.iter().flatten().try_for_each(|folder| Settings::check_folder(folder));
     checked.map_err(|why| Code::BadName.because(why))?;
     app.engine.request(Request::ChooseFolders(chosen.map_or(Selection::ALL, Selection::of_folders))).await?;
-    app.engine.inspect(|node| Ok(describe(node))).await.map(Json)
+    describe(&app).await.map(Json)
 }

@@ -6,6 +6,7 @@ pub mod conflict_preview;
 pub mod conflicts;
 pub mod doc_versions;
 pub mod documents;
+mod emptying;
 pub mod files;
 pub mod fleet;
 pub mod folders;
@@ -81,7 +82,7 @@ struct App {
     /// Of the page, on this machine.
     own_address: String,
     orders: Arc<orders::Orders>,
-    shown_trash: names::Shown,
+    shown_trash: Arc<emptying::Shown>,
     previews: previews::Previews,
 }
 
@@ -120,7 +121,7 @@ pub(crate) fn router(
         link_check: Default::default(),
         orders: Arc::new(orders),
         guard: Arc::new(guard),
-        shown_trash: Default::default(),
+        shown_trash: Arc::new(emptying::Shown::load(folder.clone())),
         previews: previews::Previews::new(folder),
     };
     tokio::spawn(files::relinking::run(app.clone()));
@@ -176,8 +177,8 @@ fn api() -> Routes {
         .write(routes!(names::rename_folder))
         .write(routes!(names::discard_folder))
         .read(routes!(names::trash))
-        .operate(routes!(names::empty))
-        .operate(routes!(names::empty_one))
+        .operate(routes!(emptying::empty))
+        .operate(routes!(emptying::empty_one))
         .write(routes!(names::refile_many))
         .write(routes!(names::take_back))
         .read(routes!(files::list_files))
@@ -200,6 +201,7 @@ fn api() -> Routes {
         .operate(routes!(losses::dismiss))
         .operate(routes!(give_up::give_up))
         .operate(routes!(forks::bring_home))
+        .operate(routes!(forks::bring_home_the_rest))
         .read(routes!(revoked::revoked))
         .operate(routes!(revoked::decide_revoked))
         .read(routes!(search::search))

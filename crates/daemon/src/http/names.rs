@@ -1,18 +1,19 @@
 //! Renaming and moving documents, the trash, and the collisions between those.
 
 use super::documents::Named;
+use super::emptying::Viewing;
 use super::history::{in_history, time_in_words};
 use super::{Answer, App, Body, files};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::schema;
-use driftline_protocol::Registry;
 use driftline_protocol::api::{self, Collided, Filing, Known, Reply, Request};
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::naming::composed;
+use driftline_protocol::{Registry, with_suffix};
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::collections::HashSet;
 use std::time::Duration;
 use utoipa::{IntoParams, ToSchema};
 
@@ -37,6 +38,9 @@ pub struct Refiled {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub files: Option<usize>,
+    /// For an emptying: the names of those that stay, since the caller's last list did not have them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unseen: Vec<String>,
 }
 
 pub(super) fn name_and_identity(Known { identity, name, is_trashed }: Known) -> (Option<String>, String) {
@@ -57,11 +61,44 @@ pub(super) async fn file(app: &App, request: Request) -> Result<Vec<Filed>, Prob
 }
 
 async fn refile(app: &App, id: Option<String>, filing: Filing) -> Answer<Refiled> {
-    Ok(Json(Refiled { docs: file(app, Request::File { id, filing }).await?, files: None }))
+    let restores = matches!(filing, Filing::Restore { .. } | Filing::RestoreEach { .. });
+    let mut docs = file(app, Request::File { id, filing }).await?;
+    if restores {
+        step_aside(app, &mut docs).await?;
+    }
+    Ok(Json(Refiled { docs, files: None, unseen: Vec::new() }))
+}
+
+/// The names of the documents that are not in the trash.
+pub(super) async fn live_names(app: &App) -> Result<HashSet<String>, Problem> {
+    Ok(app.engine.inspect(|node| Ok(node.peer.names()?)).await?.iter().map(|it| composed(it).into()).collect())
+}
+
+/// Gives a number to each of these restored documents whose name an attachment has taken meanwhile.
+pub(super) async fn step_aside(app: &App, docs: &mut [Filed]) -> Result<(), Problem> {
+    let is_a_file = |name: &str| {
+        let name = composed(name).into_owned();
+        app.attachments.glance(move |state| state.keeper.catalog().live().contains_key(&name))
+    };
+    for doc in docs {
+        if is_a_file(&doc.name).await {
+            let names = live_names(app).await?;
+            let free = |it: &driftline_attachments::driver::State| {
+                with_suffix(&doc.name, |name| !names.contains(name) && !it.keeper.catalog().live().contains_key(name))
+            };
+            let filing = Filing::Rename { doc: doc.identity.as_str().into(), to: app.attachments.glance(free).await };
+            *doc = file(app, Request::File { id: None, filing }).await?.remove(0);
+        }
+    }
+    Ok(())
 }
 
 fn with_files((docs, files): (Vec<Known>, usize)) -> Json<Refiled> {
-    Json(Refiled { docs: docs.into_iter().map(Filed::from).collect(), files: (files > 0).then_some(files) })
+    Json(Refiled {
+        docs: docs.into_iter().map(Filed::from).collect(),
+        files: (files > 0).then_some(files),
+        unseen: Vec::new(),
+    })
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -160,36 +197,6 @@ pub struct Trashed {
     pub contents: Option<String>,
 }
 
-/// Who lists the trash. What one of them was shown says nothing of what another has seen.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Deserialize, ToSchema)]
-#[serde(rename_all = "kebab-case")]
-pub(super) enum Viewer {
-    #[default]
-    Program,
-    Terminal,
-    Page,
-    /// It only looks for a name, and shows the list to nobody.
-    Nobody,
-}
-
-/// The contents of the edited documents in each viewer's last list of the trash.
-pub(super) type Shown = Arc<Mutex<HashMap<Viewer, Vec<u64>>>>;
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Viewing {
-    /// Scripts leave it out.
-    #[param(inline)]
-    viewer: Option<Viewer>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct HavingSeen {
-    /// The `contents` that the list gave. By default, those in the last list that this viewer got.
-    seen: Option<String>,
-}
-
 /// List the trash, the last to be put there first
 #[utoipa::path(get, path = "/v1/trash", params(Viewing), responses((status = OK, body = [Trashed])))]
 pub(super) async fn trash(
@@ -200,7 +207,6 @@ pub(super) async fn trash(
     let trash = app.engine.inspect(|node| {
         node.peer.may_list()?;
         let all = Registry::of(&mut node.peer).trash();
-        let edited = Vec::from_iter(all.iter().filter(|it| it.is_edited).filter_map(|it| it.contents));
         let arrivals = node.chronicle.trashed_at(all.iter().map(|it| in_history(&it.doc)).collect());
         let all = all.into_iter().map(|api::Trashed { doc, by, at, is_edited, contents }| Trashed {
             name: doc.name.to_string(),
@@ -211,15 +217,15 @@ pub(super) async fn trash(
             edited: is_edited,
             contents: contents.map(|it| format!("{it:016x}")),
         });
-        Ok((Vec::from_iter(all), edited, arrivals))
+        Ok((Vec::from_iter(all), arrivals))
     });
-    let (mut all, edited, arrivals) = trash.await?;
+    let (mut all, arrivals) = trash.await?;
     if let Ok(Ok(arrivals)) = tokio::time::timeout(PATIENCE_WITH_HISTORY, arrivals.get()).await {
         all.iter_mut().zip(arrivals).for_each(|(it, at_ms)| it.arrived = at_ms.map(time_in_words));
     }
     // Only the owner can empty the trash, so what a person has seen there does not count.
     if caller.person.is_none() {
-        app.shown_trash.lock().expect("nothing panics with it").insert(viewer.unwrap_or_default(), edited);
+        app.shown_trash.note_docs(viewer.unwrap_or_default(), &all).await;
     }
     Ok(Json(all))
 }
@@ -244,39 +250,12 @@ pub(super) async fn take_back(
     if !named.name.ends_with('/') {
         return refile(&app, id, filing).await;
     }
+    let documents = live_names(&app).await?;
     let filed = app.attachments.file_folder(id, filing, named.name.to_string(), move |changes, catalog| {
-        files::trash::restore_folder(changes, catalog, &named.name)
+        files::trash::restore_folder(changes, catalog, &named.name, &documents)
     });
-    filed.await.map(with_files)
-}
-
-/// Delete what is in the trash for good, but for documents that were edited there
-#[utoipa::path(delete, path = "/v1/trash", responses((status = OK, body = Refiled)))]
-pub(super) async fn empty(State(app): State<App>) -> Answer<Refiled> {
-    refile(&app, None, Filing::Empty { doc: None, seen: Vec::new() }).await
-}
-
-/// Delete a document in the trash for good, unless it has an edit that the caller has not seen
-#[utoipa::path(
-    delete, path = "/v1/trash/{name}", params(Named, Viewing, HavingSeen), responses((status = OK, body = Refiled))
-)]
-pub(super) async fn empty_one(
-    State(app): State<App>,
-    Path(named): Path<Named>,
-    Query(Viewing { viewer }): Query<Viewing>,
-    Query(HavingSeen { seen }): Query<HavingSeen>,
-) -> Answer<Refiled> {
-    let seen = match seen.map(|it| u64::from_str_radix(&it, 16)) {
-        Some(Ok(seen)) => vec![seen],
-        Some(Err(_)) => {
-            return Err(Code::Malformed.because("`seen` must be the `contents` that the trash lists"));
-        }
-        None => {
-            let shown = app.shown_trash.lock().expect("nothing panics with it");
-            shown.get(&viewer.unwrap_or_default()).cloned().unwrap_or_default()
-        }
-    };
-    refile(&app, None, Filing::Empty { doc: Some(named.name), seen }).await
+    let mut refiled = with_files(filed.await?);
+    step_aside(&app, &mut refiled.docs).await.map(|()| refiled)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -173,7 +173,7 @@ pub struct Expelled {
     pub invited: Vec<String>,
     /// In a preview: why it cannot be done now, in a sentence.
     pub obstacle: Option<String>,
-    /// For a revocation: which edits go with it, in whole sentences.
+    /// For a revocation, or the end of a laptop that holds revoked edits: which edits go with it, in whole sentences.
     pub takes_out: Option<String>,
 }
 
@@ -219,23 +219,39 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
     let look = app.engine.inspect(move |node| {
         let ledger = node.ledger()?;
         let peers = whom.find(ledger.roster(), None)?;
-        let foreseen = foresee(node, ledger, &whom::widened(ledger, node.peer.me(), &peers, with_invited), event);
+        let all = whom::widened(ledger, node.peer.me(), &peers, with_invited);
+        let foreseen = foresee(node, ledger, &all, event);
         let (names, epoch) = (foreseen.names.clone(), Some(ledger.epoch()));
-        Ok((Order { whom, peers, names, with_invited, reason, epoch }, foreseen))
+        let last_copies = (event != EpochKind::Removed).then(|| super::revoked::last_copies(node, &all)).flatten();
+        Ok((Order { whom, peers, names, with_invited, reason, epoch }, foreseen, last_copies))
     });
-    let (order, foreseen) = look.await?;
-    if preview {
-        return Ok(Json(foreseen));
+    let (order, foreseen, last_copies) = look.await?;
+    let only = last_copies.as_ref().map(|it| format!("No other laptop has {}", it.edits));
+    // A stolen laptop must be shut out, whatever it holds.
+    let refusal =
+        only.as_ref().filter(|_| event == EpochKind::Retired && last_copies.is_some_and(|it| it.can_be_saved));
+    let refusal =
+        refusal.map(|only| format!("{only}. First bring them back or leave them out, with `driftline revoked-edits`."));
+    let with_the_loss = |it: Expelled| {
+        let loss = only.iter().map(|only| format!("{only}, so they cannot be brought back afterwards."));
+        let sentences = Vec::from_iter(it.takes_out.iter().cloned().chain(loss));
+        Json(Expelled { takes_out: (!sentences.is_empty()).then(|| sentences.join(" ")), ..it })
+    };
+    match (preview, refusal) {
+        (true, None) => return Ok(with_the_loss(foreseen)),
+        (true, obstacle) => return Ok(Json(Expelled { obstacle, ..foreseen })),
+        (false, Some(refusal)) => return Err(Code::Denied.because(refusal)),
+        (false, None) => {}
     }
     let unsaved = |error| Code::DiskFailed.because(format!("nothing is changed, and you must ask again; {error:#}"));
     let outlook = "though it may still agree: this peer goes on asking, and `driftline status` shows the order";
     if let Some(earlier) = app.orders.accept(&order).await.map_err(unsaved)? {
-        return ask(&app, wait, put_to_council(&app, &earlier, true), outlook).await.map(Json);
+        return ask(&app, wait, put_to_council(&app, &earlier, true), outlook).await.map(with_the_loss);
     }
     let (tell, told) = oneshot::channel();
     tokio::spawn(pursue(app.clone(), order, Some(tell)));
     let decision = async { told.await.unwrap_or_else(|_| Err(Code::Undecided.because("this peer is stopping"))) };
-    ask(&app, wait, decision, outlook).await.map(Json)
+    ask(&app, wait, decision, outlook).await.map(with_the_loss)
 }
 
 /// Asks until the order is decided. Its request, if that lasts, is told how the first try ended.

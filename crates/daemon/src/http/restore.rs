@@ -1,8 +1,9 @@
 //! Bringing back an earlier version or one deletion, and taking every document back to a moment. Each is an ordinary edit.
 
 use super::documents::{Named, Saved, save};
+use super::files::restore::restore_files;
 use super::history::{in_history, revoked, time_ms, version_id, with_past};
-use super::names::file;
+use super::names::{file, step_aside};
 use super::previews::Plans;
 use super::{Answer, App, Body};
 use axum::Json;
@@ -10,10 +11,10 @@ use axum::extract::{Path, State};
 use driftline_node::chronicle::{Difference, Kind, Obstacle, Past, Point, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
-use driftline_protocol::Registry;
-use driftline_protocol::api::{Filing, Request, Revision};
+use driftline_protocol::api::{Filing, Protection, Rejection, Request, Revision, Rewrite, Table};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::pinned;
+use driftline_protocol::{Registry, Tables, protections};
 use driftline_text::Splice;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,17 @@ use utoipa::ToSchema;
 const MOST_PATCHES: usize = 5000;
 /// So many documents are restored at a time, and share the disk's syncs.
 const AT_ONCE: usize = 16;
+/// Has the [`copy_key`] of each text of an emptied document that has been given to a new one.
+const MADE_ANEW: Table = Table { name: "madeanew", folder: None };
+
+/// Its copy may have been renamed, edited or deleted since, so nothing but this says that it has been made.
+fn copy_key(identity: &str, text: &str) -> String {
+    hex(&blake3::Hasher::new()
+        .update(blake3::hash(identity.as_bytes()).as_bytes())
+        .update(text.as_bytes())
+        .finalize()
+        .as_bytes()[..12])
+}
 
 /// Tells one deleted passage from whatever another document has in its place.
 fn check_of(passage: &str) -> String {
@@ -196,7 +208,7 @@ pub struct RestoreAll {
     pub plans: Option<Vec<String>>,
 }
 
-/// What is done about one document.
+/// What is done about one document, or one attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Restoral {
@@ -238,15 +250,31 @@ pub struct RestoredAll {
 
 /// The moment to which every document goes back.
 #[derive(Clone)]
-struct Goal {
-    time: u64,
+pub(super) struct Goal {
+    pub time: u64,
     /// Their erasures and emptyings do not stand in the way.
     thieves: Arc<[PeerId]>,
     /// No other plan is carried out. None if there was no preview.
     confirmed: Option<Arc<Plans>>,
+    /// The folders that this peer may not change.
+    protected: Arc<[Protection]>,
+    /// The lines of [`MADE_ANEW`].
+    made_anew: Arc<HashSet<String>>,
 }
 
 impl Goal {
+    /// For a document or an attachment that this `plan` would restore: says if that may not be.
+    pub(super) fn admit(&self, entry: RestoredDocument, plan: String) -> RestoredDocument {
+        if let Some(protection) = self.protected.iter().find(|it| it.covers(&entry.name)) {
+            let detail = Some(Problem::from(Rejection::Protected(protection.folder.clone())).detail);
+            RestoredDocument { outcome: Restoral::Failed, detail, ..entry }
+        } else if self.confirmed.as_ref().is_some_and(|plans| !plans.contains(&plan)) {
+            RestoredDocument { outcome: Restoral::Changed, detail: None, ..entry }
+        } else {
+            RestoredDocument { plan: Some(plan), ..entry }
+        }
+    }
+
     fn compare(&self, past: &mut Past) -> Result<Difference, Problem> {
         past.disregard_erasures_by(&self.thieves);
         past.compare(Point::Before(self.time), Point::Now)
@@ -274,16 +302,22 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
         Some(plans) => Some(Plans::from_iter(plans)),
         None => app.previews.plans_for(time).await?,
     };
-    let goal = &Goal { time, thieves: revoked(&app).await?, confirmed: plans.map(Arc::new) };
+    let look = app.engine.inspect(|node| {
+        let protected = protections(&mut node.peer).into_iter().filter(|(_, is_editor)| !is_editor).map(|it| it.0);
+        let made_anew = Tables(&mut node.peer).lines(&MADE_ANEW).into_iter().flatten().map(|it| it.text);
+        Ok((protected.collect(), Arc::new(made_anew.collect())))
+    });
+    let ((protected, made_anew), thieves) = (look.await?, revoked(&app).await?);
+    let goal = &Goal { time, thieves, confirmed: plans.map(Arc::new), protected, made_anew };
     let thieves = goal.thieves.clone();
     let all = app.engine.inspect(move |node| {
         let live = node.peer.names()?.into_iter().filter_map(|name| node.peer.known(&name));
         let mut all = Vec::from_iter(live);
-        let trash = Registry::of(&mut node.peer).trash().into_iter();
-        all.extend(trash.map(|it| it.doc));
-        Ok((all, Registry::of(&mut node.peer).emptied_by(&thieves)))
+        let trash = Registry::of(&mut node.peer).trash();
+        all.extend(trash.iter().map(|it| it.doc.clone()));
+        Ok((all, trash, Registry::of(&mut node.peer).emptied_by(&thieves)))
     });
-    let (app, apply, (mut all, emptied)) = (&app, it.apply, all.await?);
+    let (app, apply, (mut all, mut trash, emptied)) = (&app, it.apply, all.await?);
     let were_emptied: HashSet<String> = emptied.iter().map(|it| pinned(&it.identity).into()).collect();
     let taken: &HashSet<String> = &all.iter().filter(|it| !it.is_trashed).map(|it| it.name.to_lowercase()).collect();
     all.extend(emptied);
@@ -291,6 +325,11 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     let were_trashed = app.engine.inspect(move |node| Ok(node.chronicle.were_trashed(identities, time))).await?;
     let mut all = Vec::from_iter(all.into_iter().zip(were_trashed.get().await?));
     all.retain(|(doc, was_trashed)| !doc.is_trashed || *was_trashed != Some(true));
+    let went_since =
+        HashSet::<_>::from_iter(all.iter().filter(|it| it.1 == Some(false)).map(|it| it.0.identity.clone()));
+    trash.retain(|it| went_since.contains(&it.doc.identity));
+    // Whatever stops the attachments from being listed must show before anything is changed.
+    app.attachments.look(|_, _| Ok(())).await?;
     let each = stream::iter(all).map(|(doc, was_trashed)| async move {
         let entry = RestoredDocument {
             name: doc.name.to_string(),
@@ -325,22 +364,12 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
             Err(problem) => RestoredDocument { outcome: Restoral::Failed, detail: Some(problem.detail), ..entry },
         });
     }
+    docs.extend(restore_files(app, goal, trash, apply).await?);
     let unchanged = docs.extract_if(.., |it| it.outcome == Restoral::Unchanged).count();
     docs.sort_by(|a, b| a.name.cmp(&b.name));
     if !apply && !keeps_its_plans {
         app.previews.note(time, docs.iter().filter_map(|it| it.plan.clone()).collect()).await?;
     }
-    let files = super::files::trash::restore_since(app, time / 1000, apply).await?;
-    docs.extend(files.into_iter().map(|path| RestoredDocument {
-        identity: path.clone(),
-        name: path,
-        outcome: Restoral::Restored,
-        from_trash: true,
-        added: 0,
-        deleted: 0,
-        detail: Some("it is an attachment".into()),
-        plan: None,
-    }));
     Ok(Json(RestoredAll { docs, unchanged }))
 }
 
@@ -352,19 +381,26 @@ async fn make_anew(app: &App, entry: &RestoredDocument, goal: &Goal) -> Result<R
     let doc =
         Arc::<str>::from(file(app, Request::Create { doc: entry.name.as_str().into() }).await?.remove(0).identity);
     let (base, present) = with_past(app, doc.clone(), true, |past| Ok((past.revision, past.text.clone()))).await?;
-    if present == text {
-        return Ok(Restoral::Unchanged);
-    } else if !present.is_empty() {
+    let (key, is_there) = (copy_key(&entry.identity, &text), present == text);
+    if !is_there && !present.is_empty() {
         return Err(Code::NameTaken.because("another document has its name; if that is not its copy, rename it"));
+    } else if !is_there {
+        let patches = vec![Splice { position: 0, deleted: 0, inserted: text.into() }];
+        apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches).await.map(drop)?;
     }
-    let patches = vec![Splice { position: 0, deleted: 0, inserted: text.into() }];
-    apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches).await.map(|_| Restoral::Restored)
+    let rewrites = vec![Rewrite { table: MADE_ANEW, remove: Vec::new(), add: vec![key], names: Vec::new() }];
+    app.engine.request(Request::RewriteTables { rewrites, needs_operator: false }).await?;
+    Ok(if is_there { Restoral::Unchanged } else { Restoral::Restored })
 }
 
 /// All in one filing, since each filing goes through every name.
 async fn out_of_the_trash(app: &App, batch: Vec<RestoredDocument>, goal: &Goal) -> Vec<RestoredDocument> {
     let docs = batch.iter().map(|it| it.identity.as_str().into()).collect();
-    let filed = &file(app, Request::File { id: None, filing: Filing::RestoreEach { docs } }).await;
+    let mut filed = file(app, Request::File { id: None, filing: Filing::RestoreEach { docs } }).await;
+    if let Ok(docs) = &mut filed {
+        let _or_it_shares_its_name = step_aside(app, docs).await;
+    }
+    let filed = &filed;
     let each = stream::iter(batch).map(|mut entry| async move {
         if let Some(now) = filed.iter().flatten().find(|it| it.identity == entry.identity) {
             entry.name.clone_from(&now.name);
@@ -393,22 +429,29 @@ async fn take_back(
     goal: &Goal,
     applies: bool,
 ) -> Result<RestoredDocument, Problem> {
-    let (doc, goal) = (Arc::<str>::from(entry.identity.as_str()), goal.clone());
-    let (confirmed, subject) = (goal.confirmed.clone(), format!("{} {}", entry.identity, entry.from_trash));
+    let (doc, lent, identity) = (Arc::<str>::from(entry.identity.as_str()), goal.clone(), entry.identity.clone());
+    let subject = format!("{} {}", entry.identity, entry.from_trash);
     let plan = with_past(app, doc.clone(), applies, move |past| {
-        let difference = goal.compare(past)?;
-        let hashes = [&subject, &past.text, &difference.old_text()].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
+        let difference = lent.compare(past)?;
+        let old_text = difference.old_text();
+        let has_a_copy = !lent.made_anew.is_empty() && lent.made_anew.contains(&copy_key(&identity, &old_text));
+        let hashes = [&subject, &past.text, &old_text].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
         let id = hex(&blake3::hash(hashes.as_flattened()).as_bytes()[..12]);
-        Ok((id, outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
+        Ok((id, has_a_copy, outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
     });
-    let (plan, outcome, base, patches) = plan.await?;
-    entry.outcome = if outcome == Restoral::Unchanged && entry.from_trash { Restoral::Restored } else { outcome };
+    let (plan, has_a_copy, outcome, base, patches) = plan.await?;
+    entry.outcome = match outcome {
+        _ if has_a_copy && entry.from_trash => Restoral::Unchanged,
+        Restoral::Unchanged if entry.from_trash => Restoral::Restored,
+        outcome => outcome,
+    };
     if entry.outcome != Restoral::Restored {
         return Ok(RestoredDocument { detail: None, ..entry });
-    } else if confirmed.is_some_and(|plans| !plans.contains(&plan)) {
-        return Ok(RestoredDocument { outcome: Restoral::Changed, detail: None, ..entry });
     }
-    entry.plan = Some(plan);
+    entry = goal.admit(entry, plan);
+    if entry.outcome != Restoral::Restored {
+        return Ok(entry);
+    }
     entry.added = patches.iter().map(|patch| patch.inserted.chars().count() as u64).sum();
     entry.deleted = patches.iter().map(|patch| patch.deleted as u64).sum();
     if applies && !patches.is_empty() {

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use driftline_node::engine::NodeView;
 use driftline_node::problem::Code;
-use driftline_protocol::api::Request;
+use driftline_protocol::api::{self, Request};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::naming::attachments_of;
@@ -43,14 +43,18 @@ pub struct RevokedDecision {
     pub bring_back: bool,
 }
 
+fn subject(node: &NodeView, identity: &str) -> String {
+    match attachments_of(identity) {
+        Some(TOP) => "the attachments outside folders".into(),
+        Some(folder) => format!("the attachments in {folder}"),
+        None => node.peer.name_of(identity),
+    }
+}
+
 fn listed(node: &mut NodeView) -> Vec<RevokedEdits> {
     let mut all = Vec::from_iter(revoked_edits(&mut node.peer).into_iter().map(|it| RevokedEdits {
         id: format!("{:016x}", it.key),
-        doc: match attachments_of(&it.doc) {
-            Some(TOP) => "the attachments outside folders".into(),
-            Some(folder) => format!("the attachments in {folder}"),
-            None => node.peer.name_of(&it.doc),
-        },
+        doc: subject(node, &it.doc),
         author: node.name_of(it.author),
         holder: node.name_of(it.holder),
         inserted: it.inserted,
@@ -89,7 +93,7 @@ pub(super) async fn decide_revoked(
     revoked(State(app)).await
 }
 
-fn some_of(names: impl IntoIterator<Item = String>) -> String {
+pub(crate) fn some_of(names: impl IntoIterator<Item = String>) -> String {
     let mut names = Vec::from_iter(BTreeSet::from_iter(names));
     if names.len() > MOST_NAMED {
         let others = names.split_off(MOST_NAMED);
@@ -105,6 +109,37 @@ pub(super) fn warning(node: &mut NodeView) -> Option<Warning> {
     let (who, docs) = (some_of(open.iter().map(|it| it.author.clone())), some_of(open.iter().map(|it| it.doc.clone())));
     let text = format!("Revoking {who} took edits out of {docs}. You can bring them back, or leave them out.");
     (!open.is_empty()).then_some(Warning { topic: Topic::RevokedEdits, text })
+}
+
+/// For a holder: its disk must not be wiped.
+pub(super) fn last_copy_warning(node: &mut NodeView) -> Option<Warning> {
+    let me = node.peer.me()?;
+    let LastCopies { edits, .. } = last_copies(node, &[me])?;
+    let text = format!(
+        "Only this laptop has {edits}. Keep it until an operator has decided: `driftline reports` has the text."
+    );
+    Some(Warning { topic: Topic::LastCopy, text })
+}
+
+/// Revoked peers' edits that no laptop will have once some holders are out for good.
+pub(super) struct LastCopies {
+    /// Whose they are and where, in words.
+    pub edits: String,
+    /// Some have not been asked for, or else their holder is in contact and about to make them.
+    pub can_be_saved: bool,
+}
+
+pub(super) fn last_copies(node: &mut NodeView, holders: &[PeerId]) -> Option<LastCopies> {
+    let (mut going, staying): (Vec<_>, Vec<_>) =
+        revoked_edits(&mut node.peer).into_iter().partition(|it| holders.contains(&it.holder));
+    let likeness = |it: &api::RevokedEdits| (it.doc.clone(), it.author, it.inserted, it.deleted);
+    let staying = BTreeSet::from_iter(staying.iter().map(likeness));
+    going.retain(|it| !staying.contains(&likeness(it)));
+    let who = some_of(going.iter().map(|it| node.name_of(it.author)));
+    let docs = some_of(going.iter().map(|it| subject(node, &it.doc)));
+    let can_be_saved = going.iter().any(|it| !it.is_asked_for || node.peer.network().contact().contains(it.holder));
+    (!going.is_empty())
+        .then(|| LastCopies { edits: format!("edits by {who} to {docs}, which a revocation took out"), can_be_saved })
 }
 
 /// What revoking these `peers` takes out, as far as this peer can know.

@@ -271,7 +271,13 @@ impl Status {
         let own = SoleCopy::of(&node.peer).map(sole_copy_warning);
         let problems = Vec::from_iter(problems.into_iter().chain(node.chronicle.trouble()));
         let warnings = warnings(&status, whereabouts, &problems).into_iter().chain(own).chain(usage::warning(node));
-        Status { warnings: warnings.chain(super::revoked::warning(node)).collect(), ..status }
+        Status {
+            warnings: warnings
+                .chain(super::revoked::warning(node))
+                .chain(super::revoked::last_copy_warning(node))
+                .collect(),
+            ..status
+        }
     }
 }
 

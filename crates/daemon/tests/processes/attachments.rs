@@ -315,11 +315,13 @@ async fn attachments_keep_step_with_what_is_done_to_documents() {
     ada.refuses("mv log logs/2026/a.pdf", "there is an attachment called");
     ada.refuses("append logs/2026/a.pdf", "there is an attachment called");
 
-    let before = jiff::Timestamp::from_second(ada.status().await.now as i64).unwrap().to_string();
+    let before = crate::history::this_moment().await;
     ada.says("rm logs/2026/a.pdf");
-    let restore = serde_json::json!({"before": before, "apply": true, "plans": []});
-    ada.client().post::<serde_json::Value>("/v1/restore", &restore).await.unwrap();
-    assert_eq!(paths(&ada).await, ["logs/2026/a.pdf"]);
+    for (plans, listed) in [(Some([""; 0]), &[][..]), (None, &["logs/2026/a.pdf"])] {
+        let restore = serde_json::json!({"before": before, "apply": true, "plans": plans});
+        ada.client().post::<serde_json::Value>("/v1/restore", &restore).await.unwrap();
+        assert_eq!(paths(&ada).await, listed);
+    }
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 const TEXT: &str = "Wind 40. Ice thin. Fuel low.";
 
 /// The base is stopped. The thief runs, and the two laptops follow its council.
-async fn captured() -> [Station; 4] {
+pub async fn captured() -> [Station; 4] {
     let [mut base, mut ship, mut mate] = fleet(["base", "ship", "mate"], TEXT).await;
     base.says("voters base");
     let mut thief = join("thief", &base.says("invite --operator"), "").await;

@@ -13,12 +13,12 @@ pub async fn replace(station: &Station, old: &str, new: &str) {
     station.client().post::<Value>("/v1/docs/log/edits", &edit).await.unwrap();
 }
 
-fn bring_home(station: &Station) -> String {
+pub fn bring_home(station: &Station) -> String {
     format!("bring-home {}", station.folder.path().display())
 }
 
 /// The first is stopped. The other two run, with another history.
-async fn forked() -> [Station; 3] {
+pub async fn forked() -> [Station; 3] {
     let [mut ada, mut cy] = fleet(["ada", "cy"], "Wind 40. Ice thin. Fuel low.").await;
     let mut bo = join("bo", &ada.says("invite --operator"), "").await;
     bo.shows("Wind 40. Ice thin. Fuel low.").await;

@@ -39,6 +39,7 @@ mod mirror_loggers;
 mod mirror_logs;
 mod mistakes;
 mod names;
+mod operators_tools;
 mod orders;
 mod parcels;
 mod paths;

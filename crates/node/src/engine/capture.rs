@@ -6,7 +6,7 @@
 
 use super::Handle;
 use crate::disk::{self, BadPages, ScratchDisk};
-use crate::folder::Folder;
+use crate::folder::{CAPTURED, Folder};
 use crate::platform;
 use crate::problem::{Code, Problem};
 use anyhow::{Result, ensure};
@@ -17,11 +17,10 @@ use driftline_protocol::selection::Selection;
 use driftline_protocol::{Examination, Folders};
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::runtime;
 
-const PREFIX: &str = "captured-";
 /// The marker's name until all has been tried.
 const PENDING: &str = "pending";
 /// Its name from then on, if some edits could not be made.
@@ -31,7 +30,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// The peer must be closed.
 pub fn set_data_aside(folder: &Folder) -> Result<()> {
     ensure!(!folder.data().is_symlink(), "{} is a link", folder.data().display());
-    let mut places = (1..=u32::MAX).map(|number| folder.path().join(format!("{PREFIX}{number}")));
+    let mut places = (1..=u32::MAX).map(|number| folder.path().join(format!("{CAPTURED}{number}")));
     let place = places.find(|place| !place.join("data").exists()).expect("some number is free");
     if !place.exists() {
         platform::create_private_folder(&place)?;
@@ -42,20 +41,15 @@ pub fn set_data_aside(folder: &Folder) -> Result<()> {
     Ok(disk::sync_folder(folder.path())?)
 }
 
-fn places(folder: &Folder) -> impl Iterator<Item = PathBuf> {
-    let entries = fs::read_dir(folder.path()).into_iter().flatten().flatten();
-    let ours = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(PREFIX));
-    ours.map(|entry| entry.path()).filter(|place| place.join("data").exists())
-}
-
 /// Whether any edits of the data that was set aside are yet to be tried.
 pub fn is_pending(folder: &Folder) -> bool {
-    places(folder).any(|place| place.join(PENDING).exists())
+    folder.captured().any(|place| place.join(PENDING).exists())
 }
 
 /// What the user should know, for as long as any old data is kept.
 pub fn sentence(folder: &Folder) -> Option<String> {
-    let place = places(folder).max_by_key(|place| [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()))?;
+    let place =
+        folder.captured().max_by_key(|place| [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()))?;
     let edits = match [PENDING, INCOMPLETE].map(|marker| place.join(marker).exists()) {
         [true, _] => {
             "it is fetching the fleet's text, and will then make its own edits again; those that followed a shipmate's edit \
@@ -84,7 +78,7 @@ pub struct Homecoming {
 impl Homecoming {
     /// Blocks until it is done, or the engine stops.
     pub fn run(self) {
-        for place in places(&self.folder).filter(|place| place.join(PENDING).exists()) {
+        for place in self.folder.captured().filter(|place| place.join(PENDING).exists()) {
             if let Err(error) = self.bring_home(&place) {
                 tracing::warn!("the edits in {} wait for the next start: {error:#}", place.display());
             }

@@ -67,6 +67,11 @@ impl Clock {
         Wall { unix_seconds: system_wall().unix_seconds.saturating_add_signed(self.wall_offset_seconds) }
     }
 
+    /// The same, in milliseconds.
+    pub fn wall_ms(&self) -> u64 {
+        (since_1970().as_millis() as u64).saturating_add_signed(self.wall_offset_seconds.saturating_mul(1000))
+    }
+
     /// Whether time has passed, since the last call, of which the machine itself knows nothing. A virtual machine that is
     /// reverted to a snapshot sees that once its wall clock is put right. A laptop that was suspended does not.
     pub fn has_lost_time(&mut self) -> bool {

@@ -40,6 +40,10 @@ pub(crate) const USAGE: &str = "usage.json";
 pub(crate) const RECENT_USAGE: &str = "usage-recent.json";
 const ORDERS: &str = "orders.json";
 const PREVIEWS: &str = "previews.json";
+/// With a number after it.
+pub(crate) const CAPTURED: &str = "captured-";
+const TRASH_SHOWN: &str = "trash-shown.json";
+const ATTACHMENT_LOG: &str = "attachment-log";
 const PEOPLE: &str = "people.json";
 const LAN: &str = "lan.json";
 const RUNNING: &str = "running.json";
@@ -241,10 +245,12 @@ impl Folder {
         let files = [KEY, TOKEN, METRICS_TOKEN, STOP_TOKEN, ORDERS, PREVIEWS, PEOPLE, LAN, CONTACTS, SETTINGS, LINK]
             .map(String::from)
             .into_iter()
+            .chain([TRASH_SHOWN, ATTACHMENT_LOG].map(String::from))
             .chain(spares::spares());
-        let folders = [self.data(), self.history(), self.path.join("attachments")]
+        let folders = [self.data(), self.history(), self.attachments()]
             .into_iter()
-            .chain(crate::disk::set_aside_beside(&self.data()));
+            .chain(crate::disk::set_aside_beside(&self.data()))
+            .chain(self.captured());
         for path in files.map(|file| self.path.join(file)).chain(folders) {
             if platform::is_open_to_others(&path) {
                 let outcome = match platform::make_private(&path) {
@@ -347,6 +353,38 @@ impl Folder {
     /// Keeps what the latest previews of a restore showed, durably.
     pub fn save_previews(&self, json: &str) -> Result<()> {
         self.write(PREVIEWS, json)
+    }
+
+    /// What [`Folder::save_trash_shown`] last wrote, if anything.
+    pub fn trash_shown(&self) -> Result<Option<String>> {
+        self.read_if_there(TRASH_SHOWN)
+    }
+
+    /// Keeps what the command line last listed of the trash, durably.
+    pub fn save_trash_shown(&self, json: &str) -> Result<()> {
+        self.write(TRASH_SHOWN, json)
+    }
+
+    /// The folder with the attachments' bytes.
+    pub fn attachments(&self) -> PathBuf {
+        self.path.join("attachments")
+    }
+
+    /// The file that says when each attachment was listed or deleted here.
+    pub fn attachment_log(&self) -> PathBuf {
+        self.path.join(ATTACHMENT_LOG)
+    }
+
+    /// Replaces all of that, durably.
+    pub fn save_attachment_log(&self, text: &str) -> Result<()> {
+        self.write(ATTACHMENT_LOG, text)
+    }
+
+    /// The folders in which this peer has set its data aside, on leaving a revoked operator's council.
+    pub fn captured(&self) -> impl Iterator<Item = PathBuf> + use<> {
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let ours = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(CAPTURED));
+        ours.map(|entry| entry.path()).filter(|place| place.join("data").exists())
     }
 
     /// What [`Folder::save_people`] last wrote, if anything.

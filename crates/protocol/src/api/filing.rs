@@ -55,6 +55,15 @@ pub enum Filing {
         /// Each name means what it does before any of them has gone.
         docs: Vec<Arc<str>>,
     },
+    /// An [emptying](Filing::Empty) that passes over the documents which the operator's list of the trash did not have.
+    EmptyListed {
+        /// As there.
+        doc: Option<Arc<str>>,
+        /// As there.
+        seen: Vec<u64>,
+        /// The pinned identities of those that it had, each with its [contents](Trashed::contents) then.
+        listed: Vec<(Arc<str>, u64)>,
+    },
 }
 
 /// A document, as a client knows it.

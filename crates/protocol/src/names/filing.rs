@@ -69,7 +69,10 @@ pub fn plan(
             let moves = found.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect();
             (State::Live, under_free_names(documents, names, moves))
         }
-        Filing::Empty { doc, seen } => (State::Emptying, doomed(env, documents, names, doc.as_deref(), seen)?),
+        Filing::Empty { doc, seen } => (State::Emptying, doomed(env, documents, names, doc.as_deref(), seen, None)?),
+        Filing::EmptyListed { doc, seen, listed } => {
+            (State::Emptying, doomed(env, documents, names, doc.as_deref(), seen, Some(listed))?)
+        }
     };
     let docs = moves.iter().map(|&(doc, _)| doc).collect();
     // To trash it a second time would pass over what has been written in it since.
@@ -133,8 +136,10 @@ fn require_joined(documents: &Documents, names: &Names, filing: &Filing) -> Resu
         Filing::MoveFolder { folder, to } => awaits_folder(&prefix_of(folder)) || awaits_folder(&prefix_of(to)),
         Filing::RestoreEach { docs } | Filing::TrashEach { docs } => docs.iter().any(|doc| awaits(doc)),
         Filing::TrashFolder { folder } => awaits_folder(&prefix_of(folder)),
-        Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc), .. } => awaits(doc),
-        Filing::Empty { doc: None, .. } => !held.includes(names.chosen()),
+        Filing::Trash { doc } | Filing::Restore { doc } => awaits(doc),
+        Filing::Empty { doc, .. } | Filing::EmptyListed { doc, .. } => {
+            doc.as_deref().map_or(!held.includes(names.chosen()), awaits)
+        }
     };
     if must_wait { Err(Rejection::Joining) } else { Ok(()) }
 }
@@ -192,8 +197,17 @@ fn doomed(
     names: &mut Names,
     doc: Option<&str>,
     seen: &[u64],
+    listed: Option<&[(Arc<str>, u64)]>,
 ) -> Result<Moves, Rejection> {
     let mut doomed = trash::list(env, documents, names, |it| doc.is_none_or(|doc| is_meant(doc, it)));
+    if let Some(listed) = listed.map(|all| FxHashSet::from_iter(all.iter().map(|(doc, contents)| (doc, *contents)))) {
+        let was_there = !doomed.is_empty();
+        doomed
+            .retain(|(_, it)| it.is_edited || it.contents.is_none_or(|now| listed.contains(&(&it.doc.identity, now))));
+        if was_there && doomed.is_empty() {
+            return Ok(Moves::new());
+        }
+    }
     // What was written after the deletion goes only if the operator can mean no other document.
     if doc.is_none_or(|doc| doc.ends_with('/')) || doomed.iter().any(|(_, it)| !it.is_edited) {
         doomed.retain(|(_, it)| !it.is_edited);

@@ -32,6 +32,6 @@ mod trash_contents;
 
 pub use carried::filings_in;
 pub use entry::wording_of;
-pub use spelling::check_form;
+pub use spelling::{check_form, with_suffix};
 pub use state::Names;
 pub use trash_contents::TrashContents;

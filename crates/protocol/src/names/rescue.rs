@@ -37,6 +37,14 @@ pub struct Record {
 }
 
 impl Record {
+    /// Whether nothing that was done here keeps the document. A stranded line that crosses an emptying lists it again. If none has,
+    /// and the text has no stranded edit, then the line had come home before, as when this disk is a backup, and was overruled.
+    pub fn is_overruled(&self, documents: &Documents, names: &Names) -> bool {
+        names.state(documents.identity(self.doc)) == State::Emptying
+            && self.deleted.is_empty()
+            && Version::from(self.shared.clone()).includes(&self.runs.clone().into())
+    }
+
     /// Whether an emptying names just the `shared` characters, with or without the `deleted` ones. If not, a person may have
     /// deleted some of them before it.
     pub fn was_emptied_as_it_is(&self, documents: &Documents, names: &Names) -> bool {

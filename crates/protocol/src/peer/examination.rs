@@ -1,5 +1,9 @@
 //! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
 
+mod tables;
+
+pub use tables::{OldLine, OldLines};
+
 use super::replica::Replica;
 use crate::abandoned::{narrow, saved_changes};
 use crate::api::{AbandonedCopy, Known, Lost, Outcome, Report, SavedEdit, passages};

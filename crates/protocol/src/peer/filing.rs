@@ -91,7 +91,7 @@ pub(super) fn file_with_tables(
         None => {}
     }
     let Some(rewrites) = rewrites else { return Ok(Reply::Filed(Vec::new())) };
-    require_standing(peer, matches!(filing, Filing::Empty { .. }))?;
+    require_standing(peer, matches!(filing, Filing::Empty { .. } | Filing::EmptyListed { .. }))?;
     // Until it has every document it cannot know which names are free, or what a folder holds.
     if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
         return Err(Rejection::Joining);

@@ -52,7 +52,7 @@ mod waits;
 
 pub use background::Background;
 pub use conflicts::Conflicts;
-pub use examination::{Examination, Salvaged};
+pub use examination::{Examination, OldLine, OldLines, Salvaged};
 pub use folders::Folders;
 pub use founding::{Founding, Past, found, narrow};
 pub use gate::Gate;

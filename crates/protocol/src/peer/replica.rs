@@ -199,8 +199,10 @@ impl Replica {
         reports.listen(env, documents);
         for emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {
             env.counts.bump("emptied text handed back");
-            let is_proof = emptied.was_emptied_as_it_is(documents, &self.names);
-            self.homecoming.take_on(env, documents, &emptied, is_proof);
+            if !emptied.is_overruled(documents, &self.names) {
+                let is_proof = emptied.was_emptied_as_it_is(documents, &self.names);
+                self.homecoming.take_on(env, documents, &emptied, is_proof);
+            }
             reports.losses.report_once(env, documents.identity(emptied.doc), Lost::Emptied(emptied.text));
         }
         if me.is_some_and(|me| ledger.voters().contains(&me.id))

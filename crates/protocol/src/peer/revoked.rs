@@ -18,7 +18,9 @@ pub fn revoked_edits(Inspector(peer, _): &mut Inspector) -> Vec<RevokedEdits> {
         return Vec::new();
     };
     let mut all = revoked.list(&mut peer.env, documents, notes);
-    all.retain(|it| ledger.roster().get(it.holder).is_some_and(|holder| !holder.standing.is_final()));
+    // A holder that is out for good can bring nothing back, but its own user must know what it has.
+    let can_act = |holder| ledger.roster().get(holder).is_some_and(|it| !it.standing.is_final());
+    all.retain(|it| can_act(it.holder) || Some(it.holder) == documents.me());
     all
 }
 

@@ -150,6 +150,16 @@ impl Tables<'_, '_> {
         Ok(lines.map(told).collect())
     }
 
+    /// It differs once the table has been given up after damage, and begun anew.
+    pub fn generation(&self, table: &Table) -> u64 {
+        crate::naming::parts_of(&identity(self.0.0, table)).1
+    }
+
+    /// Whether this peer has ever had that line of another disk, though it may have been removed since.
+    pub fn has_had(&self, line: &super::OldLine) -> bool {
+        self.0.0.replica.documents.have().contains(line.id)
+    }
+
     /// Whether this peer is new, or its disk is old, and a neighbour is still bringing it up to date.
     pub fn are_arriving(&self) -> bool {
         let peer = &*self.0.0;

@@ -378,3 +378,20 @@ fn a_shipmates_correction_follows_a_line_that_putting_back_has_moved() {
     return_to_an_emptied_log(&mut fleet, &[first, second, mate]);
     assert_eq!(fleet.text(base), "Head. Vent at 4 bar. End. Ice.");
 }
+
+#[test]
+fn a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document() {
+    let mut fleet = at_sea("Day 1. Fog.");
+    fleet.stop(MATE);
+    rename(&mut fleet, SHIP, "log", "medical");
+    leave_the_ship_behind(&mut fleet);
+    let backup = fleet.backup(SHIP);
+    (0..2).for_each(|_| meet(&mut fleet));
+    empty(&mut fleet, BASE, "medical");
+    fleet.restore_copy(SHIP, &backup);
+    fleet.start(SHIP);
+    (0..2).for_each(|_| meet(&mut fleet));
+    assert_eq!(handed_back(&mut fleet, SHIP), [Lost::Emptied("Day 1. Fog.".into())]);
+    assert_eq!(collisions(&mut fleet, BASE), []);
+    assert_eq!(list(&mut fleet, BASE), [""; 0]);
+}

@@ -15,7 +15,8 @@ mod renames;
 pub use kind::{Kind, Sorter, goes_by_its_bytes, is_binary};
 pub use mirror::Mirror;
 pub use originals::ORIGINALS;
-pub(super) use records::Records;
+pub use records::mark_as_attachment;
+pub(super) use records::{FOLDER as RECORDS, Records};
 
 use crate::client::Client;
 use crate::http::files::{File as Attachment, FileTrash, Files};
@@ -63,7 +64,7 @@ impl Attached<'_> {
         let Fleet { id, .. } = peer.get("/v1/fleet").await?;
         let records = Records::take_turn(root, has_bases, id).await?;
         let Files { files, complete: is_complete, .. } = crate::attachments::list(peer, None).await?;
-        let FileTrash { files: trash } = peer.get("/v1/file-trash").await?;
+        let FileTrash { files: trash } = peer.get("/v1/file-trash?viewer=nobody").await?;
         let all = files.iter().map(|it| (&it.hash, it.here)).chain(trash.iter().map(|it| (&it.hash, it.here)));
         let known = all.clone().map(|(hash, _)| hash.clone()).collect();
         let held = all.filter(|&(_, is_here)| is_here).map(|(hash, _)| hash.clone()).collect();

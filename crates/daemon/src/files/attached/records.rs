@@ -10,7 +10,7 @@ use std::fs::TryLockError;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-const FOLDER: &str = "attached";
+pub const FOLDER: &str = "attached";
 const KIND: &str = "json";
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +30,13 @@ impl Record {
     pub fn is_from_an_export(&self) -> bool {
         self.is_exported.unwrap_or_else(|| document_of(&self.file).is_some_and(|it| composed(&it) == self.name))
     }
+}
+
+/// For a salvage, which knows no fleet: the file is to be imported as an attachment, whatever its ending.
+pub fn mark_as_attachment(root: &Dir, file: &Path) -> io::Result<()> {
+    let folder = Path::new(BASES).join(FOLDER);
+    root.create_dir_all(&folder)?;
+    root.open_with(folder.join(key(file, KIND)), OpenOptions::new().create(true).write(true)).map(drop)
 }
 
 pub struct Records {

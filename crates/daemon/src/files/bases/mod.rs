@@ -327,7 +327,13 @@ impl Bases {
 
     /// Notes which document a file of a salvage is from.
     pub fn mark_as_salvaged(root: &Dir, file: &Path, identity: &str) -> io::Result<()> {
-        root.open_dir(BASES)?.write(key(file, SALVAGE), identity)
+        let mut mark = root.open_dir(BASES)?.create(key(file, SALVAGE))?;
+        io::Write::write_all(&mut mark, identity.as_bytes()).and_then(|()| mark.sync_all())
+    }
+
+    /// Those that a salvage's marks are in.
+    pub fn folders_of_a_salvage() -> [std::path::PathBuf; 3] {
+        ["".into(), BASES.into(), Path::new(BASES).join(super::attached::RECORDS)]
     }
 
     /// None if it has been renamed since, or an earlier build has made the salvage.

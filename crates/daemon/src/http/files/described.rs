@@ -80,7 +80,7 @@ pub struct File {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub held_by: Option<FileHold>,
-    /// The peer that added or restored it.
+    /// The peer that added it.
     pub by: String,
     /// When, on that peer's clock.
     pub at: u64,
@@ -189,7 +189,8 @@ impl Part {
 
 impl File {
     pub(super) fn of(all: &State, path: &str, file: &catalog::File) -> File {
-        File { emptied_by: emptying(all, file).map(|it| name_of(all, it)), ..File::of_entry(all, path, file.entry()) }
+        let as_added = Entry { stamp: file.added(), ..file.entry().clone() };
+        File { emptied_by: emptying(all, file).map(|it| name_of(all, it)), ..File::of_entry(all, path, &as_added) }
     }
 
     pub(super) fn of_entry(all: &State, path: &str, entry @ Entry { contents, .. }: &Entry) -> File {

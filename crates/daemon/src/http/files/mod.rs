@@ -4,6 +4,7 @@ pub(super) mod bytes;
 mod described;
 pub(super) mod links;
 pub(super) mod relinking;
+pub(super) mod restore;
 pub(super) mod safety;
 pub(super) mod trash;
 

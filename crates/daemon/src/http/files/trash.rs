@@ -1,15 +1,16 @@
 //! The attachments' part of the trash.
 
 use super::{AtPath, File, describe, described, parse_hash};
+use crate::http::emptying::Viewing;
+use crate::http::history::time_in_words;
+use crate::http::names::live_names;
 use crate::http::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_attachments::catalog::{self, Catalog, Changes, Refusal};
-use driftline_node::problem::Problem;
 use driftline_protocol::naming::composed;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -24,6 +25,8 @@ pub struct TrashedFile {
     pub by: String,
     /// When, on that peer's clock.
     pub at: u64,
+    /// When that reached this peer, in RFC 3339, if it can tell. A restore to that time undoes it.
+    pub arrived: Option<String>,
     /// It went there because another file took its path.
     pub replaced: bool,
 }
@@ -68,11 +71,15 @@ pub(in crate::http) async fn discard_file(
 }
 
 /// List the attachments in the trash, the last to be put there first
-#[utoipa::path(get, path = "/v1/file-trash", responses((status = OK, body = FileTrash)))]
-pub(in crate::http) async fn file_trash(State(app): State<App>) -> Answer<FileTrash> {
+#[utoipa::path(get, path = "/v1/file-trash", params(Viewing), responses((status = OK, body = FileTrash)))]
+pub(in crate::http) async fn file_trash(
+    State(app): State<App>,
+    axum::Extension(caller): axum::Extension<crate::http::roles::Caller>,
+    Query(Viewing { viewer }): Query<Viewing>,
+) -> Answer<FileTrash> {
     let look = app.attachments.look(|state, standing| {
-        let all = state.keeper.catalog().trash().iter().map(|(id, file)| (id, file.entry()));
-        let mut files =
+        let all = state.keeper.catalog().trash_in_order().into_iter().map(|(id, file)| (id, file.entry()));
+        let files =
             Vec::from_iter(all.filter(|(_, it)| standing.chosen.has_name(&it.path)).map(|(id, entry)| TrashedFile {
                 id: format!("{id:016x}"),
                 path: entry.path.clone(),
@@ -81,12 +88,16 @@ pub(in crate::http) async fn file_trash(State(app): State<App>) -> Answer<FileTr
                 here: state.keeper.store().is_whole(entry.contents.file),
                 by: described::name_of(state, entry),
                 at: entry.stamp.at,
+                arrived: state.arrivals.deleted_at(entry.id).map(time_in_words),
                 replaced: entry.state == catalog::State::Replaced,
             }));
-        files.sort_by_key(|it| (Reverse(it.at), it.replaced));
-        Ok(Json(FileTrash { files }))
+        Ok(files)
     });
-    look.await
+    let files = look.await?;
+    if caller.person.is_none() {
+        app.shown_trash.note_files(viewer.unwrap_or_default(), &files).await;
+    }
+    Ok(Json(FileTrash { files }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -108,8 +119,12 @@ pub(in crate::http) async fn restore_file(
     if let Some(to) = &to {
         app.attachments.require_writable(to).await?;
     }
-    let path =
-        app.attachments.change(false, move |changes, _| Ok(changes.restore(it.number()?, to.as_deref())?)).await?;
+    let documents = live_names(&app).await?;
+    let restore = move |changes: &mut Changes, _: &Catalog| match to {
+        Some(to) => Ok(changes.restore(it.number()?, Some(&to))?),
+        None => Ok(changes.restore_among(it.number()?, |path| documents.contains(path))?),
+    };
+    let path = app.attachments.change(false, restore).await?;
     describe(&app, &path).await
 }
 
@@ -124,34 +139,14 @@ pub(in crate::http) fn restore_folder(
     changes: &mut Changes,
     catalog: &Catalog,
     folder: &str,
+    documents: &HashSet<String>,
 ) -> Result<usize, Refusal> {
-    let prefix = composed(folder);
-    let last = last_deleted(catalog, |it| it.path.starts_with(&*prefix));
-    last.values().try_for_each(|&id| changes.restore(id, None).map(drop))?;
-    Ok(last.len())
-}
-
-/// For each path, the last of the deleted files that pass the `test`.
-fn last_deleted(catalog: &Catalog, test: impl Fn(&catalog::Entry) -> bool) -> BTreeMap<String, u64> {
-    let mut all = Vec::from_iter(catalog.trash().iter().map(|(&id, file)| (id, file.entry())));
-    all.retain(|(_, it)| it.state == catalog::State::Trashed && test(it));
-    all.sort_by_key(|(_, it)| it.stamp.at);
-    all.into_iter().map(|(id, it)| (it.path.clone(), id)).collect()
-}
-
-/// The paths of the attachments deleted since then, by their deleters' clocks. With `apply` they are restored.
-pub(in crate::http) async fn restore_since(app: &App, unix_seconds: u64, apply: bool) -> Result<Vec<String>, Problem> {
-    let deleted = app.attachments.look(move |state, standing| {
-        let catalog = state.keeper.catalog();
-        let is_free = |path: &str| standing.chosen.has_name(path) && !catalog.live().contains_key(path);
-        Ok(last_deleted(catalog, |it| it.stamp.at >= unix_seconds && is_free(&it.path)))
-    });
-    let (paths, ids): (Vec<_>, Vec<_>) = deleted.await?.into_iter().unzip();
-    if apply && !ids.is_empty() {
-        let restore = move |changes: &mut Changes, _: &Catalog| {
-            Ok(ids.iter().try_for_each(|&id| changes.restore(id, None).map(drop))?)
-        };
-        app.attachments.change(false, restore).await?;
+    let (prefix, mut paths) = (composed(folder), HashSet::new());
+    for (id, file) in catalog.trash_in_order() {
+        let catalog::Entry { state, path, .. } = file.entry();
+        if *state == catalog::State::Trashed && path.starts_with(&*prefix) && paths.insert(path) {
+            changes.restore_among(id, |path| documents.contains(path))?;
+        }
     }
-    Ok(paths)
+    Ok(paths.len())
 }

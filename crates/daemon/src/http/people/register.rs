@@ -65,6 +65,11 @@ impl Register {
         &self.entries
     }
 
+    /// Whether nobody but the owner can use this peer.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// It compares hashes, so its timing says nothing about any token.
     pub fn identify(&self, token: &str) -> Option<Caller> {
         let hash = hash_of(token);

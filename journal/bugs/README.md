@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-833 mended, 46 partly mended, 56 open, and 11 that no program can mend.
+834 mended, 46 partly mended, 56 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -128,6 +128,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stale save of a dated file passed for a rotation, and deleted a logger's lines](a-dated-file-passed-for-the-oldest-archive.md) | lost | mended | `a_stale_save_of_a_dated_file_keeps_a_loggers_lines` |
 | [Moving a mirrored file emptied its document](a-moved-file-emptied-its-document.md) | lost | mended | `a_file_that_is_moved_or_packed_by_hand_keeps_its_document` |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
+| [Under `mirror`, a colleague's line that had been moved could go with only a report](a-moved-line-went-to-a-report.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
 | [A parcel's edits never reached a shipmate that was asleep when it was unpacked](a-parcels-edits-missed-a-shipmate.md) | lost | mended | `a_shipmate_that_slept_while_a_parcel_was_unpacked_gets_its_edits` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |

@@ -119,7 +119,7 @@ impl Export {
         let in_step = exporter.still_in_step(&walk.files, &sound_by_name(&all, &damaged));
         let mut layout =
             exporter.lay_out(&all, walk, |file| in_step.get(file).copied()).await.with_context(cannot_read)?;
-        layout.troubles.iter().for_each(|trouble| warn(trouble));
+        layout.troubles.iter().chain(&layout.strays).for_each(|trouble| warn(trouble));
         let mut due = Vec::from_iter(all.iter().map(|document| (document, layout.file_of(&document.identity))));
         due.retain(|(it, file)| !file.as_ref().is_ok_and(|file| in_step.get(file) == Some(&&*it.identity)));
         let export =

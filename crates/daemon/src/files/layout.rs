@@ -9,7 +9,7 @@ use super::export::Exporter;
 use super::import::{WAIT_OR_REPLACE_ONE, Walk};
 use super::names::{Paths, composed, document_of};
 use super::writes::peek;
-use super::{compare, folders, note, protected_folders, warn};
+use super::{compare, folders, note, protected_folders};
 use crate::http::doc_versions::DocVersion;
 use anyhow::{Context, Result};
 use driftline_node::hex;
@@ -24,7 +24,7 @@ pub struct Layout {
     files: HashMap<String, io::Result<PathBuf>>,
     /// What could not be done. Each concerns one file, and names it.
     pub troubles: Vec<String>,
-    /// The same for files that no document here stands for. To try again would not help.
+    /// The same for files that no document here stands for, or that are spelt otherwise. To try again would not help.
     pub strays: Vec<String>,
 }
 
@@ -173,6 +173,9 @@ impl Exporter<'_> {
         let mut paths = Paths::giving_way_to(&self.root, protected);
         let given = HashSet::<_>::from_iter(layout.files.values().flatten().cloned());
         for DocVersion { name, identity, .. } in documents {
+            if layout.files.get(identity).is_some_and(Result::is_err) {
+                continue;
+            }
             let mut place = paths.of(name).and_then(|file| match given.contains(&file) {
                 true => Err(io::Error::other(format!("{} is still the file of another document", file.display()))),
                 false => Ok(file),
@@ -191,7 +194,7 @@ impl Exporter<'_> {
             }
             layout.files.entry(identity.clone()).or_insert(place);
         }
-        paths.warnings().for_each(|warning| warn(&warning));
+        layout.strays.extend(paths.warnings());
     }
 
     fn step_aside(&self, identity: &str, file: &Path, aside: &Path) -> Result<()> {

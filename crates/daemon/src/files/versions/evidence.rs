@@ -175,6 +175,9 @@ impl Versions {
         let (has_a_companion, corrected) =
             (self.with_a_companion(loaded, file), self.corrected(loaded, &present, file));
         let (arrivals, moved) = (self.arrivals(file), self.only_moved());
+        // To have moved a line does not make it this folder's own, which a report could stand for.
+        let from_outside = self.entries.iter().filter(|it| matches!(it.source, Source::Document | Source::Appended));
+        let from_outside = HashSet::<_>::from_iter(from_outside.map(|it| it.hash).filter(|it| moved.contains_key(it)));
         for Stretch { old, new } in loaded.hunks() {
             let typed = &file.all[new.clone()];
             let words = BTreeSet::from_iter(typed.iter().flat_map(word_starts));
@@ -218,6 +221,7 @@ impl Versions {
                 let was_saved = is_sure || Some(entry.born) < last_shared_delete;
                 let is_trimmed = entry.source == Source::Appended && has_a_companion[line] && is_the_end_of_a_log;
                 all[line] = match entry.source {
+                    Source::Typed if from_outside.contains(&entry.hash) => plain(by_loads(born) == Fate::Goes),
                     Source::Typed | Source::TypedFirst => by_loads(born),
                     Source::TypedOrAppended if is_sure && has_a_companion[line] || is_reworded => by_loads(born),
                     Source::TypedOrAppended => Fate::Stays,

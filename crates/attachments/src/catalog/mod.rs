@@ -5,6 +5,7 @@
 //! When that one leaves, the next takes the path, so that links to it still lead somewhere.
 
 mod abandoned;
+mod appending;
 mod changes;
 mod departures;
 mod emptyings;
@@ -111,6 +112,9 @@ pub struct Catalog {
     /// By folder, and by the number of the line that has left.
     marks: BTreeMap<String, BTreeMap<u64, Vec<Mark>>>,
     emptyings: Emptyings,
+    /// Of each table as it was last read, and the folders that were held then.
+    digests: BTreeMap<Option<String>, appending::Digest>,
+    held: Selection,
     /// The lines that [steps](lineage) have made void, until a peer clears or marks them.
     void: Vec<Ended>,
     /// Those that have [left](departures) for another table.
@@ -165,15 +169,26 @@ impl Catalog {
     }
 
     /// Takes in the tables that have changed, on a peer that has those of the `held` folders.
-    pub fn read(&mut self, tables: Vec<Reading>, held: &Selection) {
+    /// If they have only gained new files at free paths, it returns those.
+    pub fn read(&mut self, tables: Vec<Reading>, held: &Selection) -> Option<Vec<Entry>> {
+        let is_same_view = std::mem::replace(&mut self.held, held.clone()) == *held;
+        is_same_view.then(|| self.read_appended(&tables)).flatten().or_else(|| {
+            self.read_anew(tables, held);
+            None
+        })
+    }
+
+    fn read_anew(&mut self, tables: Vec<Reading>, held: &Selection) {
+        self.note_digests(&tables);
         for (folder, rows) in tables {
             match folder {
                 Some(folder) => self.read_folder(folder, rows.unwrap_or_default()),
                 None => self.emptyings = Emptyings::of(&rows.unwrap_or_default()),
             }
         }
-        let Catalog { tables, receipts, moves, marks, emptyings, .. } = std::mem::take(self);
-        *self = Catalog { tables, receipts, moves, marks, emptyings, ..Catalog::default() };
+        let Catalog { tables, receipts, moves, marks, emptyings, digests, .. } = std::mem::take(self);
+        *self =
+            Catalog { tables, receipts, moves, marks, emptyings, digests, held: held.clone(), ..Catalog::default() };
         self.orders = self.emptyings.orders(self.emptied_lines());
         let mut lines = Vec::from_iter(self.tables.values().flatten().cloned());
         self.ids = lines.iter().map(|line| line.entry.id).collect();
@@ -324,6 +339,12 @@ impl Catalog {
     /// The peers that have said that a parcel has brought it to them.
     pub fn unpackers(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
         self.emptyings.copies.range((blob.tag, PeerId(0))..=(blob.tag, PeerId(u16::MAX))).map(|&(_, peer)| peer)
+    }
+
+    /// Those that have been emptied, and that a line still has.
+    pub(crate) fn kept_and_emptied(&self) -> impl Iterator<Item = Blob> {
+        let kept = |&tag| self.uses.range(Blob::tagged(tag)).chain(self.old_uses.range(Blob::tagged(tag)));
+        self.orders.keys().flat_map(kept).map(|(&blob, _)| blob)
     }
 
     /// Every emptying of it that is known here, in whichever folder.

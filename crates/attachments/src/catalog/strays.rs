@@ -43,7 +43,9 @@ impl Catalog {
     }
 
     fn strays(&self, chosen: &Selection) -> impl Iterator<Item = &Arc<Line>> {
-        self.live.values().flat_map(|file| &file.lines).filter(|line| self.can_follow(line, chosen))
+        let has_moves = self.moves.values().any(|it| it.numbers().next().is_some());
+        let lines = self.live.values().take_while(move |_| has_moves).flat_map(|file| &file.lines);
+        lines.filter(|line| self.can_follow(line, chosen))
     }
 
     /// The replaced versions, each with where the same entry is listed, if it is.

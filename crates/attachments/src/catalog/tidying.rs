@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 impl Catalog {
     /// The lines that are marked as having left, and whose heirs have yet to come.
     fn heirless(&self) -> impl Iterator<Item = &Line> {
-        let lines = self.live.values().chain(self.trash.values()).flat_map(|file| &file.lines);
+        let files = self.live.values().chain(self.trash.values()).take_while(|_| !self.marked_ids.is_empty());
+        let lines = files.flat_map(|file| &file.lines);
         lines.map(|line| &**line).filter(|line| !self.marks_of(line).is_empty())
     }
 

@@ -158,6 +158,26 @@ impl Arrivals {
         self.save(&news);
     }
 
+    /// The short way, for a `catalog` that has only gained these files. Returns false if that will not do.
+    pub(super) fn note_added(
+        &mut self,
+        catalog: &Catalog,
+        added: &[Entry],
+        generations: &BTreeMap<String, u64>,
+        now_ms: u64,
+    ) -> bool {
+        if added.is_empty() || !self.has_begun || !self.orphans.is_empty() {
+            return false;
+        }
+        let lines = added.iter().flat_map(|it| catalog.live()[&it.path].lines());
+        let news = Vec::from_iter(lines.filter_map(|(entry, line)| {
+            let generation = generations.get(&*folder_of(&entry.path)).copied().unwrap_or_default();
+            self.take(now_ms, Event::Listed, entry.id, generation, line)
+        }));
+        self.save(&news);
+        true
+    }
+
     fn save(&mut self, news: &[String]) {
         let Some(folder) = self.folder.as_ref().filter(|_| self.has_begun) else { return };
         self.records = match self.records {

@@ -240,8 +240,10 @@ impl Attachments {
                 (state.names, state.members, state.sites) = (names, members, sites);
                 state.keeper.presume_metered(is_metered);
                 state.keeper.set_crew(crew);
-                state.keeper.read_tables(readings, vantage.clone());
-                state.arrivals.note(state.keeper.catalog(), &vantage, &generations, now_ms);
+                let added = state.keeper.read_tables(readings, vantage.clone()).unwrap_or_default();
+                if !state.arrivals.note_added(state.keeper.catalog(), &added, &generations, now_ms) {
+                    state.arrivals.note(state.keeper.catalog(), &vantage, &generations, now_ms);
+                }
             };
             self.step(take_in).await;
         }
@@ -267,11 +269,16 @@ impl Attachments {
         let standing = self.refresh().await.ok()?;
         let mut state = self.0.state.clone().lock_owned().await;
         state.now = standing.stamp.at;
-        let is_known = state.keeper.store().is_loaded() || !self.0.disk.path("").exists();
+        let is_known = state.keeper.store().is_loaded() || !self.may_have_any();
         match is_known {
             true if standing.has_tables => Some(blocking(move || look(&state)).await),
             _ => is_known.then(|| look(&state)),
         }
+    }
+
+    /// False if this peer has never stored a byte of one.
+    pub fn may_have_any(&self) -> bool {
+        self.0.disk.path("").exists()
     }
 
     /// The same for a quick `look`, which asks nothing of the peer and so may be a moment behind.

@@ -126,12 +126,13 @@ impl<D: Disk> Keeper<D> {
     }
 
     /// Takes in the tables that have changed. The others must be as they were at that `vantage`.
-    pub fn read_tables(&mut self, tables: Vec<Reading>, vantage: Vantage) {
-        if !tables.is_empty() || vantage.held != self.vantage.held {
-            self.catalog.read(tables, &vantage.held);
-            self.adding.retain(|&id| !self.catalog.names(id));
-        }
-        (self.vantage, self.are_aims_stale) = (vantage, true);
+    /// If the only news is of new files at free paths, it returns those.
+    pub fn read_tables(&mut self, tables: Vec<Reading>, vantage: Vantage) -> Option<Vec<Entry>> {
+        let added = self.catalog.read(tables, &vantage.held).filter(|_| vantage == self.vantage);
+        self.adding.retain(|&id| !self.catalog.names(id));
+        self.stale.extend(added.iter().flatten().flat_map(|entry| entry.contents.blobs()));
+        (self.vantage, self.are_aims_stale) = (vantage, self.are_aims_stale || added.is_none());
+        added
     }
 
     /// As the roster has it.
@@ -436,7 +437,7 @@ impl<D: Disk> Keeper<D> {
 
     /// Whether a newer checkpoint could let it do more. It is told of none unless the tables are read.
     pub fn awaits_checkpoint(&self) -> bool {
-        let may_ask_later = || self.catalog.kept_blobs().chain(self.at_stake()).any(|blob| !self.may_ask(blob));
+        let may_ask_later = || self.catalog.kept_and_emptied().chain(self.at_stake()).any(|blob| !self.may_ask(blob));
         self.catalog.is_untidy() || !self.vantage.is_current && self.catalog.has_proofs() || may_ask_later()
     }
 

@@ -3,7 +3,7 @@
 use crate::disk::MemoryDisk;
 use crate::tables::{OPERATOR, TABLES, Table, Tables};
 use driftline_attachments::Blob;
-use driftline_attachments::catalog::{Addition, Changes, Contents, Entry, IfTaken, Refusal, Stamp, TABLE};
+use driftline_attachments::catalog::{Addition, Catalog, Changes, Contents, Entry, IfTaken, Refusal, Stamp, TABLE};
 use driftline_attachments::keeper::{Crew, Keeper, Tariff};
 use driftline_attachments::store::{Disk, Draft, WriteAt};
 use driftline_protocol::api::{self, Rewrite};
@@ -181,7 +181,13 @@ impl Fleet {
     }
 
     pub fn read_tables(&mut self, peer: usize) {
-        self.peers[peer].keeper.read_tables(self.tables.readings(peer), self.tables.vantage(peer));
+        let (keeper, vantage) = (&mut self.peers[peer].keeper, self.tables.vantage(peer));
+        if keeper.read_tables(self.tables.readings(peer), vantage.clone()).is_some_and(|added| !added.is_empty()) {
+            let mut anew = Catalog::default();
+            anew.read(self.tables.readings(peer), &vantage.held);
+            let [short, long] = [keeper.catalog(), &anew].map(|it| format!("{:?}", (it.live(), it.trash())));
+            assert_eq!(short, long, "the short way to read a table gives another catalog");
+        }
     }
 
     /// The tables have changed for this peer.

@@ -110,3 +110,13 @@ fn renaming_one_of_two_versions_leaves_the_path_to_the_other() {
     fleet.settle_strays(0, &[]);
     assert_eq!(sizes(&fleet), [("ice/a", 1), ("ice/b", 2)]);
 }
+
+#[test]
+fn a_new_file_has_no_other_looked_at_again() {
+    let mut fleet = two_sites();
+    fleet.add(0, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+    fleet.share_all_tables();
+    let entry = fleet.add(0, "ice/b", &[&bytes(2)], IfTaken::Refuse, false).unwrap();
+    fleet.tables.share(0, 1, Some("ice"), usize::MAX);
+    assert_eq!(fleet.peers[1].keeper.read_tables(fleet.tables.readings(1), fleet.tables.vantage(1)), Some(vec![entry]));
+}

@@ -45,7 +45,10 @@ fn last_copies(state: &State) -> Option<Warning> {
 pub(in crate::http) async fn count_in(app: &App, status: &mut Status) {
     let survey =
         app.attachments.survey(|state| (FileSummary::of(state), last_copies(state), state.keeper.ruined().count()));
-    let Ok(Some((summary, last_copies, ruined))) = tokio::time::timeout(PATIENCE, survey).await else { return };
+    let Ok(Some((summary, last_copies, ruined))) = tokio::time::timeout(PATIENCE, survey).await else {
+        status.reach_with_files = if app.attachments.may_have_any() { Reach::ThisPeer } else { status.reach };
+        return;
+    };
     status.reach_with_files = if summary.only_here > 0 || ruined > 0 { Reach::ThisPeer } else { status.reach };
     if ruined > 0 {
         let harm = format!("damage to this disk may have cost {}", count(ruined, "attachment"));

@@ -25,6 +25,8 @@ These are all the callers of `Recovery::issue` for a document that people read.
 | The successor of a document that was given up | The last text | It has no rival. Its conflicts are carried over |
 | Emptying the trash, and deleting a spare copy | | They only delete |
 
+`fuzz --crossings` crosses each way of changing a text with an older base, and with a revoked peer's edits.
+
 ## An older base
 
 | Option | Result |

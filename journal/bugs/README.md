@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-834 mended, 47 partly mended, 56 open, and 11 that no program can mend.
+836 mended, 49 partly mended, 55 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,7 +10,6 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [Under `mirror`, a second editor's stale save can take a line out, with only a report on that laptop](a-second-editors-line-goes-only-to-a-report.md) | lost | open | `known_issue_after_a_stray_read_a_second_editors_line_goes_only_to_a_report` |
-| [A rare choice drops both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | open | see its file |
 | [A laptop with a wrecked table answers without its own edit, which a shipmate in contact has](a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) | wrong | open | see its file |
 | [Restored voters answer with old text while a sound ship in contact has the newer](old-disks-answer-while-a-sound-ship-feeds-them.md) | wrong | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
@@ -69,10 +68,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so` |
 | [Retiring their holder dropped a revoked laptop's edits](retiring-a-holder-dropped-revoked-edits.md) | lost | partly mended | `the_only_holder_of_revoked_edits_is_not_retired_until_someone_has_decided` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
+| [A line that is added under the last entry can land in a colleague's new one](a-line-landed-in-a-colleagues-entry.md) | wrong | partly mended | `a line that %s types under an old entry stays in that entry` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
+| [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -282,6 +283,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A wrong clock ended the week in which a thief's wipe can be undone](wrong-clock-deleted-withheld-versions.md) | lost | mended | `withheld_versions_go_after_a_week_of_the_fleets_age_whatever_the_clock_says` |
 | [After a backup was put back, edits that were back were listed as taken out](a-backup-listed-edits-that-were-back.md) | wrong | mended | `a_holder_that_is_put_back_from_a_backup_does_not_list_what_is_back` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
+| [A rare choice dropped both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | mended | `a_choice_does_not_drop_both_versions_of_a_line` |
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
 | [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
@@ -370,6 +372,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Emptying the trash took what its operator had not seen](emptying-took-unseen-trash.md) | wrong | mended | `emptying the trash spares what a colleague has put there since the question was asked` |
 | [`--encoding` garbled a file that Driftline had written](encoding-garbled-an-exported-file.md) | wrong | mended | `a_file_means_the_same_in_any_encoding_and_with_any_line_ends` |
 | [`--encoding` garbled lines that nobody had touched](encoding-garbled-exported-files.md) | wrong | mended | `an_encoding_garbles_no_file_that_was_exported` |
+| [Entries conflicted in a log with no last line break](entries-conflicted-in-a-log-with-an-open-last-line.md) | wrong | mended | `entries that both add to a log with no last line break are no conflict` |
 | [A line landed in another's log entry unmarked, while sound entries were a conflict](entries-of-two-authors-were-mixed-or-disputed.md) | wrong | mended | `a_line_that_lands_under_anothers_new_heading_is_a_conflict` |
 | [Escape seemed to cancel a retirement](escape-seemed-to-cancel-a-retirement.md) | wrong | mended | `a request that the council cannot decide promises nothing, and Escape does not pass for cancelling it` |
 | [An edit that had moved was called `exact` after damage had taken its report](exact-after-a-damaged-report.md) | wrong | mended | `a_report_that_is_damaged_is_made_anew_from_its_receipt` |

@@ -1,11 +1,13 @@
-# A rare choice drops both versions of a line
+# A rare choice dropped both versions of a line
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: `fuzz --crossings`, seed 778000580, which also fails at 5d386a62
 - Cases: none
-- Test: none
+- Test: `a_choice_does_not_drop_both_versions_of_a_line`
 
-**How it shows.** One author types a line anew with another last word, and then deletes its first. The other wipes the next line and undoes that. The two lines change sides, under a conflict. The second author's side quotes both lines, but its result has neither version of the first. The preview shows that, and the settlement can be undone.
+**How it showed.** One author types a line anew with another last word, and then deletes its first. The other wipes the next line and undoes that. The two lines change sides, under a conflict. The second author's side quotes both lines, but its result had neither version of the first.
 
-**Cause.** Not traced.
+**Cause.** The rule that drops it was not traced. No rule looked at the result as a whole.
+
+**Fix.** [A last check](../a-last-check-of-each-choice.md) withholds a choice that drops a rival's sentence and puts none in its place. The test fails without it.

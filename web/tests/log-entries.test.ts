@@ -113,6 +113,18 @@ test.each(["ada", "bo"] as const)("a line that %s types under an old entry stays
   expect(await meet()).toBe(`## cy\n\nFog.\nAnchored.\n\n## ${other}\n\nClear.\n`);
 });
 
+test("entries that both add to a log with no last line break are no conflict", async () => {
+  const { pages, part, meet } = await onWatch("## 2020-01-09 06:00 UTC, cy\n\nFog.");
+  await part();
+  const written = [];
+  for (const [name, page] of Object.entries(pages)) {
+    const entries = [`${name} is up.`, `${name} is done.`];
+    for (const entry of entries) await enter(page, entry);
+    written.push(entries.map((entry) => `\n\n## ${name}\n\n${entry}`).join("") + "\n");
+  }
+  expect([written, written.toReversed()].map((both) => `## cy\n\nFog.${both.join("")}`)).toContain(await meet());
+});
+
 test.each(["Day 1.\n", "Day 1.\r\n", ""])("lines that are typed at the end of %j stay two lines", async (text) => {
   const { ada, bo, part, meet } = await onWatch(text);
   await part();

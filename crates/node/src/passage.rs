@@ -23,6 +23,6 @@ pub struct Passage {
 impl From<Passage> for api::Passage {
     fn from(Passage { after, before, was, text, rival }: Passage) -> api::Passage {
         let [after, before] = [after, before].map(|ids| ids.map(|Ids(span)| span.start));
-        api::Passage { after, before, was, text, rival }
+        api::Passage { after, before, was, text, rival, rival_author: None }
     }
 }

@@ -253,6 +253,8 @@ pub struct Passage {
     pub text: String,
     /// What somebody else had made of it by the time it was placed. Then it is a conflict from the start.
     pub rival: Option<String>,
+    /// Who that was, if it is known. Otherwise the ids of the text tell.
+    pub rival_author: Option<PeerId>,
 }
 
 impl Request {

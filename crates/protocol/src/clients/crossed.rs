@@ -4,6 +4,7 @@
 use super::rebase::{CLIENT, PEER, Piece, Rebased, Source};
 use crate::api::{Passage, Rejection};
 use crate::documents::Renumberings;
+use crate::identity::PeerId;
 use crate::seals::{self, Meeting, Sight, meetings};
 use driftline_text::Document;
 
@@ -27,10 +28,13 @@ pub(super) fn passages(
         _ => None,
     };
     let id_at = |at: usize| renumberings.first_runs(now.runs(at..now.len().min(at + 1))).pop().map(|ids| ids.start);
-    let passage = |Meeting { wordings: [was, text, rival, _], is_partial, places: [place, _] }| {
+    let passage = |Meeting { wordings: [was, text, rival, _], is_partial, places: [place, _], first_of_a_rival }| {
+        let rival_author = first_of_a_rival.and_then(id_at).map(|id| PeerId::author_of(id.stream));
         let (after, before) = (place.start.checked_sub(1).and_then(id_at), id_at(place.end));
         let is_known = !is_partial.contains(&true);
-        is_known.then_some(Passage { after, before, was, text, rival: Some(rival) }).ok_or(Rejection::BaseTooOld)
+        is_known
+            .then_some(Passage { after, before, was, text, rival: Some(rival), rival_author })
+            .ok_or(Rejection::BaseTooOld)
     };
     meetings(&Vec::from_iter(pieces.iter().map(placed)), now, spell, sight).into_iter().map(passage).collect()
 }

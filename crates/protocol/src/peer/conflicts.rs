@@ -6,7 +6,10 @@ use crate::api::{Conflict, ConflictId, Rejection, Reply};
 use crate::change::DocId;
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::Attempt;
+use crate::identity::PeerId;
+use crate::ledger::Ledger;
 use crate::naming::FORKS;
+use crate::replication::{Link, Replication, is_through};
 use crate::seals::{self, Contact, Editor, Intent, Issuer, Settlement};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,6 +54,12 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let may_write = |peer| ledger.roster().get(peer).is_some_and(|member| !member.is_reader());
     let shipmates = || network.contact().iter().filter(|&peer| peer != me && is_crew(peer));
     seals.author.has_no_stand_in = is_cut_off && shipmates().next().is_some() && !shipmates().any(may_write);
+    if before == Before::Commit {
+        seals.author.deliveries.look(env.now, outlets(links, ledger, me).any(|link| is_through(link, network)));
+    }
+    if seals.author.deliveries.note_contact(is_cut_off) {
+        seals.author.note_deliveries(None, |ids| outlets(links, ledger, me).any(|link| link.has_delivered(ids)));
+    }
     let mut editor = Editor { env, documents, recovery };
     seals.author.advance(
         &mut editor,
@@ -70,6 +79,23 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         seals.reviews.advance(&mut editor, &mut seals.author, is_crew, is_fresh, |identity| names.renamer(identity));
     }
     reports.listen(env, documents);
+}
+
+/// Must come before each client's edit to this document.
+pub(super) fn note_deliveries(peer: &mut Peer, doc: DocId) {
+    if let Some((ledger, me)) = peer.council.ledger().zip(peer.replica.documents.me()) {
+        let is_held = |ids| ledger.voters() == [me] || outlets(&peer.links, ledger, me).any(|it| it.has_delivered(ids));
+        peer.replica.seals.author.note_deliveries(Some(doc), is_held);
+    }
+}
+
+/// The links beyond which an edit is as good as prompt: those to other sites, and any at a voter's. A hub has hundreds, and asks few.
+fn outlets<'a>(links: &'a Replication, ledger: &'a Ledger, me: PeerId) -> impl Iterator<Item = &'a Link> {
+    const FEW_LINKS: usize = 4;
+    let site_of = |peer| ledger.roster().get(peer).map(|member| &member.profile.site);
+    let has_a_voter = move || ledger.voters().iter().any(|&voter| site_of(voter) == site_of(me));
+    let others = links.iter().take(if links.parent().is_none() { FEW_LINKS } else { 0 });
+    links.parent().into_iter().chain(others).filter(move |link| !link.local || has_a_voter())
 }
 
 /// The edit, which is empty if the passage is kept, its record and the removal of the seals are in one commit.

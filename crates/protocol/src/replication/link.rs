@@ -322,3 +322,11 @@ impl Link {
         self.batcher.send(cx.now, cx.network, message);
     }
 }
+
+/// Whether the neighbour has acknowledged the packets of every change that this peer has for it.
+pub fn is_through(link: &Link, network: &Network) -> bool {
+    link.is_idle()
+        && link.feed.as_ref().is_some_and(Feed::owes_nothing)
+        && link.batcher.batch_bytes() == 0
+        && network.undelivered(link.id(), Channel::Live).is_empty()
+}

@@ -614,6 +614,7 @@ fn have_missed_each_other(ours: &Seal, cut: Index, seal: &Seal) -> bool {
         && !has_met(ours, seal)
         && !seal.has_seen(ours.edit)
         && !ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
+        && !(ours.demand.only_adds() && !ours.was_typed() && ours.passage.added().any(|ids| names(seal, ids)))
 }
 
 /// Whether the edit of `theirs` seems to have brought back what that of `ours` deleted.

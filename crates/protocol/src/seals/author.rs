@@ -15,7 +15,7 @@ use super::sealing::{Sealed, Sealing, Word, ids_near, needs_distant_seals};
 use super::searching::settled;
 use super::sittings::Sentences;
 use super::text::{Text, touch};
-use super::{copies, disputes, dormant, entering, fences};
+use super::{copies, delivered, disputes, dormant, entering, fences};
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, Patches, shows};
@@ -120,6 +120,7 @@ pub struct Author {
     begun: Begun,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
     pub has_no_stand_in: bool,
+    pub deliveries: delivered::Deliveries,
     /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
     touched: BTreeSet<DocId>,
     pass: Pass,
@@ -204,6 +205,10 @@ impl Author {
         }
         let read = reading(&mut self.published, env, documents, doc);
         let changed = Changed::by(&patches.splices);
+        let now = env.now;
+        delivered::retire(env, doc, pending, &mut self.kept, documents.progress.newest().index, |own| {
+            delivered::turns_back(own, &changed, own.last_key + TYPING_PAUSE <= now)
+        });
         let aim = match intent {
             Intent::Settling(wording) => Aim::Settles(wording),
             Intent::Undoing(_) | Intent::Restoring => Aim::GoesBack,
@@ -328,6 +333,12 @@ impl Author {
         Ok((revision, ids))
     }
 
+    /// Must come before each edit to a document, and for all documents when contact is lost.
+    pub fn note_deliveries(&mut self, doc: Option<DocId>, is_delivered: impl Fn(Span) -> bool) {
+        let docs = doc.unwrap_or(DocId(0))..=doc.unwrap_or(DocId(u32::MAX));
+        self.pending.range_mut(docs).for_each(|(_, pending)| delivered::note(pending, &self.deliveries, &is_delivered));
+    }
+
     pub fn has_pending(&self, doc: DocId) -> bool {
         self.pending.get(&doc).is_some_and(|pending| !pending.seals.is_empty())
     }
@@ -399,6 +410,9 @@ impl Author {
                 return true;
             }
             pending.quiet = None;
+            if matches!(contact, Contact::Interrupted | Contact::Away) {
+                delivered::retire(env, doc, pending, &mut self.kept, checkpoints[0], |_| true);
+            }
             pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact, self.heard_at));
             if pending.checkpoints[0] != checkpoints[0] {
                 pending.note_checkpoint(now, checkpoints[0], |id| is_in_a_cut(documents, id.into()));

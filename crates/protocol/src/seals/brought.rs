@@ -38,8 +38,8 @@ pub fn mark_crossings(
         let (places, now) = (Places::of(&original.runs), text.document);
         let (pieces, typed): (Vec<_>, Vec<_>) = pieces(before, now, original, &places).into_iter().unzip();
         let spell = |number: usize| now.slice(typed[number].clone()?).ok();
-        let mark = |Meeting { wordings: [_, own, rival, _], is_partial, places: [_, place] }| {
-            let foreign = now.runs(place.clone()).into_iter().find(|&ids| places.of_id(ids.start).is_none());
+        let mark = |Meeting { wordings: [_, own, rival, _], is_partial, places: [_, place], first_of_a_rival }| {
+            let foreign = first_of_a_rival.and_then(|at| before.runs(at..at + 1).pop());
             let sides = vec![
                 Side { author: foreign.map(|ids| PeerId::author_of(ids.start.stream)), text: rival, is_partial: false },
                 Side { author: original.author, text: own, is_partial: is_partial[1] },

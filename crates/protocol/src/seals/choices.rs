@@ -2,9 +2,11 @@
 //!
 //! A side is a quotation, and may be old or wrong. So a character goes only if a rival's seal names it, that rival's side has it,
 //! and it lies in a sentence that is in dispute. Any other stays: what was written later, and the sentences that only a rival
-//! has. Where those have no clear place beside the chosen wording, the side cannot be chosen.
+//! has. Where those have no clear place beside the chosen wording, the side cannot be chosen. Nor can it unless
+//! the result passes a [last check](super::proof).
 
 use super::letters::{self, Letter, Place, Word, line_breaks, spell};
+use super::proof::{self, Evidence};
 use super::seal::{Demand, Seal};
 use super::sentences::{self, Sentence};
 use super::since::Since;
@@ -228,9 +230,6 @@ impl<'a> Merged<'a> {
             return None;
         }
         let is_a_rival_partial = self.rivals(side).any(|it| self.quotations[it].wording.is_partial);
-        if is_a_rival_partial && self.has_a_stray_line(&all) {
-            return None;
-        }
         let mut may_go = self.is_disputed.clone();
         let result = self.with_undisputed(side, &own_words, &mut may_go)?;
         let result = self.with_later(result, &all, &may_go, self.is_corrected || is_a_rival_partial)?;
@@ -255,7 +254,21 @@ impl<'a> Merged<'a> {
         if wording.pieces.is_none() && doubles_a_word(&result, [&own_words, &all]) {
             return None;
         }
-        Some(self.spell_out(&result, &own))
+        let text = self.spell_out(&result, &own);
+        let rivals = Vec::from_iter(self.rivals(side).map(|it| self.without_later_deletes(it)));
+        let evidence = Evidence {
+            merged: &all,
+            ids: &self.ids,
+            sides: &Vec::from_iter([own_words].into_iter().chain(rivals.iter().map(|it| letters::words(it)))),
+            is_a_rival_partial,
+            added: &self.added,
+            named: &self.sealed,
+            is_open: self.is_open,
+            is_corrected: self.is_corrected,
+        };
+        let is_later = |it: &Placed| it.source == Source::Later && it.word.places().any(|at| !self.is_named[at]);
+        let (words, are_later): (Vec<_>, Vec<_>) = result.iter().map(|it| (it.word, is_later(it))).unzip();
+        proof::holds(&evidence, &text, &words, &are_later).then_some(text)
     }
 
     /// Whether a `side`'s author wrote this letter, and no rival names it or a later one. Then no rival need have deleted it.
@@ -265,13 +278,6 @@ impl<'a> Merged<'a> {
         let is_another = |&rival: &usize| self.quotations[rival].author != self.quotations[side].author;
         self.quotations[side].author == Some(PeerId::author_of(id.stream))
             && !self.rivals(side).filter(is_another).any(has_had_it)
-    }
-
-    /// Whether a dispute has a line, among `all` its words, of which no side has anything. One word may be a garbled one.
-    fn has_a_stray_line(&self, all: &[Word]) -> bool {
-        let had = BTreeSet::from_iter(self.sides.iter().flatten().filter_map(Letter::at));
-        let mut lines = all.chunk_by(|word, _| line_breaks(word.after) == 0).filter(|line| line.len() > 1);
-        lines.any(|line| line.iter().flat_map(Word::places).all(|at| self.is_disputed[at] && !had.contains(&at)))
     }
 
     /// Whether each stretch of its `own` letters that is gone lies where some rival's wording is known in full.

@@ -60,7 +60,8 @@ pub fn check(text: Text, passage: &api::Passage, ids: Span, seen: Index) -> Opti
         let has_added = !passage.was.ends_with(&String::from_iter(rival.chars().skip(same)));
         let all = text.ids(start..end).into_iter().flat_map(|run| (0..run.len).map(move |n| run.start.plus(n)));
         let older = all.filter(|id| !(ids.start..ids.end()).contains(id));
-        side(older.take(same + 1).last().filter(|_| has_added).map(|id| id.stream), rival)
+        let guess = side(older.take(same + 1).last().filter(|_| has_added).map(|id| id.stream), rival);
+        Side { author: passage.rival_author.or(guess.author), ..guess }
     });
     let sides = [side(Some(ids.start.stream), &passage.text)].into_iter().chain(rival).collect();
     Some(Err(dispute(text, start..end, sides, ids.start.plus(ids.len - 1), seen)))

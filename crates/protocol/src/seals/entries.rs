@@ -61,6 +61,38 @@ pub fn among_others(text: Text, passage: &Passage, author: PeerId) -> Option<Ran
     passage.remains(text).filter(|_| stand_in_order(text, passage.all_runs(), start, is_between_entries))
 }
 
+/// Whether the `lines` of a `passage` bring the break that ends the line above as well as their own, and so split no line. They
+/// would if what follows them was typed to go on with that line.
+pub fn closes_an_open_line(text: Text, passage: &Passage, author: PeerId, lines: &Range<usize>) -> bool {
+    let next = text.line_around(lines.end..lines.end);
+    let is_the_last = || passage.right.is_none() || passage.end(text).is_some_and(|end| lines.end < end);
+    let is_an_entry = |typist: PeerId| {
+        let line = text.slice(next.clone());
+        let may_go_on = text.slice(lines.start.saturating_sub(1)..lines.start) == " ";
+        typist == author
+            || is_timed_heading(&line)
+            || ends_an_own_entry(text, typist, next.end)
+            || line.starts_with(char::is_uppercase) && !may_go_on
+    };
+    text.is_line_end(lines.start)
+        && text.is_line_start(lines.end)
+        && (passage.end(text) == Some(lines.end)
+            || is_the_last() && text.authors(lines.end..lines.end + 1).into_iter().all(is_an_entry))
+}
+
+/// Whether this `piece` of new text is lines that have brought the break which the text had lacked at its end. What follows them
+/// has come since, if it was not written together with what stands before.
+pub fn opens_an_entry(text: Text, piece: &Range<usize>) -> bool {
+    let id_at = |at: usize| text.ids(at..at + 1).pop().map(|ids| ids.start);
+    let has_a_later_line =
+        || id_at(piece.start - 1).zip(id_at(piece.end)).is_some_and(|(a, b)| a.stream != b.stream || a.plus(1) < b);
+    piece.start > 0
+        && piece.len() > 2
+        && text.is_line_end(piece.start)
+        && text.is_line_start(piece.end)
+        && has_a_later_line()
+}
+
 pub fn is_under_a_time(text: Text, position: usize) -> bool {
     let above = text.slice(position.saturating_sub(LONGEST_ENTRY)..position);
     above.lines().rfind(|line| is_heading(line)).is_some_and(is_timed_heading)
@@ -119,6 +151,7 @@ pub fn mixed(text: Text, passage: &Passage, lines: &Range<usize>) -> Option<Rang
             && it[1] < it[2]
             && text.slice(it[0]..it[1]).lines().any(is_heading)
             && text.slice(it[1]..it[2]).trim_start().starts_with(|first| first != '#')
+            && text.authors(it[0]..it[1]) != text.authors(it[1]..it[2])
     };
     let pairs = hull(edges.windows(3).filter(is_taken_in).map(|it| it[0]..it[2]))?;
     hull([pairs, lines.clone()])

@@ -44,6 +44,8 @@ pub struct Meeting {
     pub is_partial: [bool; 4],
     /// Where it stands in the rivals' text, and in the merged one.
     pub places: [Range<usize>; 2],
+    /// Where the first character that they have typed there stands in the rivals' text.
+    pub first_of_a_rival: Option<usize>,
 }
 
 /// A piece with its number, and where it begins in the rivals' text and in the merged one.
@@ -124,7 +126,8 @@ fn meeting(met: &[Placed], texts: &[Option<String>], [head, tail]: [&str; 2], si
         || !is_partial[OLD] && are_apart(&inner.each_ref().map(|it| [head, it, tail].concat()), sight);
     let (start, end) = (met[0].2, past(&met[met.len() - 1]));
     let places = [0, 1].map(|it| start[it] - before.chars().count()..end[it] + after.chars().count());
-    (!is_harmless).then_some(Meeting { wordings, is_partial, places })
+    let first_of_a_rival = met.iter().find(|(it, ..)| !it.is_in[OLD] && it.is_in[RIVAL]).map(|it| it.2[0]);
+    (!is_harmless).then_some(Meeting { wordings, is_partial, places, first_of_a_rival })
 }
 
 /// Whether no word or sentence was changed by both, and the merged text has just those that either has left or written.

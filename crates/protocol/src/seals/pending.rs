@@ -86,7 +86,7 @@ pub struct Own {
     place: Option<Range<usize>>,
     /// Its [`Seal::reach`] has been edited since it was last held against the text.
     is_touched: bool,
-    last_key: Time,
+    pub last_key: Time,
     /// When its doubt ends, if the document stays fresh.
     clears_at: Time,
     /// The first checkpoint that this peer has seen to have its edit.
@@ -99,6 +99,8 @@ pub struct Own {
     /// It has been published before it was due.
     pub is_published: bool,
     pub early: Early,
+    /// Its text has been [delivered](super::delivered).
+    pub is_delivered: bool,
     /// None at its birth.
     pub doubt: Option<Doubt>,
     /// It was live until an interruption, and no checkpoint has come since.
@@ -129,6 +131,7 @@ impl Own {
             is_late,
             is_published: false,
             early: Early::No,
+            is_delivered: false,
             doubt: None,
             may_have_left: false,
             lacks_context: false,
@@ -219,6 +222,10 @@ impl Own {
     /// Whether an edit to this stretch may go on with its passage.
     pub fn may_touch(&self, range: &Range<usize>) -> bool {
         self.place.as_ref().is_none_or(|place| touch(place, range))
+    }
+
+    pub fn place(&self) -> Option<&Range<usize>> {
+        self.place.as_ref()
     }
 
     /// How long its passage is now, if that is known.

@@ -445,11 +445,12 @@ impl Seal {
         let has_others = |range| text.authors(range).iter().any(|&author| author != self.author());
         let has_rival =
             self.demand == Demand::FirstText && (has_others(0..lines.start) || has_others(lines.end..text.len()));
-        // An entry may begin with the break that closes its author's last, which splits no line.
+        // An entry may begin with the break that closes its author's last, or a last line that had none.
         let follows_an_entry = || {
             text.is_line_start(lines.end)
                 && text.is_line_end(lines.start)
                 && entries::ends_an_own_entry(text, self.author(), lines.start)
+                || entries::closes_an_open_line(text, passage, self.author(), &lines)
         };
         let is_run_into =
             !text.is_whole_lines(lines.clone()) && !follows_an_entry() && !is_excused(text, passage, &lines);

@@ -9,7 +9,7 @@ use super::notes::Note;
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, START, Seal, Verdict};
 use super::text::{IdSet, Stretches, Text, covers, widened};
-use super::{conflicts, entering, moves};
+use super::{conflicts, entering, entries, moves};
 use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Id, Span, Version};
@@ -523,7 +523,16 @@ fn added_lines(text: Text, range: Range<usize>, origins: &Origins) -> Vec<Range<
         pieces.extend(runs[0].is_added().then_some(at..end));
         at = end;
     }
-    if pieces.iter().all(|piece| text.is_whole_lines(piece.clone())) { pieces } else { Vec::new() }
+    let are_lines = |pieces: &[Range<usize>]| {
+        pieces.iter().all(|it| text.is_whole_lines(it.clone()) || entries::opens_an_entry(text, it))
+    };
+    if !are_lines(&pieces) && !text.is_line_start(pieces[0].start) {
+        // An entry that has brought a break on each side is typed inside those, under a seal of its own.
+        let id_at = |at: usize| text.ids(at..at + 1).pop().map(|ids| ids.start);
+        let is_one_paste = |end: usize, start: usize| id_at(end - 1).map(|id| id.plus(1)) == id_at(start);
+        pieces.dedup_by(|next, last| is_one_paste(last.end, next.start).then(|| last.end = next.end).is_some());
+    }
+    if are_lines(&pieces) { pieces } else { Vec::new() }
 }
 
 fn is_at_the_end(text: Text, lines: &Range<usize>) -> bool {

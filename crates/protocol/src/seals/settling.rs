@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// So that one change can hold the edit.
-const MOST_KEPT: usize = 500;
+const MOST_KEPT: usize = 9000;
+/// Each takes a pass through the passage.
+const MOST_LATER: usize = 500;
 
 /// From right to left.
 pub fn splices(conflict: &Conflict, wording: &str) -> Vec<Splice> {
@@ -20,7 +22,7 @@ pub fn splices(conflict: &Conflict, wording: &str) -> Vec<Splice> {
     let all = Vec::from_iter(all.map(words_and_spaces));
     // A side that has yet to come may lack any word.
     let mut kept = if conflict.sides.len() > 1 { shared_stretches(&all) } else { Vec::new() };
-    conflict.later.iter().take(MOST_KEPT).for_each(|later| keep_also(&mut kept, [&all[0], &all[1]], later));
+    conflict.later.iter().take(MOST_LATER).for_each(|later| keep_also(&mut kept, [&all[0], &all[1]], later));
     kept.truncate(MOST_KEPT);
     kept.push([0, 1].map(|text| all[text].len()..all[text].len()));
     let len = |words: Range<usize>| all[0][words].iter().map(|word| word.chars().count()).sum::<usize>();

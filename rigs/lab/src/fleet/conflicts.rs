@@ -37,6 +37,7 @@ impl Fleet {
             was: text[above..old.end].into(),
             text: [&text[above..old.start], lines].concat(),
             rival: None,
+            rival_author: None,
         };
         let (id, patches) = (
             format!("import-{}", revision.0),

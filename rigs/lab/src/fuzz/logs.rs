@@ -3,7 +3,8 @@
 //! 1. No peer ever lists a conflict.
 //! 2. At the end the log is just its first text and its entries, each whole and on lines of its own.
 //!
-//! Entries share routine lines, and the log may be new, so that several of them are its first. The keys are placed as
+//! Entries share routine lines. The log may be new, so that several of them are its first, or lack its last line break.
+//! The keys are placed as
 //! `web/src/editor/log-entry.ts` places them.
 
 use crate::chance::generator;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const DOC: &str = "day";
+const FIRST_TEXT: &str = "# Log\n\nKept by whoever is on watch.\n";
 const KEY: Duration = Duration::from_millis(150);
 /// Around the times after which a seal is published, an edit is in a checkpoint or late, and a seal has served.
 const PAUSE_SECONDS: [u64; 9] = [0, 0, 1, 2, 5, 12, 40, 130, 400];
@@ -46,6 +48,14 @@ struct Watch {
 
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
+    let (mut failures, counts) = run_with(seed, FIRST_TEXT, trace);
+    if counts.contains_key("logs: first texts") {
+        failures.extend(run_with(seed, FIRST_TEXT.trim_end(), trace).0);
+    }
+    (failures, counts)
+}
+
+fn run_with(seed: u64, first_text: &str, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
     let mut rng = generator(seed, "logs", 0);
     let sites =
         Vec::from_iter((0..rng.random_range(3..=5)).map(|peer| if peer < 2 { peer } else { rng.random_range(0..4) }));
@@ -53,14 +63,14 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     fleet.agree(0, Order::SetVoters(if rng.random() { vec![0] } else { vec![0, 1, 2] }));
     fleet.settle();
     let mut watch = Watch { rng, fleet, entries: Vec::new(), typing: BTreeMap::new(), counts: BTreeMap::new() };
-    let failure = watch.play().err().map(|failure| format!("{failure}: {:?}", watch.text(0)));
+    let failure = watch.play(first_text).err().map(|failure| format!("{failure}: {:?}", watch.text(0)));
     (Vec::from_iter(failure), watch.counts)
 }
 
 impl Watch {
-    fn play(&mut self) -> Result<(), String> {
+    fn play(&mut self, first_text: &str) -> Result<(), String> {
         if self.rng.random() {
-            self.begin();
+            self.begin(first_text);
         }
         for _ in 0..self.rng.random_range(4..24) {
             let peer = self.rng.random_range(self.fleet.peers());
@@ -88,8 +98,8 @@ impl Watch {
     }
 
     /// One peer makes the log with a first text, perhaps in a short outage. The others have it before they write.
-    fn begin(&mut self) {
-        let (peer, text) = (self.rng.random_range(self.fleet.peers()), "# Log\n\nKept by whoever is on watch.\n");
+    fn begin(&mut self, text: &str) {
+        let peer = self.rng.random_range(self.fleet.peers());
         if self.rng.random() {
             self.cut_off(peer);
             self.pause();
@@ -141,7 +151,7 @@ impl Watch {
 
     fn add_entry(&mut self, peer: usize) {
         let Some(now) = self.fleet.read(peer, DOC) else { return };
-        let (number, end) = (self.entries.len(), now.text.len());
+        let (number, mut end) = (self.entries.len(), now.text.len());
         let routine = *ROUTINE.choose(&mut self.rng).expect("there are some");
         let body = match self.rng.random_range(0..3) {
             0 => routine.to_owned(),
@@ -149,18 +159,28 @@ impl Watch {
             _ => format!("Pack ice is closing. Turning to {number}."),
         };
         let heading = format!("## 2027-01-09 12:{number:02} UTC, peer {peer}\n\n");
-        let gap = if end == 0 { "" } else { "\n" };
+        let opening = if end == 0 || now.text.ends_with('\n') { "" } else { "\n" };
+        let gap = &[opening, if end == 0 { "" } else { "\n" }].concat()[..];
         if end == 0 {
             self.count("logs: first entries");
         }
         let (entry, typed) = match self.rng.random_range(0..5) {
             way @ (0 | 1) => {
                 let entry = if way == 0 { body } else { heading + &body };
-                assert!(self.fleet.append_to(peer, &now, &format!("{entry}\n")), "peer {peer} did not save the entry");
+                assert!(
+                    self.fleet.append_to(peer, &now, &format!("{opening}{entry}\n")),
+                    "peer {peer} did not save the entry"
+                );
                 return self.entries.push(entry);
             }
             // On the empty last line.
-            2 => (body, 1),
+            2 => {
+                if !opening.is_empty() {
+                    end += 1;
+                    self.insert(peer, end - 1, opening, 0);
+                }
+                (body, 1)
+            }
             3 => ([gap, &heading, &body].concat(), gap.len() + heading.len()),
             // A page that could not reach its peer sends all of it at once.
             _ => ([gap, &heading, &body].concat(), gap.len() + heading.len() + body.len()),
@@ -225,6 +245,7 @@ impl Watch {
         }
         let mut entries = BTreeMap::new();
         self.entries.iter().for_each(|entry| *entries.entry(format!("{entry}\n")).or_default() += 1);
+        let text = if self.entries.len() == 1 { text.trim_end().to_owned() + "\n" } else { text };
         if is_made_of(&text, &entries) { Ok(()) } else { Err("an entry is split, lost or run into".into()) }
     }
 }

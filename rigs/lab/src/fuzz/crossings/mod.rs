@@ -11,10 +11,11 @@
 //! 9. A paste over a selection brings back no word that the other has deleted, with a conflict or without.
 //! 10. Whoever brings back a marked passage brings back its mark, with no other laptop.
 //!
-//! A history that has conflicts is then played again, and ends as [`super::settlements`] says.
+//! A history that has conflicts is then played again, and ends as [`super::settlements`] says. [`ways_in`] has other ways to cross.
 
 mod deeds;
 mod restores;
+mod ways_in;
 
 use super::settlements::{edit_and_settle, require, settled};
 use crate::chance::generator;
@@ -103,6 +104,7 @@ pub fn run(seed: u64, thresholds: Thresholds, trace: bool) -> (Vec<String>, BTre
             }
         }
     }
+    failures.extend(ways_in::WAYS.into_iter().filter_map(|way| ways_in::run(seed, way, &mut counts, trace).err()));
     (failures, counts)
 }
 
@@ -156,8 +158,13 @@ fn run_with(
         had,
         counts: BTreeMap::new(),
     };
-    let failure = crossing.play(seed, ending).err().map(|failure| {
-        let Crossing { absence, base, deeds, sequels, fleet, .. } = &mut crossing;
+    let failure = crossing.play(seed, ending).err().map(|failure| crossing.describe(failure));
+    (Vec::from_iter(failure), crossing.counts)
+}
+
+impl Crossing {
+    fn describe(&mut self, failure: String) -> String {
+        let Crossing { absence, base, deeds, sequels, fleet, .. } = self;
         let shown = fleet
             .conflicts(READER)
             .into_iter()
@@ -168,11 +175,8 @@ fn run_with(
             "{failure}: {absence:?} {deeds:?} and then {sequels:?} on {base:?} gave {:?} with {shown:?}",
             fleet.text(READER)
         )
-    });
-    (Vec::from_iter(failure), crossing.counts)
-}
+    }
 
-impl Crossing {
     fn play(&mut self, seed: u64, ending: Ending) -> Result<(), String> {
         self.meet()?;
         if self.absence == Absence::Metered {
@@ -240,8 +244,10 @@ impl Crossing {
         self.fleet.heal();
         self.fleet.settle();
         self.fleet.run_for(REVIEWS);
+        // A shipmate takes the place of a laptop that has been revoked.
+        let aboard = self.fleet.peers().end - 1;
         let [shown, others @ ..] =
-            [0, 1, 2].map(|peer| (self.fleet.text(peer), self.fleet.conflicts(peer).unwrap_or_default()));
+            [0, 1, aboard].map(|peer| (self.fleet.text(peer), self.fleet.conflicts(peer).unwrap_or_default()));
         require(others.iter().all(|it| *it == shown), "two peers differ").map(|()| shown)
     }
 
@@ -314,9 +320,8 @@ impl Crossing {
         deeds.filter(|it| it.old.is_empty() && it.new.ends_with('\n')).flat_map(|it| it.new.split_whitespace())
     }
 
-    fn judge_sides(&mut self, text: &str, conflict: &Conflict, is_plain: bool) -> Result<(), String> {
+    fn judge_choices(&self, text: &str, conflict: &Conflict, is_plain: bool) -> Result<(), String> {
         let had = &self.had;
-        let whole = Vec::from_iter(conflict.choices.iter().flatten());
         for (side, choice) in conflict.sides.iter().zip(&conflict.choices) {
             require(
                 side.is_partial
@@ -345,6 +350,12 @@ impl Crossing {
             let was_written = |line| texts.iter().chain([&self.base]).any(|it| it.lines().any(|it| it == line));
             require(!is_plain || after.lines().all(was_written), "a choice leaves a line that nobody had")?;
         }
+        Ok(())
+    }
+
+    fn judge_sides(&mut self, text: &str, conflict: &Conflict, is_plain: bool) -> Result<(), String> {
+        self.judge_choices(text, conflict, is_plain)?;
+        let whole = Vec::from_iter(conflict.choices.iter().flatten());
         let is_within_a_line =
             |deed: &Deed| deed.way != Way::Import && ![&self.base[deed.old.clone()], &deed.new].concat().contains('\n');
         let are_small = self.deeds.iter().all(is_within_a_line) && self.sequels.iter().all(Vec::is_empty);

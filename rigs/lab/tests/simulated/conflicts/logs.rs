@@ -86,3 +86,16 @@ fn two_who_tick_one_box_leave_one_tick() {
         assert_eq!((fleet.text(READER), shown(&mut fleet, READER).len()), (format!("- [{now}] Fuel\n"), 0));
     }
 }
+
+#[test]
+#[should_panic(expected = "it has changed its author")]
+fn known_issue_an_appended_line_can_land_under_a_colleagues_new_heading() {
+    for [writer, other] in [[super::SHORE, super::SHIP], [super::SHIP, super::SHORE]] {
+        let mut fleet = super::fleet("## 06:00, ada\n\nFog.\n");
+        fleet.isolate(&[super::SHIP]);
+        fleet.append(writer, "Wind 9 kn.\n");
+        fleet.append(other, "\n## 07:00, bo\n\nClear.\n");
+        super::meet(&mut fleet);
+        assert!(fleet.text(writer).ends_with("Clear.\n"), "it has changed its author");
+    }
+}

@@ -1,0 +1,47 @@
+# A last check of each choice
+
+**Invariant.** In the result of a choice, each sentence reads as a side had it, in words that one author wrote, and no sentence of a rival's goes unless another takes its place. Otherwise only Edit and Keep are offered.
+
+## The problem
+
+[A choice is worked out](choosing-a-side.md) by a dozen rules, each of which was added for a seed. None looked at the result. So "Use this" could leave "5548 psi", drop both versions of a line, or join two lines.
+The fuzzer's new draws, of older bases and of edits that are brought back, at once found choices that dropped the first word of a rival's new line, or all of it.
+
+## The check
+
+`seals/proof.rs` reads the result as a user would, and asks four things.
+
+| It asks | Which catches |
+|---|---|
+| Does the text split into just the words that were placed? | Words that are run together |
+| Does one author's seal name every letter at each joint of a word? | "5548" |
+| Is each sentence some side's, unless it has been edited since? | Half a line, or two that are joined |
+| Has each whole sentence that goes a version in the result, or a new one in its place? | A dropped line |
+
+| `fuzz --crossings` | b07357ca, 500 seeds | Now, 600 seeds |
+|---|--:|--:|
+| Conflicts with two choices | 45% | 45% |
+| Conflicts that were edited since, with any choice | 56% | 48% |
+
+**What failed.** The last question first paired the merged text's sentences one to one with the result's. Where both versions of a line stand, the chosen one took the only partner, and five scripted tests lost a good choice.
+A side that has deleted everything must be exempt, or a moved line could not be deleted. And a rival's few words at the end of a text are a fragment, and no line.
+
+**Guards.** Six older ones were switched off in turn, under the scripted tests. Only that against tearing a line at the passage's edge was missed.
+But the check implies just one of the other five, which withheld a choice when a partial rival had a line of its own. That one is deleted. The other four concern text that was edited since, where the check asks less, so they stay.
+
+## Text that was just typed
+
+The false sides had another root. A pending seal grows while its author edits in it, until a checkpoint has the last key. In an outage it is then published whole, though the rival had had nearly all of it.
+
+| Option | Result |
+|---|---|
+| Only the last check | Sides stay false, and two changes to one sentence stay unmarked. |
+| Call such text a paste, whose inside is not checked | A colleague who corrects the half word at which the link died would go unmarked. Not built. |
+| End the seal once another site says that it holds the text | Seeds that fail went from about 50 to 11 of 300. That word comes every two seconds, and waits for a sync, so a cut three seconds after the last key still failed. |
+| **End it also once the link has had all its packets acknowledged** | Chosen. None of 600 fails, with a pause of three seconds or more before the cut. |
+
+The seal ends only when that matters: at a correction, after a pause, or when contact is lost. To end it at every delivery would keep a wording for every ten keys.
+Its wording is kept as a paste. As typed text, it answered each conflict with the whole document, since no checkpoint shows that the rival had had it.
+
+**Cost.** If the other site is a second ship, and both are cut off before it has passed the text on, that text crosses the shore's unsealed.
+[What is left](bugs/text-that-was-just-typed-garbled-its-corrections.md) is a link that goes in mid-typing.

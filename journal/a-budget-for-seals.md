@@ -29,3 +29,28 @@ A restore does not say which version it brings, and a version's time does not sa
 
 **A wrong guess:** that a crowded conflict needs no answers, since nobody reads its sides. `fuzz --fences`, which makes a crowd of one to three seals, failed 6 of 700 seeds by that.
 An answer also widens the conflict to its own passage, such as the second copy of a paragraph. So only a wording that lies wholly inside gives none.
+
+**Another:** a fence that was moved named the edit that moved it. Seals travel ahead of their text, so until that came the old fence had gone and the new one did not count. It now names the old one's edit.
+
+## What it gains
+
+One run each, with the hold on views in all but the first row. The real runs shared a machine that had no idle core.
+
+| `blackout-quick` | `delay_p99` | `save_p99` | Bytes an edit |
+|---|--:|--:|--:|
+| Real, b07357ca | never | | 11.9 |
+| Real, no fence | never | | 11.6 |
+| Real | 38 s | 0.03 s | 9.5 |
+| Real, with assertions | 63 s | 2.3 s | 12.1 |
+| Simulated | 28 s | | 9.9 |
+| Real, a trial with no seals: the floor | 13 s | | 5.6 |
+
+In the return, seals had a fifth of the real peers' samples. Half of that is in finding how far a conflict reaches, which an edit does twice where that proves not to be crowded.
+
+The index of published seals (`seals/index.rs`) took the place of a scan through a sketch of each. Text that is typed in many places fills those sketches, so that many seals met each key.
+
+## Not done
+
+- **A bounded number of seals for an absence.** They are still most of the bytes above the floor. To hold them back until contact would let a brief one deliver the text without them. One line for each edited stretch would mark all of that for any rival's edit inside. Neither was built.
+- **Sides and notes as background work.** A save still works those out for the conflicts that it touches, each of under 64 seals.
+- **To keep a fenced passage** publishes one seal that names all of it, and the next edit there covers that with its own. Each is as large as the passage, once.

@@ -22,7 +22,7 @@ pub const SLACK: usize = 80;
 const RUNS_FOR_A_SEAL: usize = 16;
 const LONGEST_BLANK: usize = 1000;
 
-/// Whoever has this `edit` must have the pegs, or would take them for deleted.
+/// A peer that has this `edit` and lacks a peg takes that for deleted, and marks more until it has come.
 pub fn around(text: Text, Range { start, end }: Range<usize>, edit: Id) -> Seal {
     let peg = |at: usize| text.ids(at..at + 1).pop().map(|ids| Run { ids, origin: Origin::Found, text: None });
     let left = PEG_DISTANCES.iter().rev().filter_map(|&it| peg(start.checked_sub(it)?));

@@ -165,7 +165,8 @@ impl Fencing {
             } else if !fences.iter().any(is_as_it_should_be)
                 || fences.iter().any(|&at| !covers(&new, &fences::extent(text, seals[at])))
             {
-                due.new.push(fences::around(text, new, edit));
+                // Seals can come ahead of their edit, and this one must count as soon as the one that it replaces has gone.
+                due.new.push(fences::around(text, new, fences.first().map_or(edit, |&at| seals[at].edit)));
                 due.removed.extend(fences);
             }
         }

@@ -165,6 +165,35 @@ fn to_delete_replace_or_restore_a_text_costs_the_same_for_each_of_its_conflicts(
 }
 
 #[test]
+fn to_list_conflicts_or_to_settle_them_by_replace_all_costs_the_same_for_each() {
+    let costs = [30, 300].map(|count| {
+        let mut fleet = manual_with_conflicts(count);
+        let garbled = fleet.conflicts(SHORE).unwrap().remove(0).text;
+        let listed = steps(&mut fleet, |fleet| assert_eq!(fleet.conflicts(SHIP).unwrap().len(), count));
+        let settled = steps(&mut fleet, |fleet| replace_all(fleet, SHORE, &garbled, "bar"));
+        assert!(fleet.conflicts(SHORE).unwrap().is_empty());
+        [listed, settled]
+    });
+    (0..2).for_each(|deed| assert_grows_at_most(15, costs.map(|it| it[deed])));
+}
+
+#[test]
+fn a_key_at_sea_costs_the_same_however_many_seals_the_absence_has_left() {
+    let rng = &mut rng();
+    let mut fleet = at_sea(&prose(rng, 20_000));
+    let len = fleet.text(SHIP).len();
+    let mut correct = |count: usize| {
+        steps(&mut fleet, |fleet| {
+            for at in (0..count).map(|_| rng.random_range(0..len - 2)) {
+                fleet.splice(SHIP, at..at + 2, "47");
+            }
+        })
+    };
+    let [_, early, _, late] = [50, 100, 800, 100].map(&mut correct);
+    assert_grows_at_most(3, [early, late]);
+}
+
+#[test]
 fn a_settled_conflict_does_not_slow_later_edits() {
     let costs = [200, 2000].map(|lines| {
         let [first, chapter, ours, theirs, last] = [(); 5].map({

@@ -90,6 +90,40 @@ fn deletes_that_cross_at_its_edges_only_widen_a_fence() {
 }
 
 #[test]
+fn a_fence_that_is_moved_stands_while_its_edit_is_on_the_way() {
+    let (mut fleet, _) = fenced_table();
+    // The seals inside go with an edit, once they have served.
+    for _ in 0..2 {
+        fleet.run_for(HOUR);
+        fleet.append(SHORE, "Later.\n");
+    }
+    fleet.run_for(HOUR);
+    fleet.isolate(&[SHIP]);
+    fleet.splice(SHIP, HEAD.len() - 5..HEAD.len() + 3, &prose(&mut rng(), 4000));
+    fleet.run_for(HOUR);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| {
+        assert_all_garble_is_marked(fleet, SHORE);
+        fleet.text(SHORE).len() > 100_000
+    }));
+}
+
+#[test]
+fn a_wipe_of_more_conflicts_than_can_have_notes_leaves_one_for_all() {
+    let mut fleet = at_sea(&"Set 45 psi.\n".repeat(1100));
+    replace_all(&mut fleet, SHORE, "5", "8");
+    replace_all(&mut fleet, SHIP, "4", "5");
+    meet(&mut fleet);
+    let (text, noted) = (fleet.text(SHORE), fleet.counts().get("conflict noted").copied().unwrap_or(0));
+    assert_eq!(marked(&mut fleet, SHORE).len(), 1100);
+    fleet.splice(SHORE, 0..text.len(), "");
+    assert!(fleet.counts()["conflict noted"] <= noted + 3);
+    meet(&mut fleet);
+    fleet.restore_text(SHIP, 0..0, &text);
+    assert_all_garble_is_marked(&mut fleet, SHIP);
+}
+
+#[test]
 fn a_fence_is_settled_by_keeping_or_editing_and_a_restore_brings_it_back() {
     for wording in [None, Some("48 48 48")] {
         let (mut fleet, earlier) = fenced_table();

@@ -60,6 +60,12 @@ impl Change {
         self.edits.iter().filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names)
     }
 
+    /// Those that it inserts, deletes or is anchored at.
+    pub(crate) fn characters(&self) -> impl Iterator<Item = Span> {
+        let inserts = self.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
+        inserts.map(Edit::span).chain(self.edits.iter().flat_map(Edit::names))
+    }
+
     /// Changes are journalled unread, so garbage from a member shows only here. Every peer skips it alike.
     pub(crate) fn apply_to(&self, document: &mut Document) {
         for edit in &self.edits {

@@ -103,6 +103,6 @@ pub use restful::Restful;
 pub use rivals::Rivals;
 pub use runs::last_ids;
 pub use segment::Segment;
-pub use thin::with_markers_of;
+pub use thin::{characters_in, with_markers_of};
 pub use version::{Counters, Pager, SwapFile, Version};
 pub use withdraw::Undo;

@@ -87,6 +87,15 @@ impl Document {
     }
 }
 
+/// All that an edit to it may name, live or deleted. A marker that only stands for a gap is not among them.
+pub fn characters_in(document: &Document) -> Version {
+    let (streams, mut spans) = (&document.sequence.streams, Vec::new());
+    document.sequence.for_each_run(|run| {
+        spans.extend((!document.is_gap(run)).then(|| Span { start: streams.id(run.name), len: run.len }));
+    });
+    spans.into()
+}
+
 /// `thin`, which holds the edits of `cut`, with the markers among `wanted` that it lacks and `other` has.
 ///
 /// All that `other` has between the same two neighbours comes with each, so an insert at one lands where it would in the whole

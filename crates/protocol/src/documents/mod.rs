@@ -107,7 +107,7 @@ pub use samples::Sample;
 pub use segmenting::{Staged, needs_segments, stage_after};
 pub use segments::{Segments, ThinCopy, Unlisted, readable_base, text_beyond_damage, text_of_segments};
 pub use state::Documents;
-pub use thin::{has_many_deletes, seen_at, thin_copy_at};
+pub use thin::{fleet_copy_for_stranded, fleet_copy_keeping, has_many_deletes, seen_at, thin_copy_at};
 pub use transition::Transition;
 pub use upkeep::{purge_view, review_views};
 pub use view::VIEW_IDLE_AFTER;

@@ -3,13 +3,14 @@
 //! A base with segments is read from their summaries. A long journal is thinned as it is applied.
 
 use super::copies::{load_root, purge_if_due, with_segments};
-use super::journal;
 use super::segments::ThinCopy;
 use super::state::Documents;
+use super::{journal, stranded};
 use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
-use driftline_text::{Document, Edit, Error, Version, ids_in};
+use crate::store::Store;
+use driftline_text::{Document, Edit, Error, Version, characters_in, ids_in};
 
 /// What this peer's user sees, with the markers among `keep` at least. None if the base is damaged.
 pub fn thin_copy(env: &mut Env, documents: &mut Documents, doc: DocId, keep: &Version) -> Option<ThinCopy> {
@@ -29,7 +30,44 @@ pub fn thin_fleet_copy(env: &mut Env, documents: &mut Documents, doc: DocId, kee
     Some(thin_with_journal(env, documents, doc, base, keep))
 }
 
-/// The same of the base, with the journal's changes up to `at`.
+/// The fleet's copy, less those markers of its segments that `keep` does not give. That is asked only if there are segments.
+///
+/// Unlike [`thin_fleet_copy`], it knows who deleted each marker that it has, and all that it lacks were deleted within a cut.
+pub fn fleet_copy_keeping(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    keep: impl FnOnce(&mut Store, &Documents) -> Version,
+) -> Option<ThinCopy> {
+    if !documents.catalog[doc].has_segments || !documents.is_whole(doc) {
+        return documents.fleet_copy(env, doc).map(ThinCopy::whole);
+    }
+    let keep = keep(&mut env.store, documents);
+    let base = thin_base(env, documents, doc, &keep)?;
+    Some(ThinCopy { document: documents.with_journal(env, doc, base.document), ..base })
+}
+
+/// The same, to put the document's stranded changes on, and others that need the characters in `more`.
+///
+/// A change is placed by the characters that its old copy shares with the new one. This has all of those, so each lands just
+/// where it would among all the markers.
+pub fn fleet_copy_for_stranded(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    more: impl FnOnce() -> Version,
+) -> Option<ThinCopy> {
+    fleet_copy_keeping(env, documents, doc, |store, documents| {
+        let mut keep = more();
+        if documents.stranded.contains(doc) {
+            keep.merge(&characters_in(&stranded::guide(store, doc)));
+            keep.merge(&stranded::changes(store, doc).iter().flat_map(Change::characters).collect::<Vec<_>>().into());
+        }
+        keep
+    })
+}
+
+/// The base, with the markers among `keep` at least, and the journal's changes up to `at`.
 pub fn thin_copy_at(
     env: &mut Env,
     documents: &mut Documents,

@@ -2,10 +2,21 @@
 
 use super::reconstruct::guess_old_copy;
 use crate::change::{Change, DocId};
-use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, StrandedDoc};
+use crate::documents::{Documents, fleet_copy_for_stranded};
+use crate::env::Env;
 use crate::store::Store;
-use driftline_text::{Carrying, Document, Version};
+use driftline_text::{Carrying, Document, Span, Version};
+
+/// The fleet's copy, with the markers that the document's stranded changes need, and those among `more`. None if it is damaged.
+pub(super) fn ground(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    more: impl FnOnce() -> Vec<Span>,
+) -> Option<Document> {
+    fleet_copy_for_stranded(env, documents, doc, || more().into()).map(|copy| copy.document)
+}
 
 /// What the text engine needs to know of a document's stranded changes.
 pub(super) fn carrying(documents: &Documents, doc: DocId) -> Carrying {

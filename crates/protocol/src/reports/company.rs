@@ -23,6 +23,11 @@ impl Company {
         }
     }
 
+    /// The first character of each passage.
+    pub(super) fn beginnings(&self) -> impl Iterator<Item = Id> {
+        self.anchors.iter().map(|&[first, _]| first)
+    }
+
     /// Where the passages begin that have lost their anchors.
     pub(super) fn moved_passages(&self, copy: &Document) -> Vec<usize> {
         let moved = self.anchors.iter().filter(|&&[_, anchor]| copy.stretches_of(anchor.into()).is_empty());

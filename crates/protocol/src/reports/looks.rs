@@ -10,7 +10,7 @@ use super::judge::{Evidence, Verdict};
 use super::state::Reports;
 use crate::api::{Cause, Observation, Outcome, Report};
 use crate::change::{Change, DocId};
-use crate::documents::{Documents, Metadata, journal, stranded};
+use crate::documents::{Documents, Metadata, fleet_copy_keeping, journal, stranded};
 use crate::env::Env;
 use crate::first::First;
 use crate::ledger::{Ledger, Member};
@@ -147,10 +147,25 @@ impl Reports {
         }
     }
 
+    /// The characters that a look at the document asks after, and so needs the markers of.
+    fn needed_for_a_look(&mut self, store: &mut Store, documents: &Documents, doc: DocId) -> Version {
+        let (cases, mut named) = (self.cases.read(store, documents, doc), Vec::new());
+        for intent in cases.iter().filter_map(|case| self.receipts.for_ids(store, case.ids)?.intent) {
+            named.extend(intent.inserts.iter().flat_map(|it| [it.anchor, it.footing]).flatten().map(Span::from));
+            named.extend(intent.targets);
+        }
+        let mut needed = Vec::from(documents.renumberings.all_current(First(named.into())));
+        needed.extend(cases.iter().flat_map(|case| case.change.characters()));
+        needed.extend(self.needed_for_proofs(store, cases.iter().map(|case| case.ids.0)).into_iter().map(Span::from));
+        needed.into()
+    }
+
     fn look(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, told: &FxHashMap<Id, Verdict>) {
         let is_last_chance = self.absence.for_good.is_some();
-        let (has_markers, copy) = match documents.is_whole(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
-            Some(copy) => (true, copy),
+        let needed = |store: &mut Store, documents: &Documents| self.needed_for_a_look(store, documents, doc);
+        let fleets = documents.is_whole(doc).then(|| fleet_copy_keeping(env, documents, doc, needed)).flatten();
+        let (has_markers, copy) = match fleets {
+            Some(copy) => (true, copy.document),
             // Nobody will mend its damage, or bring its preview's markers.
             None if is_last_chance => (false, documents.visible_copy(env, doc).unwrap_or_default()),
             None => return,

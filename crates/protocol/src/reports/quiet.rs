@@ -41,10 +41,7 @@ impl Reports {
         if edits.is_empty() {
             return Version::default();
         }
-        let between = FxHashMap::from_iter(store.load_all(SLOT).into_iter().filter_map(|entry| match entry {
-            Entry::Between(edit, bounds) => Some((edit, bounds)),
-            _ => None,
-        }));
+        let between = bounds_by_edit(store);
         let moved = self.done.waited_together.moved_passages(copy);
         let is_undisturbed = |[left, right]: Bounds| {
             let after = |id: Id| Some(copy.position_of(id)? + copy.stretches_of(id.into()).len());
@@ -67,6 +64,18 @@ impl Reports {
             .collect()
     }
 
+    /// The characters whose places [`Reports::quiet_without_proof`] asks for.
+    pub(super) fn needed_for_proofs(&mut self, store: &mut Store, edits: impl Iterator<Item = Span>) -> Vec<Id> {
+        let quiet = self.log.quiet(store);
+        let edits = Vec::from_iter(edits.filter(|&ids| quiet.covers(ids)));
+        if edits.is_empty() {
+            return Vec::new();
+        }
+        let between = bounds_by_edit(store);
+        let bounds = edits.iter().filter_map(|ids| between.get(&ids.start)).flatten().flatten().flatten().copied();
+        bounds.chain(self.done.waited_together.beginnings()).collect()
+    }
+
     /// Whether clients are not told of this one of [`Reports::all`].
     pub fn is_quiet(&mut self, store: &mut Store, report: &Report) -> bool {
         self.log.quiet(store).covers(report.ids)
@@ -77,4 +86,12 @@ impl Reports {
         let uncut = self.log.quiet(store).without(cut);
         self.log.tell(store, &uncut);
     }
+}
+
+/// Each [`Entry::Between`], by its edit's first id.
+fn bounds_by_edit(store: &mut Store) -> FxHashMap<Id, Vec<Bounds>> {
+    FxHashMap::from_iter(store.load_all(SLOT).into_iter().filter_map(|entry| match entry {
+        Entry::Between(edit, bounds) => Some((edit, bounds)),
+        _ => None,
+    }))
 }

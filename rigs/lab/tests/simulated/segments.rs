@@ -299,8 +299,7 @@ fn a_write_off_hands_back_the_text_of_the_segments_that_follow_the_damage() {
 }
 
 #[test]
-#[should_panic(expected = "all its markers were loaded")]
-fn known_issue_a_removed_ship_comes_home_without_loading_all_the_markers() {
+fn a_removed_ship_comes_home_without_loading_all_the_markers() {
     let mut fleet = with_a_ship_away(THRESHOLDS);
     fleet.agree(SHORE[0], Order::Remove(vec![SHIP]));
     fleet.heal();

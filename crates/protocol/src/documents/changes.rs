@@ -8,7 +8,7 @@ use super::journal::{self, Block};
 use super::segments::ThinCopy;
 use super::state::Documents;
 use super::streams::Fate;
-use super::thin::thin_copy;
+use super::thin::{fleet_copy_for_stranded, thin_copy};
 use super::visible::Visible;
 use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, Index, highest_clock};
@@ -135,7 +135,9 @@ impl Documents {
         let fate = if stranded { Fate::Stranded } else { self.parts.streams.fate_in(self.identity(doc), env) };
         if stranded && self.parts.views.has_shed(doc) {
             // It is about to become the old copy.
-            self.make_view_whole(env, doc)?;
+            let copy = fleet_copy_for_stranded(env, self, doc, || gone.clone()).ok_or(Rejection::Damaged)?;
+            env.counts.bump(if copy.missing.is_some() { "view built again, thin" } else { "view made whole" });
+            let _same_text = self.parts.views.get_mut(doc).map(|view| view.replace(copy));
         } else if !gone.is_empty() && self.parts.views.get_mut(doc).is_some_and(|view| view.has_dropped(&gone)) {
             bring_markers_back(env, self, doc, &gone)?;
         }

@@ -216,14 +216,6 @@ impl Documents {
         splices
     }
 
-    /// The same with every marker.
-    pub(super) fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<(), Rejection> {
-        let whole = self.fleet_copy(env, doc).map(ThinCopy::whole).ok_or(Rejection::Damaged)?;
-        env.counts.bump("view made whole");
-        let _same_text = self.parts.views.get_mut(doc).map(|view| view.replace(whole));
-        Ok(())
-    }
-
     /// The last step of [`replace_visible`](super::replace_visible). Without a `newer_base` it loads the visible copy.
     pub(super) fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<ThinCopy>) {
         // A newer base only adds edits, unless it passes a write-off or the view has missed a withdrawal while it was frozen.

@@ -7,12 +7,13 @@
 //! fleet's copy one after the other, and the one with [`Precedence`] goes first and keeps its order. Along a tree of links,
 //! all come to show the order of the root.
 
+use super::reanchor::ground;
 use super::strand::{Dead, strand};
 use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
 use crate::documents::{Documents, Replacing};
 use crate::env::Env;
-use driftline_text::{Carrying, Version};
+use driftline_text::{Carrying, Version, characters_in};
 
 /// Whether to take `theirs`, less what is of no use here.
 pub(super) fn select(
@@ -48,7 +49,9 @@ pub(super) fn select(
 /// Makes what [`select`] has left of `theirs` this peer's own stranded changes.
 pub(super) fn merge(env: &mut Env, documents: &mut Replacing, theirs: SharedCopy, precedence: Precedence) {
     let doc = documents.doc();
-    let Some(mut copy) = documents.fleet_copy(env, doc) else { return };
+    let needed =
+        || characters_in(&theirs.copy).spans().chain(theirs.changes.iter().flat_map(Change::characters)).collect();
+    let Some(mut copy) = ground(env, documents, doc, needed) else { return };
     documents.create(&mut env.store);
     let SharedCopy { copy: guide, changes: mut shared, mut seen } = theirs;
     let mut carried: Version = shared.iter().map(Change::span).collect();

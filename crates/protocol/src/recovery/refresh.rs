@@ -3,6 +3,7 @@
 //! An old copy hides the fleet's edits until a claim is granted, and only the council can do that. So while the council
 //! is silent, the stranded changes are moved onto the fleet's copy now and then, and that becomes the old copy.
 
+use super::reanchor::ground;
 use super::reissue::STEP_CHANGES;
 use super::strand::{Dead, strand};
 use crate::change::{DocId, Index};
@@ -65,7 +66,7 @@ impl Refresher {
 
 /// Moves the document's stranded changes onto the fleet's copy, but for a revoked peer's.
 pub(super) fn refresh(env: &mut Env, documents: &mut Documents, doc: DocId) {
-    let Some(copy) = documents.fleet_copy(env, doc) else { return };
+    let Some(copy) = ground(env, documents, doc, Vec::new) else { return };
     env.counts.bump("old copy refreshed");
     replace_visible(env, documents, doc, Transition::RemakeOldCopy, |env, documents| {
         strand(env, documents, copy, Dead::default());

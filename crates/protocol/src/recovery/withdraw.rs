@@ -3,6 +3,7 @@
 //! A change dies if its basis is older than stable and no cut has it, if someone has claimed its ids, if its author is
 //! revoked, or if it depends on one that dies. That rests on the ledger alone, so all peers agree on it.
 
+use super::reanchor::ground;
 use super::reconstruct::strand_loose;
 use super::strand::{Dead, cause_of_age, strand};
 use crate::api::{Cause, Observation};
@@ -65,7 +66,9 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
         if dead.is_empty() {
             continue;
         }
-        let copy = documents.fleet_copy(env, doc);
+        // Which of them are given up alive shows only on the copy.
+        let uncut = journal.iter().filter(|it| dead.touches(it.span()) || !ledger.newest().cut.covers(it.span()));
+        let copy = ground(env, documents, doc, || uncut.flat_map(Change::characters).collect());
         let widen = |copy| with_leaning(&journal, &dead, &doomed.shut_out, copy, &ledger.newest().cut);
         let ids = copy.as_ref().map_or_else(|| dead.clone(), widen);
         env.counts.add("given up with a dead right neighbour", ids.without(&dead).spans().count() as u64);

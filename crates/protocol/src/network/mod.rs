@@ -67,7 +67,7 @@ use wire::{Bare, Control, Data, Packet, Parity, Segment, SessionId, Urgency};
 pub struct Network {
     neighbours: Neighbours,
     upkeep: Upkeep,
-    watch: Watch,
+    pub(crate) watch: Watch,
     lag: Lag,
     aside: Aside,
     background: pieces::Background,

@@ -42,6 +42,14 @@ impl Watch {
         self.0.iter_mut().for_each(|(meter, _)| meter.received_bytes += bytes as u64);
     }
 
+    /// For messages that say nothing of the load, and have just been queued on a link to another site, or have come on it.
+    pub fn leave_out(&mut self, link: LinkId, sent_bytes: usize, received_bytes: usize) {
+        if let Some((meter, _)) = &mut self.0 {
+            *meter.left_out.entry(link).or_default() += sent_bytes as u64;
+            meter.received_bytes = meter.received_bytes.saturating_sub(received_bytes as u64);
+        }
+    }
+
     pub fn check_invariants(&self, neighbours: &Neighbours) {
         let advice = neighbours.advice().filter(|_| self.0.is_none());
         assert!(advice.is_none_or(|it| it.survey == *neighbours.topology.survey()), "only a root has its own survey");
@@ -52,6 +60,8 @@ impl Watch {
 struct LoadMeter {
     received_bytes: u64,
     sent_bytes: BTreeMap<LinkId, u64>,
+    /// What is still to be taken off each link's bytes. One message may take many samples to cross.
+    left_out: BTreeMap<LinkId, u64>,
 }
 
 impl LoadMeter {
@@ -62,7 +72,13 @@ impl LoadMeter {
             &mut self.sent_bytes,
             children.map(|link| (link.id, link.session.sent_bytes() - link.session.background_bytes)).collect(),
         );
-        let mut sent = Vec::from_iter(self.sent_bytes.iter().filter_map(|(id, sent)| Some(sent - before.get(id)?)));
+        self.left_out.retain(|id, _| self.sent_bytes.contains_key(id));
+        let mut sent = Vec::from_iter(self.sent_bytes.iter().filter_map(|(id, sent)| {
+            let (all, left_out) = (sent - before.get(id)?, self.left_out.entry(*id).or_default());
+            let load = all.saturating_sub(*left_out);
+            *left_out -= all - load;
+            Some(load)
+        }));
         sent.sort_unstable();
         let typical = sent.get(sent.len().saturating_sub(1) / 2).copied().unwrap_or(0);
         // A full uplink shows only that the load is greater.

@@ -13,6 +13,7 @@ use super::held_back::HeldBack;
 use super::intake::Intake;
 use super::long_messages::LongMessages;
 use super::message::{Garbage, Message, Wish};
+use super::old_copies::OldCopiesAsked;
 use super::old_streams::talk::Talk;
 use super::overlap::{FolderRequests, Overlap};
 use super::presumption::Presumption;
@@ -49,6 +50,7 @@ pub struct Link {
     pub(super) leads_to_a_root: bool,
     /// The documents whose old copies have come on it, if it is upward.
     pub(super) parents_copies: BTreeSet<DocId>,
+    pub(super) old_copies_asked: OldCopiesAsked,
     pub(super) trust: Trust,
     /// The child's inviter has vouched for it, which counts while the roster lacks it.
     pub is_vouched: bool,
@@ -118,6 +120,7 @@ impl Link {
             upward,
             leads_to_a_root: upward || cx.network.is_crews_uplink(id),
             parents_copies: BTreeSet::new(),
+            old_copies_asked: OldCopiesAsked::default(),
             local,
             is_out_of_step: false,
             trust: Trust::Stranger,

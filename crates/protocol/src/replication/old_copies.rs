@@ -1,24 +1,25 @@
 //! Sending old copies to a neighbour while the council is silent, so that peers in contact go on seeing each other's edits.
 //!
-//! A stranded change is in no journal, so no feed has it. Each old copy goes whole, with its stranded changes, whenever
-//! those or their places have changed. That is dear on a satellite link, so between sites it is done as bulk, and
-//! later while a quorum is in contact. The receiver merges it into its own (`recovery/merge.rs`).
+//! A stranded change is in no journal, so no feed has it. Each old copy is offered whenever its stranded changes or their
+//! places have changed, and goes with them if the neighbour asks. That is dear on a satellite link, so between sites it is done
+//! as bulk, and later while a quorum is in contact. The receiver merges it into its own (`recovery/merge.rs`).
 
-use super::batcher::Batcher;
+use super::access::DocAccess;
+use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
-use super::message::{EncodedCopy, Garbage, Message};
+use super::message::{EncodedCopy, Garbage, Message, OldCopyOffer};
 use crate::api::Revision;
 use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
 use crate::config::Limits;
 use crate::documents::Documents;
-use crate::documents::stranded::SharedCopy;
+use crate::documents::stranded::{Precedence, SharedCopy};
 use crate::naming::sealed_by;
 use crate::selection::Selection;
 use crate::store::encode;
 use crate::time::Time;
 use driftline_text::{Document, Version, stretches_around};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// About this much goes at a time, with a pause for each.
@@ -66,6 +67,58 @@ impl EncodedCopy {
     }
 }
 
+impl OldCopyOffer {
+    /// False only if a merge would change nothing here.
+    pub(super) fn may_be_news(&self, doc: DocId, precedence: Precedence, docs: &mut DocAccess) -> bool {
+        if self.read != docs.progress.read() || !docs.can_merge_old_copy(doc) {
+            return true;
+        }
+        let unheld = self.ids.without(docs.have()).without(&docs.level(doc).cut);
+        let Some(ours) = docs.stranded.get(doc).filter(|it| docs.shows_old_copy(doc) && it.ids.includes(&unheld))
+        else {
+            return !unheld.is_empty();
+        };
+        // One that is behind may come to differ at its next refresh.
+        let is_behind = ours.is_behind(&docs.progress, &docs.catalog[doc]);
+        precedence == Precedence::Theirs
+            && (is_behind || {
+                let copy = docs.shared_copy(doc).copy;
+                places(docs, doc, &copy) != self.places
+            })
+    }
+}
+
+/// See [`OldCopyOffer::places`].
+fn places(documents: &Documents, doc: DocId, copy: &Document) -> [u8; 16] {
+    let (ids, mut hasher, mut hash) = (&documents.stranded[doc].ids, blake3::Hasher::new(), [0; 16]);
+    hasher.update(&encode(&Vec::from_iter(ids.spans())));
+    for stretch in stretches_around(copy, ids, &documents.shown(doc).cut) {
+        hasher.update(&encode(&copy.runs(stretch.start.saturating_sub(1)..stretch.end + 1)));
+    }
+    hasher.finalize_xof().fill(&mut hash);
+    hash
+}
+
+/// What a link has heard of them since it last spoke.
+#[derive(Default)]
+pub struct OldCopiesAsked {
+    /// Those whose offers may be news.
+    pub(super) docs: BTreeSet<DocId>,
+    pub(super) received_bytes: usize,
+}
+
+impl OldCopiesAsked {
+    pub(super) fn speak(&mut self, batcher: &mut Batcher, cx: &mut LinkContext) {
+        if self.received_bytes > 0 && batcher.medium != Medium::Local {
+            cx.network.watch.leave_out(batcher.link, 0, std::mem::take(&mut self.received_bytes));
+        }
+        if !self.docs.is_empty() {
+            let names = std::mem::take(&mut self.docs).into_iter().map(|doc| &**cx.docs.identity(doc)).collect();
+            batcher.send(cx.now, cx.network, &Message::AsksForOldCopies(names));
+        }
+    }
+}
+
 /// What one feed has sent of them.
 #[derive(Default)]
 pub struct OldCopiesSent {
@@ -75,6 +128,8 @@ pub struct OldCopiesSent {
     /// See [`OldCopiesSent::await_claim`].
     claimed_by: BTreeMap<DocId, Time>,
     pause: Pause,
+    /// Offers have a rest of their own, so that the copy which answers one need not wait.
+    offers_from: Time,
 }
 
 /// The rest that a link has after old copies were put on it.
@@ -100,8 +155,9 @@ struct Sketch {
     at: Time,
     revision: Revision,
     extent: Extent,
-    /// A hash of the order of its stranded text, and of what stands beside that.
-    places: blake3::Hash,
+    places: [u8; 16],
+    /// The neighbour has asked for it, and it has not gone yet.
+    is_asked: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -118,13 +174,8 @@ impl Extent {
 
 impl Sketch {
     fn at(now: Time, documents: &Documents, doc: DocId, copy: &Document) -> Sketch {
-        let (ids, mut hasher) = (&documents.stranded[doc].ids, blake3::Hasher::new());
-        hasher.update(&encode(&Vec::from_iter(ids.spans())));
-        for stretch in stretches_around(copy, ids, &documents.shown(doc).cut) {
-            hasher.update(&encode(&copy.runs(stretch.start.saturating_sub(1)..stretch.end + 1)));
-        }
         let (revision, extent) = (documents.catalog[doc].revision, Extent::of(documents, doc));
-        Sketch { at: now, revision, extent, places: hasher.finalize() }
+        Sketch { at: now, revision, extent, places: places(documents, doc, copy), is_asked: false }
     }
 
     fn still_holds(&self, documents: &Documents, doc: DocId) -> bool {
@@ -146,6 +197,11 @@ impl OldCopiesSent {
         self.claimed_by.insert(doc, now + AFTER_A_CATCH_UP);
     }
 
+    /// Only what this feed has offered counts.
+    pub(super) fn note_asked(&mut self, doc: DocId) {
+        self.sketches.entry(doc).and_modify(|sketch| sketch.is_asked = true);
+    }
+
     /// Stranded changes may name or follow those in the journal, so a document waits while it `is_owed` or in transit.
     /// Nothing goes `before` that time. Returns when to call again, if nothing happens before.
     pub(super) fn send(
@@ -160,6 +216,10 @@ impl OldCopiesSent {
         if cx.now < due_at {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }
+        let may_offer = self.offers_from <= cx.now;
+        if !may_offer && !self.sketches.values().any(|it| it.is_asked) {
+            return if cx.docs.stranded.is_empty() { Time::NEVER } else { self.offers_from };
+        }
         self.sketches.retain(|&doc, _| cx.docs.stranded.contains(doc));
         self.claimed_by.retain(|_, by| cx.now < *by);
         let may_be_news = |&doc: &DocId| {
@@ -168,12 +228,11 @@ impl OldCopiesSent {
                     && cx.docs.stranded[doc].changes > MANY_SEAL_CHANGES
                     && sealed_by(cx.docs.identity(doc)).is_some()
             };
-            let is_known =
-                self.sketches.get(&doc).is_some_and(|sketch| sketch.still_holds(&cx.docs, doc) || must_wait(sketch));
+            let is_known = |it: &Sketch| !it.is_asked && (it.still_holds(&cx.docs, doc) || must_wait(it));
             served.covers(cx.docs.identity(doc))
                 && cx.docs.shows_old_copy(doc)
                 && cx.docs.can_merge_old_copy(doc)
-                && !is_known
+                && !self.sketches.get(&doc).is_some_and(is_known)
         };
         let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(may_be_news));
         if docs.is_empty() {
@@ -181,7 +240,7 @@ impl OldCopiesSent {
         }
         docs.retain(|&doc| !is_owed(doc) && !batcher.low_priority.is_in_transit(doc));
         docs.retain(|doc| !self.claimed_by.contains_key(doc));
-        docs.sort_by_key(|doc| self.sketches.get(doc).map(|sketch| sketch.at));
+        docs.sort_by_key(|doc| self.sketches.get(doc).map_or((true, None), |it| (!it.is_asked, Some(it.at))));
         // Watched documents have a share of their own, and so can neither starve the rest nor wait behind them.
         let (channel, mut of_watched, mut of_others, mut sent_bytes) = (batcher.low_channel(), 0, 0, 0);
         for doc in docs {
@@ -190,25 +249,44 @@ impl OldCopiesSent {
             {
                 continue;
             }
+            let is_asked = self.sketches.get(&doc).is_some_and(|it| it.is_asked);
+            if !is_asked && !may_offer {
+                continue;
+            }
             let shared = cx.docs.shared_copy(doc);
-            let sketch = Sketch::at(cx.now, &cx.docs, doc, &shared.copy);
-            let is_sent =
+            let (sketch, name) = (Sketch::at(cx.now, &cx.docs, doc, &shared.copy), cx.docs.identity(doc).clone());
+            let is_offered =
                 self.sketches.get(&doc).is_some_and(|it| it.extent == sketch.extent && it.places == sketch.places);
-            self.sketches.insert(doc, sketch);
             let ids = Version::from_iter(shared.changes.iter().map(Change::span));
+            let (read, places) = (cx.docs.progress.read(), sketch.places);
+            self.sketches.insert(doc, sketch);
             let fits = shared.changes.iter().map(Change::nameless_bytes).sum::<u64>() <= MAX_UNPACKED_BYTES;
-            let copy = EncodedCopy::of(shared, cx.docs.progress.read(), batcher.medium.coding());
+            let copy = EncodedCopy::of(shared, read, batcher.medium.coding());
             *bytes += copy.len();
-            if !is_sent && fits && copy.len() <= MAX_BYTES {
-                sent_bytes += copy.len() as u64;
-                let (name, stubs) = (cx.docs.identity(doc).clone(), cx.docs.stubs_of(doc, |span| ids.covers(span)));
+            if !fits || copy.len() > MAX_BYTES {
+                continue;
+            }
+            if is_asked {
+                sent_bytes += copy.len();
+                cx.docs.counts().bump("old copy sent");
+                let stubs = cx.docs.stubs_of(doc, |span| ids.covers(span));
                 batcher.send_stubs(channel, doc, stubs, cx);
                 batcher.send_base(channel, &Message::OldCopy { doc: &name, copy }, Some(doc), cx);
+            } else if !is_offered {
+                let offer = OldCopyOffer { read, ids, places };
+                batcher.send_base(channel, &Message::OffersOldCopy { doc: &name, offer }, None, cx);
             }
         }
         // To merge them may be what overloads a voter, and so keeps the council silent.
         let least = PAUSE.max(2 * cx.network.lag()) * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32;
-        self.pause = Pause { since: cx.now, least, sent_bytes, rate_kbit: 0 };
+        if may_offer {
+            self.offers_from = cx.now + least;
+        }
+        if sent_bytes == 0 {
+            return self.offers_from;
+        }
+        cx.network.watch.leave_out(batcher.link, sent_bytes, 0);
+        self.pause = Pause { since: cx.now, least, sent_bytes: sent_bytes as u64, rate_kbit: 0 };
         self.pause.end(cx.network.rate_kbit(batcher.link))
     }
 }

@@ -34,6 +34,7 @@ mod mending;
 mod metered;
 mod names;
 mod newcomers;
+mod old_copies;
 mod old_disks;
 mod outages;
 mod parcels;

@@ -7,17 +7,17 @@ use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
 
-const SHORE: [usize; 3] = [0, 1, 2];
-const SHIP: usize = 3;
-const THRESHOLDS: Thresholds =
+pub const SHORE: [usize; 3] = [0, 1, 2];
+pub const SHIP: usize = 3;
+pub const THRESHOLDS: Thresholds =
     Thresholds { segment_markers: 10, segment_bytes: 60, limits: Thresholds::USUAL.limits, ..Thresholds::TINY };
 
-fn count(fleet: &mut Fleet, what: &str) -> u64 {
+pub fn count(fleet: &mut Fleet, what: &str) -> u64 {
     fleet.counts().get(what).copied().unwrap_or(0)
 }
 
 /// Each round leaves markers, and a checkpoint covers it.
-fn churn(fleet: &mut Fleet, rounds: usize) {
+pub fn churn(fleet: &mut Fleet, rounds: usize) {
     for round in 0..rounds {
         let words = format!(" wind {round} kn, drifting snow");
         fleet.append(SHORE[0], &words);

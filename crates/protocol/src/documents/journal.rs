@@ -43,6 +43,11 @@ impl Journal {
         !self.tips.iter().all(|&tip| known(tip))
     }
 
+    /// False only if it has no change with any of these ids.
+    pub fn may_have_any(&self, ids: &Version) -> bool {
+        self.tips.iter().any(|tip| ids.touches(Span::new(tip.stream, 0..tip.counter + 1)))
+    }
+
     /// The writer, made to forget all that came before the store's last flush. Damage can take a whole flush and leave no
     /// hole, and an entry that referred back into it would be unreadable, or be read under the ids of an older one.
     pub(super) fn writer_for(&mut self, store: &Store) -> &mut JournalWriter {

@@ -60,7 +60,8 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
     let reissued = Version::from(Vec::from_iter(uncut.flat_map(Vec::from)));
     let has_joined = documents.me().is_some();
     let mut withdrawn = Vec::new();
-    for doc in Vec::from_iter(documents.catalog.docs_where(|meta| !meta.journal.is_empty())) {
+    for doc in Vec::from_iter(documents.catalog.docs_where(|meta| meta.journal.may_have_any(&doomed.ids))) {
+        env.counts.bump("journal searched for dead changes");
         let journal = journal::changes(&mut env.store, doc);
         let dead: Version = with_dependents(&journal, &doomed.ids).map(Change::span).collect();
         if dead.is_empty() {

@@ -61,6 +61,27 @@ fn old_copies_are_refreshed_merged_and_edited_without_all_the_markers() {
 }
 
 #[test]
+fn a_withdrawal_reads_only_the_journals_that_may_have_a_dead_change() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "Log. Ice ahead.");
+    fleet.seat(base, &[base]);
+    let others = ["fuel", "roster", "stores"];
+    others.into_iter().for_each(|doc| fleet.create(base, doc));
+    assert!(fleet.run_until(|fleet| others.iter().all(|doc| fleet.read(ship, doc).is_some())));
+    fleet.isolate(&[ship]);
+    fleet.insert_after(ship, "Ice", " floes");
+    fleet.stop(ship);
+    assert!(others.iter().all(|doc| fleet.journal_bytes_on_disk(ship, doc) > 0));
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Ice ahead.");
+    assert!(fleet.run_until(|fleet| fleet.markers(base) == 0));
+    fleet.heal();
+    fleet.start(ship);
+    assert!(fleet.run_until(|fleet| fleet.text(base) == "Log. floes"));
+    assert!((1..others.len() as u64).contains(&count(&mut fleet, "journal searched for dead changes")));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn while_the_council_is_silent_each_old_copy_reaches_each_peer_about_once() {
     let scenario = Scenario::parse(include_str!("../../../../scenarios/old-copies.toml")).unwrap();
     let report = sim::run(&scenario, 2, &AtomicU64::new(0));

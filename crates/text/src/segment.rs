@@ -186,6 +186,11 @@ impl Segment {
         Ok(Segment { outline, ids, dropped })
     }
 
+    /// Its [`ids`](Segment::ids), without decoding the rest.
+    pub fn ids_of(bytes: &[u8]) -> Result<Version, Error> {
+        read_head(&mut Reader(bytes)).map(|(ids, _)| ids)
+    }
+
     /// See [`Document::unpacked_snapshot_bytes`].
     pub fn unpacked_bytes(bytes: &[u8]) -> Result<u64, Error> {
         let mut reader = Reader(bytes);

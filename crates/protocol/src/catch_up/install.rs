@@ -11,7 +11,7 @@ use crate::documents::{
 use crate::env::Env;
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
-use driftline_text::{Document, with_markers_of};
+use driftline_text::{Document, Segment, with_markers_of};
 use std::sync::Arc;
 
 /// A neighbour has counted on something that this peer does not have, or no longer has.
@@ -43,8 +43,8 @@ pub struct Installing {
 
 enum Contents {
     Snapshot(Pending<Option<Document>>),
-    /// They go to the disk as they are decoded, so that waits until they can be put in place.
-    Segments(Arc<Vec<u8>>),
+    /// A step, and the summaries of its segments.
+    Segments(Arc<Vec<u8>>, Pending<Option<Vec<Segment>>>),
 }
 
 impl Installing {
@@ -75,7 +75,17 @@ impl Installing {
         let (meta, history) = (&documents.catalog[doc], env.chronicler.gauge());
         let old = match form {
             Form::Segments => {
-                let contents = Contents::Segments(bytes);
+                // A marker takes about a byte.
+                let (step, markers) = (bytes.clone(), bytes.len() as u64);
+                let most_bytes = env.thresholds.limits.unpacked_delta_bytes;
+                let decode = move || segments::summaries(&step, most_bytes);
+                let summaries = if markers > env.thresholds.many_markers / 4 {
+                    env.counts.bump("segments decoded as a job");
+                    env.effects.queue_job(markers, decode)
+                } else {
+                    Pending::done(decode())
+                };
+                let contents = Contents::Segments(bytes, summaries);
                 return Ok(Some(Installing { doc, since, at, purged, form, contents, history }));
             }
             Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant | Form::Absent => None,
@@ -110,8 +120,11 @@ impl Installing {
 
     /// Whether [`Installing::finish`] would not have to wait, and history has room for it.
     pub fn is_decoded(&self) -> bool {
-        !matches!(&self.contents, Contents::Snapshot(decoded) if !decoded.is_done())
-            && !self.history.as_ref().is_some_and(|gauge| gauge().holds_up_installs())
+        let is_done = match &self.contents {
+            Contents::Snapshot(decoded) => decoded.is_done(),
+            Contents::Segments(_, summaries) => summaries.is_done(),
+        };
+        is_done && !self.history.as_ref().is_some_and(|gauge| gauge().holds_up_installs())
     }
 
     /// None if the document has become as new meanwhile.
@@ -121,7 +134,9 @@ impl Installing {
         let most_clock = highest_clock(documents.progress.read());
         let decoded = match contents {
             Contents::Snapshot(decoded) => decoded.result().map(|base| (ThinCopy::whole(base), None)),
-            Contents::Segments(bytes) => decode_segments(env, documents, doc, (&since, &at), &bytes),
+            Contents::Segments(bytes, summaries) => {
+                summaries.result().and_then(|it| decode_segments(env, documents, doc, (&since, &at), (&bytes, it)))
+            }
         };
         let Some((base, staged)) = decoded.filter(|(base, it)| it.is_some() || base.document.clock() <= most_clock)
         else {
@@ -137,7 +152,7 @@ fn decode_segments(
     documents: &mut Documents,
     doc: DocId,
     (since, at): (&Checkpoint, &Checkpoint),
-    bytes: &[u8],
+    step: (&[u8], Vec<Segment>),
 ) -> Option<(ThinCopy, Option<Staged>)> {
     let (meta, level) = (&documents.catalog[doc], documents.level(doc).clone());
     let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
@@ -146,7 +161,7 @@ fn decode_segments(
         return None;
     }
     let since = if extends && level.index > since.index { &level } else { since };
-    let (mut staged, checksum) = segments::stage(env, documents, doc, (since, at.index), bytes)?;
+    let (mut staged, checksum) = segments::stage(env, documents, doc, (since, at.index), step)?;
     // What a write-off has cost is told from the markers of both copies.
     let base = if is_compared {
         staged.whole(&mut env.store).map(ThinCopy::whole)

@@ -137,13 +137,26 @@ fn root_as_sent(root: &Document, thresholds: &Thresholds) -> Vec<u8> {
 fn segment_as_sent(mut bytes: Vec<u8>, held: Option<&Version>, thresholds: &Thresholds) -> Result<Vec<u8>, Damaged> {
     let decode = |bytes: &[u8]| Segment::from_bytes(bytes).map_err(|_| Damaged);
     if let Some(held) = held
-        && let segment = decode(&bytes)?
-        && held.overlaps(segment.ids())
+        && held.overlaps(&Segment::ids_of(&bytes).map_err(|_| Damaged)?)
     {
-        bytes = segment.without(held).to_bytes();
+        bytes = decode(&bytes)?.without(held).to_bytes();
     }
     let is_within = Segment::unpacked_bytes(&bytes).is_ok_and(|it| it <= thresholds.limits.unpacked_delta_bytes);
     Ok(if is_within { bytes } else { decode(&bytes)?.to_bytes_fast() })
+}
+
+/// Decodes and checks each segment of a step, one at a time, and keeps only its summary. None if any is garbage.
+///
+/// That is nearly all the work of taking a step, and needs nothing of the peer.
+pub(super) fn summaries(bytes: &[u8], most_bytes: u64) -> Option<Vec<Segment>> {
+    let ((_, mut rest), mut summaries) = (postcard::take_from_bytes::<Head>(bytes).ok()?, Vec::new());
+    while !rest.is_empty() {
+        let bytes;
+        ((_, _, bytes), rest) = postcard::take_from_bytes::<Item>(rest).ok()?;
+        Segment::unpacked_bytes(bytes).ok().filter(|&bytes| bytes <= most_bytes)?;
+        summaries.push(Segment::from_bytes(bytes).ok().filter(|it| !it.is_thin())?.thinned(&Version::default()));
+    }
+    Some(summaries)
 }
 
 /// Checks a step that brings the document from checkpoint `since` to `at`, and puts its segments on the disk. Returns them
@@ -153,7 +166,7 @@ pub(super) fn stage(
     documents: &mut Documents,
     doc: DocId,
     (since, at): (&Checkpoint, Index),
-    bytes: &[u8],
+    (bytes, summaries): (&[u8], Vec<Segment>),
 ) -> Option<(Staged, u32)> {
     let (most_bytes, most_clock) =
         (env.thresholds.limits.unpacked_delta_bytes, highest_clock(documents.progress.read()));
@@ -167,28 +180,26 @@ pub(super) fn stage(
         None if since.index > Index(0) => (stage_after(env, documents, doc, since)?, since.index),
         _ => return None,
     };
-    let mut stage_next = |rest: &mut &[u8]| {
+    let mut stage_next = |rest: &mut &[u8], summary: Segment| {
         let (covered_by, basis, bytes): Item;
         ((covered_by, basis, bytes), *rest) = postcard::take_from_bytes(rest).ok()?;
         if covered_by <= since.index && since.index > Index(0) {
             // Another neighbour was quicker.
             return Some(());
         }
-        (covered_by <= at && Segment::unpacked_bytes(bytes).ok()? <= most_bytes).then_some(())?;
-        let segment = Segment::from_bytes(bytes).ok().filter(|it| !it.is_thin() && it.clock() <= most_clock)?;
-        let (segment, bytes) = if since.cut.overlaps(segment.ids()) {
-            let new = segment.without(&since.cut);
-            let bytes = new.to_bytes();
-            (new, bytes)
+        (covered_by <= at && summary.clock() <= most_clock).then_some(())?;
+        let (bytes, summary) = if since.cut.overlaps(summary.ids()) {
+            let new = Segment::from_bytes(bytes).ok()?.without(&since.cut);
+            (new.to_bytes(), new.thinned(&Version::default()))
         } else {
-            (segment, bytes.to_vec())
+            (bytes.to_vec(), summary)
         };
         last = last.max(covered_by);
-        staged.push(&mut env.store, SegmentInfo { at: last, basis, bytes: 0, stop: None }, bytes, segment);
+        staged.push(&mut env.store, SegmentInfo { at: last, basis, bytes: 0, stop: None }, bytes, summary);
         Some(())
     };
-    while !rest.is_empty() {
-        if stage_next(&mut rest).is_none() {
+    for summary in summaries {
+        if stage_next(&mut rest, summary).is_none() {
             staged.discard(&mut env.store);
             return None;
         }

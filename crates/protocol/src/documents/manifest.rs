@@ -119,14 +119,14 @@ impl Manifest {
         self.entries.iter().map(|entry| entry.slot).chain(self.summaries.values().copied()).map(slot)
     }
 
-    /// Adds the newest segment. Given it `whole`, this spares reading it back for its summary.
-    pub(super) fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, whole: Option<Segment>) {
+    /// Adds the newest segment. Given its `summary`, this spares reading it back for that.
+    pub(super) fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, summary: Option<Segment>) {
         let (number, slot_number) = (self.next_number, self.unused_slot(store));
         store.rearrange(slot(slot_number), store::encode(&StoredSegment { bytes, cut: Vec::new() }));
         self.entries.push(Entry { number, slot: slot_number, info });
         (self.next_number, self.has_changed) = (number + 1, true);
-        if let Some(whole) = whole {
-            self.save_summary(store, (number, number), &whole.thinned(&Version::default()));
+        if let Some(summary) = summary {
+            self.save_summary(store, (number, number), &summary);
         }
     }
 

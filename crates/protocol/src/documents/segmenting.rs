@@ -38,10 +38,10 @@ impl Staged {
         Staged { doc, root, is_new: true, is_listed: false, held: 0, segments: Segments::new(doc, root_at) }
     }
 
-    /// Adds the next segment, which is `bytes` decoded. It must have none of the edits that are there.
-    pub fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, segment: Segment) {
+    /// Adds the next segment, whose `summary` is `bytes` decoded and thinned. It must have none of the edits that are there.
+    pub fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, summary: Segment) {
         let info = SegmentInfo { bytes: bytes.len() as u64, stop: None, ..info };
-        self.segments.manifest.push(store, info, bytes, Some(segment));
+        self.segments.manifest.push(store, info, bytes, Some(summary));
     }
 
     /// The base that they make, with the markers that the journal needs beyond its `cut`. None if they contradict each other.

@@ -74,7 +74,7 @@ impl SegmentMaker {
         let Some(newest) = (!self.changes.is_empty()).then(|| self.end_segment()) else { return false };
         let (info, bytes) = self.made.pop().expect("it was just made");
         self.made.into_iter().for_each(|(info, bytes)| segments.manifest.push(store, info, bytes, None));
-        segments.manifest.push(store, info, bytes, Some(newest));
+        segments.manifest.push(store, info, bytes, Some(newest.thinned(&Version::default())));
         true
     }
 }

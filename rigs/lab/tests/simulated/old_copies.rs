@@ -61,6 +61,16 @@ fn old_copies_are_refreshed_merged_and_edited_without_all_the_markers() {
 }
 
 #[test]
+fn the_segments_that_a_ship_is_sent_are_decoded_off_its_thread() {
+    let mut fleet = with_a_removed_ship_and_many_markers();
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.reports(SHIP).len() == 2));
+    let steps = count(&mut fleet, "base by root and segments") + count(&mut fleet, "base extended by segments");
+    assert!(steps > 1 && count(&mut fleet, "segments decoded as a job") >= steps);
+    assert_all_show(fleet, "Log. floes Calm. banks");
+}
+
+#[test]
 fn a_withdrawal_reads_only_the_journals_that_may_have_a_dead_change() {
     let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "Log. Ice ahead.");
     fleet.seat(base, &[base]);

@@ -21,8 +21,24 @@ Previews had made thin old copies before, so nothing that is stored changes.
 
 A marker that only stands for a gap must not be asked for: no summary has it, and so every segment would be decoded.
 
-**Real peers,** ten million markers, 100 keys, on a shared machine at a load of 80. The laptop went from 43 s and 560 MiB to 3.9 s and 52 MiB.
-Its long turns were then all in the catch-up, which decoded several steps of segments in each.
+Real peers, and a removed laptop with 100 keys. Each row is one run on a shared machine, and the segments were eight times as large as typing makes them.
+The rows marked "before" are of the last release, at a load of up to 90. The others are of a build with assertions, at a load of 80 to 170.
+
+| Ten million markers | Laptop's slowest save | Its memory | Hub's saves over 0.25 s |
+|---|--:|--:|--:|
+| Before | 43 s | 560 MiB | |
+| Thin copies | 3.9 s | 52 MiB | 15 |
+| And segments decoded in a job, and their ids read without decoding them | 2.9 s, and 1.2 s while it catches up | 58 MiB | 3 |
+
+The aim is 1 s. The longest turn is now the last, in which the edits are issued again and judged. It probably decodes the segments that hold their markers, once for each copy.
+
+| Three million, and no quorum for 170 s | Hub's slowest save | Its memory | From the quorum's return until the ship is home |
+|---|--:|--:|--:|
+| Before | 54 s | 274 MiB | 200 s |
+| Thin copies and offers | 17 s | 57 MiB | 16 s |
+
+We had guessed that the markers were all of that. For its first minute on the old copy the hub had no save over 0.25 s. The long ones began two minutes into
+the silence, about when its edits begin to publish seals. That was not profiled.
 
 ## Offers
 

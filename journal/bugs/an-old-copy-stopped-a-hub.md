@@ -1,7 +1,7 @@
 # A returning ship's old copy stopped a hub
 
 - Class: hang
-- State: mended
+- State: partly mended
 - Found by: real runs with millions of markers and a silent council
 - Cases: none
 - Test: `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` in `rigs/lab/tests/simulated/old_copies.rs`
@@ -13,3 +13,5 @@
 **Fix.** [Old copies leave out the markers of segments](../thin-old-copies.md), but for those that their changes need.
 
 **Cost.** A key on an old copy still takes one pass, through the text and the markers of root and journal.
+
+**Left.** On a machine with a load of 150 the slowest save was still 17 s. Those stalls began only after two minutes without a council, when edits publish seals. They are not traced.

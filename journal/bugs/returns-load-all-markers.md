@@ -12,4 +12,6 @@
 
 **Fix.** Each works on [a copy with only the markers that it asks after](../thin-old-copies.md).
 
+The laptop now takes 58 MiB, and its slowest save 2.9 s on a very busy machine. A neighbour's segments are also decoded in a job.
+
 **Cost.** The receipts of the edits are read twice. A write-off, a revert and the repair of damage still load every marker.

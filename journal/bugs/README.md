@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-836 mended, 49 partly mended, 55 open, and 11 that no program can mend.
+839 mended, 50 partly mended, 54 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -50,7 +50,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | promise | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | promise | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
-| [A return loads all the markers of a document](returns-load-all-markers.md) | promise | open | `known_issue_a_removed_ship_comes_home_without_loading_all_the_markers` |
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | promise | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | promise | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
@@ -74,6 +73,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
+| [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -626,6 +626,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A long turn passed for a sleep, and began every feed again](a-long-turn-began-every-feed-again.md) | hang | mended | `a_peer_that_stands_still_is_sent_nothing_again_and_is_not_fresh_until_it_is_told_so` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
+| [A withdrawal read every document's journal](a-withdrawal-read-every-journal.md) | hang | mended | `a_withdrawal_reads_only_the_journals_that_may_have_a_dead_change` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [`bring-back` waited for good if the holder had dropped the folder](bring-back-waited-for-a-dropped-folder.md) | hang | mended | `holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_back` |
 | [A camp that restored the council forked from another camp in reach](camp-forked-from-a-running-camp.md) | hang | mended | `camps_with_unlike_folders_and_checkpoints_exchange_each_folder_over_few_links` |
@@ -866,6 +867,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After most disks go back, nobody is confirmed above two partial peers](nobody-is-confirmed-above-two-partial-peers.md) | promise | mended | `every_kept_history_passes` |
 | [On a small phone, a notice and a conflict left no line of the text](notices-left-a-phone-no-text.md) | promise | mended | `on a small phone, a notice and a conflict leave room for the text` |
 | [Two peers in contact showed the same stranded text in different places](old-copies-keep-two-orders.md) | promise | mended | `an_old_copy_that_is_behind_takes_its_parents_order` |
+| [Old copies went round the fleet for as long as the council was silent](old-copies-went-round-the-fleet.md) | promise | mended | `while_the_council_is_silent_each_old_copy_reaches_each_peer_about_once` |
 | [An old copy, and one vote sent again and again, filled the link that a voter was catching up on](old-copy-blocks-a-catch-up.md) | promise | mended | `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` |
 | [A returned laptop that could not catch up did not show the shore's edits that its shipmate brought](old-copy-that-cannot-catch-up-is-not-refreshed.md) | promise | mended | `an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore` |
 | [An old disk cannot search while nobody can send it the rest of one document](old-disk-cannot-search-past-one-document.md) | promise | mended | `an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_send_the_rest_of` |
@@ -914,6 +916,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A returned member's edits waited for the council](returned-members-edits-wait-for-the-council.md) | promise | mended | `a_returned_members_edits_reach_another_site_without_the_council` |
 | [A sound ship took its own carried edits for a sign of a lost disk](returning-ship-doubted-its-receipts.md) | promise | mended | `a_sound_ship_that_comes_home_document_by_document_is_in_no_doubt` |
 | [A returning ship sent back the markers that it had just fetched, ahead of its one line](returning-ship-sent-the-markers-back.md) | promise | mended | `a_returning_ship_does_not_send_back_the_markers_that_it_has_just_fetched` |
+| [A return loaded all the markers of a document](returns-load-all-markers.md) | promise | mended | `a_removed_ship_comes_home_without_loading_all_the_markers` |
 | [Shipmates showed different texts if a revoked peer's edit was stranded aboard, and the fleet had it](revoked-peers-delivered-edit-keeps-shipmates-apart.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_the_fleet_has_the_edit_before` |
 | [A revoked peer's text stayed on an old copy, so that peers in contact showed different texts](revoked-text-stays-on-an-old-copy.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` |
 | [A rolling log of 5 kB filled its author's memory](rolling-log-fills-the-memory.md) | promise | mended | `a_rolling_log_takes_no_more_memory_as_it_goes_on` |

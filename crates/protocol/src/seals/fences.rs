@@ -20,7 +20,6 @@ const PEG_DISTANCES: [usize; 6] = [1, 8, 64, 256, 1024, 8192];
 pub const SLACK: usize = 80;
 /// For each seal that makes a crowd, a mark may name so many runs.
 const RUNS_FOR_A_SEAL: usize = 16;
-const LONGEST_BLANK: usize = 1000;
 
 /// A peer that has this `edit` and lacks a peg takes that for deleted, and marks more until it has come.
 pub fn around(text: Text, Range { start, end }: Range<usize>, edit: Id) -> Seal {
@@ -40,21 +39,9 @@ pub fn around(text: Text, Range { start, end }: Range<usize>, edit: Id) -> Seal 
     }
 }
 
-pub fn extent(text: Text, fence: &Seal) -> Range<usize> {
-    let [left, right] = &fence.context;
-    let start = left.iter().rev().find_map(|peg| text.position(peg.ids.start)).map_or(0, |at| at + 1);
-    let end = right.iter().find_map(|peg| text.position(peg.ids.start)).unwrap_or(text.len());
-    // An edit that is issued again can change the pegs' order.
-    start.min(end)..start.max(end)
-}
-
 /// Where these `seals` have fences.
 pub fn standing(text: Text, seals: &[&Seal]) -> Stretches {
     seals.iter().filter(|it| it.is_fence()).filter_map(|it| it.disputed(text)).collect()
-}
-
-pub fn is_blank(text: Text, range: &Range<usize>) -> bool {
-    range.len() <= LONGEST_BLANK && text.slice(range.clone()).trim().is_empty()
 }
 
 /// Whether a mark that names each run of `range` would be too long.
@@ -72,12 +59,12 @@ pub fn put_back<'a>(
     edit: Id,
 ) -> Vec<Seal> {
     let brought = |note: &Note| {
-        let reach = widened(&extent(text, &note.seal), SLACK);
+        let reach = widened(&note.seal.between_pegs(text), SLACK);
         let later = &changed.0[changed.0.partition_point(|it| it.new.end < reach.start)..];
         let is_bare = |it: &&Stretch| !marked.touching(&it.new).iter().any(|mark| covers(mark, &it.new));
         let bare = later.iter().take_while(|it| it.new.start <= reach.end).filter(is_bare);
         hull(bare.map(|it| it.new.clone())).map(|it| text.words_around(it))
     };
     let places = Stretches::from_iter(ended.filter_map(brought)).0.into_iter();
-    places.filter(|it| !is_blank(text, it)).map(|it| around(text, it, edit)).collect()
+    places.filter(|it| !text.is_blank(it)).map(|it| around(text, it, edit)).collect()
 }

@@ -4,7 +4,7 @@
 use super::changed::{Changed, Stretch};
 use super::conflicts::{self, Clash};
 use super::disputes::dispute;
-use super::fences::{self, SLACK, is_blank};
+use super::fences::{self, SLACK};
 use super::kept::UNCUT;
 use super::notes::{Cause, Note};
 use super::seal::{Seal, Verdict};
@@ -92,8 +92,7 @@ impl Fencing {
         };
         let near = Vec::from_iter(among.iter().map(|&at| seals[at]));
         let clashes = conflicts::find(text, &near);
-        let standing =
-            among.iter().filter(|&&at| seals[at].is_fence()).map(|&at| (at, fences::extent(text, seals[at])));
+        let standing = among.iter().filter(|&&at| seals[at].is_fence()).map(|&at| (at, seals[at].between_pegs(text)));
         let standing = Vec::from_iter(standing);
 
         let touched = Vec::from_iter(clashes.iter().filter(|it| is_touched(&it.extent)));
@@ -158,12 +157,12 @@ impl Fencing {
                 // Its lines go with the settlement.
                 due.notes.extend(last_state.map(|it| it.caused_by(Cause::Choice)));
                 due.notes.push(Note::of_a_fence(fences::around(text, new, edit)));
-            } else if is_blank(text, &new) || was_blank && matches!(aim, Aim::GoesOn) {
+            } else if text.is_blank(&new) || was_blank && matches!(aim, Aim::GoesOn) {
                 due.notes.extend(last_state);
                 due.notes.push(Note::of_a_fence(fences::around(text, new, edit)));
                 due.removed.extend(fences);
             } else if !fences.iter().any(is_as_it_should_be)
-                || fences.iter().any(|&at| !covers(&new, &fences::extent(text, seals[at])))
+                || fences.iter().any(|&at| !covers(&new, &seals[at].between_pegs(text)))
             {
                 // Seals can come ahead of their edit, and this one must count as soon as the one that it replaces has gone.
                 due.new.push(fences::around(text, new, fences.first().map_or(edit, |&at| seals[at].edit)));

@@ -3,8 +3,7 @@
 use super::index::Index;
 use super::line;
 use super::notes::Note;
-use super::seal::{Demand, Seal};
-use super::sealing::may_affect;
+use super::seal::{Demand, Seal, may_affect};
 use super::text::{IdSet, Meter, Text};
 use crate::api::{Rejection, Revision};
 use crate::change::DocId;

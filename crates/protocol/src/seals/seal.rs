@@ -1,8 +1,8 @@
 //! One author's word on how a passage should read, and how a reader checks it.
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
-use super::text::{LINE_REACH, Text, hull, widened};
-use super::{entries, fences, sections};
+use super::text::{IdSet, LINE_REACH, Text, hull, widened};
+use super::{entries, sections};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -95,7 +95,7 @@ pub struct Bounds {
     pub is_later: bool,
     /// It has left with its edit, which may be prompt: see `early.rs`.
     pub is_early: bool,
-    /// It has no passage, and marks all that stands between the characters of its context: see [`fences`].
+    /// It has no passage, and marks all that stands between the characters of its context: see `fences.rs`.
     pub has_pegs: bool,
 }
 
@@ -297,11 +297,20 @@ impl Seal {
         }
     }
 
+    /// All that stands between the nearest live ones, if it [has pegs](Bounds::has_pegs).
+    pub fn between_pegs(&self, text: Text) -> Range<usize> {
+        let [left, right] = &self.context;
+        let start = left.iter().rev().find_map(|peg| text.position(peg.ids.start)).map_or(0, |at| at + 1);
+        let end = right.iter().find_map(|peg| text.position(peg.ids.start)).unwrap_or(text.len());
+        // An edit that is issued again can change the pegs' order.
+        start.min(end)..start.max(end)
+    }
+
     /// What is left of the text that it disputes, if it does.
     pub fn disputed(&self, text: Text) -> Option<Range<usize>> {
         match self.demand {
             Demand::Disputed(_) if self.bounds.has_pegs => {
-                Some(fences::extent(text, self)).filter(|it| !fences::is_blank(text, it))
+                Some(self.between_pegs(text)).filter(|it| !text.is_blank(it))
             }
             Demand::Disputed(_) => self.passage.remains(text),
             _ => None,
@@ -318,7 +327,7 @@ impl Seal {
     /// Where its passage stands, with all that lies between its neighbours. None if nothing holds its place.
     pub fn place(&self, text: Text) -> Option<Range<usize>> {
         if self.bounds.has_pegs {
-            return Some(fences::extent(text, self));
+            return Some(self.between_pegs(text));
         }
         let between = self.passage.start(text).zip(self.passage.end(text)).map(|(start, end)| start..end);
         between.filter(|_| !self.demand.is_of_lines()).or_else(|| self.passage.place(text))
@@ -517,6 +526,11 @@ fn is_excused(text: Text, passage: &Passage, lines: &Range<usize>) -> bool {
     let ends = [(is_cut(passage.runs.first(), 0), lines.start), (is_cut(passage.runs.last(), 1), lines.end)];
     ends.iter().any(|(is_cut, _)| *is_cut)
         && ends.iter().all(|&(is_cut, at)| is_cut || text.is_line_start(at) || text.is_line_end(at))
+}
+
+/// Whether an edit that has these characters `around` it may change the verdict on `seal`.
+pub fn may_affect(around: &IdSet, seal: &Seal) -> bool {
+    seal.is_about_all() || seal.names().any(|ids| around.touches(ids))
 }
 
 pub fn share_a_line(text: Text, theirs: Range<usize>, ours: Range<usize>) -> bool {

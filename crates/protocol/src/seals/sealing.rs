@@ -7,7 +7,7 @@ use super::changed::{Changed, Stretch};
 use super::disputes::Touched;
 use super::notes::Note;
 use super::passage::{Origin, Origins, Passage, Run};
-use super::seal::{Bounds, Demand, START, Seal, Verdict};
+use super::seal::{Bounds, Demand, START, Seal, Verdict, may_affect};
 use super::text::{IdSet, Stretches, Text, covers, widened};
 use super::{conflicts, entering, entries, moves};
 use crate::change::Index;
@@ -410,11 +410,6 @@ pub fn longest_touched(changed: &Changed) -> usize {
 pub fn seals_near(text: Text, changed: &Changed, seals: &[&Seal]) -> Vec<usize> {
     let around = IdSet::of(ids_near(text, changed));
     (0..seals.len()).filter(|&at| may_affect(&around, seals[at])).collect()
-}
-
-/// Whether an edit that has these characters `around` it may change the verdict on `seal`.
-pub fn may_affect(around: &IdSet, seal: &Seal) -> bool {
-    seal.is_about_all() || seal.names().any(|ids| around.touches(ids))
 }
 
 /// [`Sealing::before`] needs no published seal that names none of these, unless [`needs_distant_seals`].

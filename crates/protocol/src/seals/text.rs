@@ -175,6 +175,11 @@ impl<'a> Text<'a> {
         matches!(&*self.slice(position..position + 1), "" | "\n" | "\r")
     }
 
+    /// Whether `range` is short, and has only white space.
+    pub fn is_blank(self, range: &Range<usize>) -> bool {
+        range.len() <= WIDEST_WINDOW && self.slice(range.clone()).trim().is_empty()
+    }
+
     /// Whether `range` shares no line with other text.
     pub fn is_whole_lines(self, Range { start, end }: Range<usize>) -> bool {
         start < end

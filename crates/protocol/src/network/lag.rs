@@ -12,6 +12,10 @@ pub const LONGEST_LAG: Duration = Duration::from_secs(128);
 /// A peer that has kept good time for this long, and this many of its slow turns, halves its lag.
 const MEMORY: Duration = Duration::from_secs(120);
 const MEMORY_TURNS: u32 = 32;
+/// A peer has recovered once no turn has taken this long for a while. That while doubles with each relapse.
+const STALL: Duration = Duration::from_secs(2);
+const FIRST_CALM: Duration = Duration::from_secs(30);
+const LONGEST_CALM: Duration = Duration::from_secs(3600);
 
 pub struct Lag {
     /// When the turn that is under way should have begun, or the next one should.
@@ -22,11 +26,21 @@ pub struct Lag {
     halves_at: Time,
     /// When the last gap ended that was long enough for a sleep.
     woke_at: Option<Time>,
+    recovers_at: Time,
+    calm: Duration,
 }
 
 impl Lag {
     pub fn new(now: Time) -> Lag {
-        Lag { due_at: Time::NEVER, longest_turn: USUAL_TURN, doubled_at: now, halves_at: now, woke_at: None }
+        Lag {
+            due_at: Time::NEVER,
+            longest_turn: USUAL_TURN,
+            doubled_at: now,
+            halves_at: now,
+            woke_at: None,
+            recovers_at: now,
+            calm: FIRST_CALM,
+        }
     }
 
     /// There has been something to do since then.
@@ -40,7 +54,11 @@ impl Lag {
         let turn = now - due_at.max(self.doubled_at);
         if is_sleep(turn, self.allowance()) && !self.is_starved(due_at, now) {
             return turn;
-        } else if turn > self.longest_turn {
+        }
+        if turn > STALL {
+            self.note_stall(due_at, now);
+        }
+        if turn > self.longest_turn {
             (self.longest_turn, self.doubled_at) = ((2 * self.longest_turn).min(LONGEST_LAG), now);
         } else if turn <= self.longest_turn / 2 {
             if now < self.halves_at {
@@ -50,6 +68,20 @@ impl Lag {
         }
         self.halves_at = now + (MEMORY + MEMORY_TURNS * self.longest_turn);
         turn
+    }
+
+    fn note_stall(&mut self, began: Time, now: Time) {
+        if self.allowance() <= STALL {
+            self.calm = FIRST_CALM;
+        } else if self.has_recovered(began) {
+            self.calm = (2 * self.calm).min(LONGEST_CALM);
+        }
+        self.recovers_at = now + (self.calm + 2 * self.longest_turn);
+    }
+
+    /// Whether it keeps time again, though it is still allowed for. A lag lasts for up to an hour, in case of another stall.
+    pub fn has_recovered(&self, now: Time) -> bool {
+        !self.allowance().is_zero() && now >= self.recovers_at
     }
 
     /// For a gap that is long enough for a sleep. It is taken for a slow turn if it began almost as soon as the last such

@@ -3,6 +3,7 @@
 
 use super::event::LinkId;
 use super::offer::FolderHashes;
+use super::offer::TOO_SLOW;
 use super::overlay::{Advice, News, NewsHeard, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
@@ -54,7 +55,9 @@ pub struct Link {
     pub advice: Option<Advice>,
     pub mail: QueuedMail,
     pub background: Option<Box<super::pieces::Queues>>,
-    pub told_lag: Duration,
+    pub told_lag: (Duration, bool),
+    /// By its last [`News::Lag`].
+    pub has_recovered: bool,
     /// The caller is to be woken when this channel has room.
     pub wants_room: Option<Channel>,
 }
@@ -102,10 +105,14 @@ impl Link {
     }
 
     /// `lag` is this peer's own. A stalled link is told of it when it is back.
-    pub fn allow_for_lag(&mut self, lag: Duration, traffic: &mut Traffic) {
+    pub fn allow_for_lag(&mut self, lag: Duration, has_recovered: bool, traffic: &mut Traffic) {
         self.session.allow_for_our_lag(lag);
-        if !self.session.is_stalled() && std::mem::replace(&mut self.told_lag, lag) != lag {
-            self.tell(&News::Lag(lag), traffic);
+        // No child would leave for a lesser lag, so the word is not worth a message.
+        let has_recovered = has_recovered && lag > TOO_SLOW;
+        if !self.session.is_stalled()
+            && std::mem::replace(&mut self.told_lag, (lag, has_recovered)) != (lag, has_recovered)
+        {
+            self.tell(&News::Lag { lag, has_recovered }, traffic);
         }
     }
 

@@ -500,7 +500,7 @@ impl Network {
     /// Hands out the packets that may leave now, and ends the turn.
     pub fn transmit(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
         self.turn.observe(self.lag.end_turn(now));
-        self.neighbours.set_own_lag(self.lag.allowance());
+        self.neighbours.set_own_lag(self.lag.allowance(), self.lag.has_recovered(now));
         if !self.neighbours.controls.is_empty() {
             self.neighbours.controls.drain(..).for_each(|(key, packet)| out(key, packet));
         }

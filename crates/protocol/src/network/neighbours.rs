@@ -75,6 +75,8 @@ pub struct Neighbours {
     untrusted_bytes: u64,
     /// How much later than a sound peer this one may answer.
     own_lag: Duration,
+    /// See [`Lag::has_recovered`](super::lag::Lag::has_recovered).
+    pub has_recovered: bool,
     /// The greatest [`Link::lateness`].
     worst_lag: Duration,
     /// Until when what is sent just now may wait on a metered link. Zero, except within [`Network::unhurried`](super::Network::unhurried).
@@ -106,6 +108,7 @@ impl Neighbours {
             abandoned: Duration::ZERO,
             untrusted_bytes: config.thresholds.limits.untrusted_bytes,
             own_lag: Duration::ZERO,
+            has_recovered: false,
             worst_lag: Duration::ZERO,
             may_wait_until: Time::default(),
             events: VecDeque::new(),
@@ -125,6 +128,7 @@ impl Neighbours {
             key: link.key,
             session: &link.session,
             is_crowded: link.advice.as_ref().is_some_and(|advice| advice.should_leave),
+            has_recovered: link.has_recovered,
         });
         Place { topology: &self.topology, branch: &self.branch, parent, is_behind: self.is_behind }
     }
@@ -241,7 +245,8 @@ impl Neighbours {
             news_heard: NewsHeard::default(),
             advice: None,
             mail: QueuedMail::default(),
-            told_lag: Duration::ZERO,
+            told_lag: Default::default(),
+            has_recovered: false,
             wants_room: None,
             background: None,
         });
@@ -331,18 +336,19 @@ impl Neighbours {
         self.worst_lag
     }
 
-    pub fn set_own_lag(&mut self, lag: Duration) {
+    pub fn set_own_lag(&mut self, lag: Duration, has_recovered: bool) {
         if lag > self.own_lag {
             self.counts.bump("lag grew");
         }
-        if std::mem::replace(&mut self.own_lag, lag) != lag {
+        if (self.own_lag, self.has_recovered) != (lag, has_recovered) {
+            (self.own_lag, self.has_recovered) = (lag, has_recovered);
             self.spread_lag();
         }
     }
 
     /// Tells this peer's lag to each neighbour that has not heard it.
     pub fn spread_lag(&mut self) {
-        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.own_lag, &mut self.traffic));
+        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.own_lag, self.has_recovered, &mut self.traffic));
         self.worst_lag = self.links.iter().map(Link::lateness).max().unwrap_or_default();
     }
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 pub const MAX_DEPTH: usize = 128;
 /// A peer that lags by no more than this keeps time.
 pub const ON_TIME: Duration = Duration::from_secs(1);
+/// A parent that keeps running later than this is worth leaving for one that keeps time.
+pub const TOO_SLOW: Duration = Duration::from_secs(4);
 
 pub type SiteHash = [u8; 8];
 
@@ -102,6 +104,8 @@ pub struct Offer {
     pub partial: Option<Partial>,
     /// How much later than a sound peer it may answer.
     pub lag: Duration,
+    /// It has kept time for a while, though its lag still stands.
+    pub has_recovered: bool,
     /// Its uplink has as many children as it can feed.
     pub is_full: bool,
     /// If it is full, who may not be.

@@ -107,6 +107,26 @@ fn a_hub_that_is_slow_alone_is_left_until_it_keeps_time_again() {
     fleet.run_until(secs(1800), |fleet| children_of(fleet, 1) == children);
 }
 
+/// Twelve stations, whose only hub has stalled for so long that they have left it.
+fn left_their_hub() -> Fleet {
+    let mut fleet = Fleet::formed(1, &[vec![BASE.of(1)], vec![STATION.of(1); 12]].concat(), PEAK);
+    fleet.run(secs(180));
+    fleet.set_slow(0..1, 1.0, secs(30));
+    fleet.run_until(secs(1200), |fleet| children_of(fleet, 0) < 6);
+    fleet.run(secs(120));
+    fleet.set_slow(0..1, 0.0, Duration::ZERO);
+    fleet
+}
+
+#[test]
+fn stations_move_back_to_their_only_hub_soon_after_it_has_recovered() {
+    let mut fleet = left_their_hub();
+    fleet.run_until(secs(240), |fleet| children_of(fleet, 0) == 12);
+    let moves = fleet.parents_taken();
+    fleet.run(secs(600));
+    assert_eq!(fleet.parents_taken(), moves);
+}
+
 #[test]
 fn a_hub_with_slow_turns_still_fills_its_links() {
     let mut fleet = Fleet::formed(1, &[vec![BASE.of(1)], vec![STATION.of(1); 24]].concat(), Load::Idle);

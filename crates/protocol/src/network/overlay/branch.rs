@@ -35,7 +35,10 @@ pub enum News {
     Beneath(Runs),
     Advice(Advice),
     /// The sender may answer this much later than a sound peer would.
-    Lag(Duration),
+    Lag {
+        lag: Duration,
+        has_recovered: bool,
+    },
     /// The sender has ceased to believe what it was told before an outage, and asks with this number to be told again.
     Ask(u32),
     /// The news that follows is newer than that question.

@@ -9,7 +9,7 @@
 
 use super::{Parent, Place};
 use crate::identity::{Key, PeerId};
-use crate::network::offer::{ON_TIME, Offer};
+use crate::network::offer::{ON_TIME, Offer, TOO_SLOW};
 use crate::time::Time;
 use std::ops::Range;
 use std::time::Duration;
@@ -34,8 +34,6 @@ const DESERTION: Duration = Duration::from_secs(3);
 const AHEAD_OF_US: Duration = Duration::from_secs(1);
 /// It does not take us for a member, because its roster is older. That may change, and nobody else may be in reach.
 const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
-/// A parent that keeps running later than this is worth leaving for one that keeps time.
-const TOO_SLOW: Duration = Duration::from_secs(4);
 const FULL: Duration = Duration::from_secs(4);
 /// Long enough to search for every other parent, and too short for a voter to lose its seat.
 const STANDS_ASIDE: Duration = Duration::from_secs(45);
@@ -305,7 +303,14 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
         parent.is_crowded || topology.member(&parent.key).is_none_or(|parent| topology.prefers(member, parent));
     // If all are slow the plan still holds, or the hubs that had never failed would end up with every child.
     let lag = parent.session.their_lag();
-    let is_better = if is_preferred { offer.lag <= lag.max(ON_TIME) } else { lag > TOO_SLOW && offer.lag <= ON_TIME };
+    let is_better = if is_preferred {
+        // A station's uplink is a poor stand-in for a hub's, so that gets its children back without waiting for its lag to end.
+        let is_back_from_a_station =
+            topology.is_hub(member) && topology.member(&parent.key).is_some_and(|it| !topology.is_hub(it));
+        offer.lag <= lag.max(ON_TIME) || offer.has_recovered && is_back_from_a_station
+    } else {
+        lag > TOO_SLOW && !parent.has_recovered && offer.lag <= ON_TIME
+    };
     // A hub that has been found slow is worse than any that is still catching up.
     let is_too_thin =
         topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && topology.is_at_top(member);

@@ -20,6 +20,8 @@ pub struct Parent<'a> {
     pub session: &'a Session,
     /// It has more children than it can feed, and this one is not among those that the plan gives it.
     pub is_crowded: bool,
+    /// It has kept time for a while, though its lag still stands.
+    pub has_recovered: bool,
 }
 
 impl Place<'_> {

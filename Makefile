@@ -101,7 +101,7 @@ test:
 
 # Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
 test-on-peers: programs chromium firefox $(PYTHON)/installed
-	@$(MAKE) real-overload real-hosts real-every-fault real-smoke promises-short
+	@$(MAKE) real-overload real-starved-hub real-hosts real-every-fault real-smoke promises-short
 	@$(MAKE) test-others test-page-on-peers test-processes test-units test-python damage-short
 
 # Fails if a short simulated scenario costs clearly more than is recorded. WITH=--record records the costs anew.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-839 mended, 50 partly mended, 54 open, and 11 that no program can mend.
+839 mended, 52 partly mended, 53 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -58,7 +58,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | promise | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | promise | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
-| [The target refuses edits again, and its hubs take 30 MiB more](the-target-refuses-edits-again.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
@@ -77,6 +76,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
+| [A returning fleet spent its processors on building views again](views-were-built-again-for-each-late-edit.md) | hang | partly mended | `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` |
 | [A ship's backup brought back a document that was deleted for good](a-backup-published-an-emptied-document.md) | security | partly mended | `a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | partly mended | `one_host_s_announcements_push_out_no_other_s` |
@@ -112,6 +112,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | see its file |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
+| [The target refuses edits again, and its hubs take 30 MiB more](the-target-refuses-edits-again.md) | promise | partly mended | `scenarios/starved-hub.toml` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | cannot be mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | cannot be mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
@@ -695,7 +696,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [Two removals waited for each other, since together they left only a camp](two-removals-leave-only-a-camp.md) | hang | mended | `of_two_removals_that_together_leave_only_a_camp_one_goes_first` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
-| [A returning fleet spent its processors on building views again](views-were-built-again-for-each-late-edit.md) | hang | mended | `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [A write-off waited for good for a laptop that had nothing to pass on](write-off-waited-for-a-document-that-nobody-had.md) | hang | mended | `rigs/lab/histories/lost-cut-while-shipmates-join-a-folder.txt` |
 | [A removed person's download went on](a-removed-persons-download-went-on.md) | security | mended | `a_download_ends_when_its_reader_is_removed` |
@@ -933,6 +933,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Small faults of the editor and the Fleet page](small-faults-of-the-editor-and-fleet-pages.md) | promise | mended | `Ctrl E works with Caps Lock on` |
 | [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | mended | `a restore says what the document is called, if its name has been used again` |
 | [`start` gave up on a folder that was busy for a moment, or whose settings were damaged](start-started-nothing.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
+| [A fleet that had left a slow hub stayed beneath a thin station](stations-did-not-move-back-to-their-hub.md) | promise | mended | `stations_move_back_to_their_only_hub_soon_after_it_has_recovered` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
 | [`status` stopped saying that a peer syncs through a tunnel](status-forgets-its-tunnel.md) | promise | mended | `a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep` |
 | [Status gave no reason for refusing reads after a move](status-gave-no-reason-for-held-reads.md) | promise | mended | `a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads` |

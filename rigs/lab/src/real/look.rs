@@ -25,6 +25,8 @@ use std::time::Duration;
 pub const PATIENCE: Duration = Duration::from_secs(15 * 60);
 /// A peer may also go on writing seals by itself, and those change no text.
 const MOST_READINGS: usize = 3;
+/// The ids that one document shows can take a megabyte. Further documents are held against those that the peer holds.
+const MOST_ASKED_FOR_IDS: usize = 16;
 
 pub async fn status(client: &Client) -> Result<Status> {
     client.get("/v1/status?members=false").await
@@ -111,7 +113,7 @@ async fn read_documents(client: &Client, has_a_preview: bool) -> Result<BTreeMap
     for Listed { name, .. } in client.get::<Vec<Listed>>("/v1/docs").await? {
         let Document { text, markers, .. } = client.get(&document_path(&name)).await?;
         let mut shown = Shown { text: Digest::of(&text), markers, previewed: None, beside_a_preview: None };
-        if has_a_preview {
+        if has_a_preview && documents.len() < MOST_ASKED_FOR_IDS {
             let (ids, _, is_preview) = holdings_at(client, &format!("/v1/holdings?doc={name}")).await?;
             (shown.previewed, shown.beside_a_preview) = (is_preview.then(|| ids.clone()), Some(ids));
         }

@@ -37,7 +37,7 @@ The false sides had another root. A pending seal grows while its author edits in
 |---|---|
 | Only the last check | Sides stay false, and two changes to one sentence stay unmarked. |
 | Call such text a paste, whose inside is not checked | A colleague who corrects the half word at which the link died would go unmarked. Not built. |
-| End the seal once another site says that it holds the text | Seeds that fail went from about 50 to 11 of 300. That word comes every two seconds, and waits for a sync, so a cut three seconds after the last key still failed. |
+| End the seal once another site says that it holds the text | Of the first 95 seeds, 4 failed where 11 had. That word comes every two seconds, and waits for a sync, so a cut three seconds after the last key still failed. |
 | **End it also once the link has had all its packets acknowledged** | Chosen. None of 600 fails, with a pause of three seconds or more before the cut. |
 
 The seal ends only when that matters: at a correction, after a pause, or when contact is lost. To end it at every delivery would keep a wording for every ten keys.

@@ -39,13 +39,14 @@ These are all the callers of `Recovery::issue` for a document that people read.
 `seals/meeting.rs` splits the old, the author's, the rivals' and the merged wording into sentences. They are apart if each sentence of the merged one stands as often as the two changes together say.
 That one test replaced the rules that had been drafted for whole lines beside a word, for lines that both add, and for lines that both delete.
 
-A client is taken to be *typing live* if the document is watched or the edit is one key, and the text has changed within three seconds. Then only a replaced word or a number can be a conflict, as between peers.
+A client is taken to be *typing live* if the document is watched or the edit is one key, and its base was current within the last three or four seconds. Then only a replaced word or a number can be a conflict, as between peers.
 
-**What failed.** An edit that left the text as the rivals had it was first called harmless. But a delete that finds nothing may have met text that was typed anew, which the fuzzer showed in 6 of 120 seeds.
+**What failed.** At first any change within three seconds made a client live, however old its base. An independent test showed that in a busy document this always held.
+An edit that left the text as the rivals had it was first called harmless. But a delete that finds nothing may have met text that was typed anew, which the fuzzer showed in 6 of its first 95 seeds.
 
 ## Edits that are brought back
 
-The first version compared each changed sentence with the holder's copy, as strings. It missed all that both sides had deleted, such as a line that each had typed anew: 10 of 120 seeds.
+The first version compared each changed sentence with the holder's copy, as strings. It missed all that both sides had deleted, such as a line that each had typed anew: 11 of the first 95 seeds.
 Now the ids of that copy are turned into the same four wordings. The copy has no text of what others have deleted since, so that is "…". To store it would need a new slot that erasures must know of.
 
 ## Costs

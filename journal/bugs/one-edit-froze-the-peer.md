@@ -12,3 +12,5 @@
 
 **Fix.** An edit has one budget: 4 MiB to compare, 100 million steps of Myers' algorithm, and 2,000 stretches of words to keep. Beyond that, a changed line keeps only its ends.
 What [must be kept](a-replacement-undid-a-delete.md) is never dropped: the edit is refused.
+
+**Now.** On a busy machine, with the dev profile, other saves wait 0.5 s for the rows, in 67 MiB, and 2 s for the one patch.

@@ -148,10 +148,11 @@ fn place(
     let patches = if may_be_a_paste { without_the_unchanged(patches, &unseen, &view.document)? } else { patches };
     let is_a_key = matches!(&patches[..], [it] if it.deleted + it.inserted.chars().take(2).count() == 1);
     let rebased = rebase(patches, &unseen, view.document.len())?;
+    let is_recent = || base.is_none_or(|base| view.history.was_current(base, now, TYPING_PAUSE));
     let sight = match intent {
         None => None,
         Some(Intent::Restoring) => Some(Sight::Planned),
-        Some(_) if (view.watchers > 0 || is_a_key) && now < view.changed + TYPING_PAUSE => Some(Sight::Live),
+        Some(_) if (view.watchers > 0 || is_a_key) && is_recent() => Some(Sight::Live),
         Some(_) => Some(Sight::Blind),
     };
     let crossed = sight.map(|it| crossed::passages(&rebased, &view.document, &quotes, it, &documents.renumberings));

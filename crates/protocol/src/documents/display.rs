@@ -278,6 +278,9 @@ impl Documents {
         self.parts.views.note_growth(doc, &splices);
         let Some(view) = self.parts.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
+        if !splices.is_empty() {
+            view.history.date(from, env.now);
+        }
         (view.changed, view.shed.is_weighed) = (env.now, false);
         if edit_id.is_some() {
             view.awaits_edits_until = env.now + TIME_TO_PATCH;

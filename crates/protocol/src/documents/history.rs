@@ -1,13 +1,18 @@
 //! How a view's text has moved lately, so that a client's patch to an older revision can still be placed.
 
 use crate::api::Revision;
+use crate::time::Time;
 use driftline_text::{Document, Edit, Span, Splice};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// How many splices back a client's revision may lie: most of a minute on the busiest documents.
 const MOST_SHIFTS: usize = 2048;
 /// How many of the characters that they deleted are kept.
 pub(super) const MOST_QUOTED: usize = 1024;
+/// So many revisions are dated, each a second or more after the last.
+const MOST_DATED: usize = 6;
+const DATED_EVERY: Duration = Duration::from_secs(1);
 
 /// A [`Splice`] without its text. All three numbers count code points.
 #[derive(Clone, Copy)]
@@ -34,13 +39,15 @@ pub struct History {
     removed: VecDeque<(Revision, Span)>,
     /// The last characters that were deleted, by anyone. They say how a client's words read before that.
     quoted: VecDeque<char>,
+    /// When the text moved on from some of the last revisions. The newest comes last.
+    dates: [Option<(Revision, Time)>; MOST_DATED],
     /// The oldest revision that they reach back to.
     oldest: Revision,
 }
 
 impl History {
     pub(super) fn starting_at(oldest: Revision) -> History {
-        History { shifts: VecDeque::new(), removed: VecDeque::new(), quoted: VecDeque::new(), oldest }
+        History { shifts: VecDeque::new(), removed: VecDeque::new(), quoted: VecDeque::new(), dates: [None; _], oldest }
     }
 
     /// None if `base` is not a revision that this history remembers.
@@ -61,6 +68,23 @@ impl History {
             from,
             Shift { position, deleted, inserted, displaces: false, is_named: false, is_quoted: false },
         ));
+    }
+
+    /// The text is moving on `from` this revision.
+    pub(super) fn date(&mut self, from: Revision, now: Time) {
+        if self.dates[MOST_DATED - 1].is_none_or(|(_, at)| at + DATED_EVERY <= now) {
+            self.dates.rotate_left(1);
+            self.dates[MOST_DATED - 1] = Some((from, now));
+        }
+    }
+
+    /// Whether the text read as at `base` until no longer `ago` than this, give or take a second.
+    pub fn was_current(&self, base: Revision, now: Time, ago: Duration) -> bool {
+        let first = self.shifts.get(self.shifts.partition_point(|(revision, _)| revision.0 < base.0));
+        first.is_none_or(|(left, _)| {
+            let date = self.dates.iter().flatten().rfind(|(revision, _)| revision.0 <= left.0);
+            date.is_some_and(|&(_, at)| now < at + ago + DATED_EVERY)
+        })
     }
 
     /// The text that the `newest` shifts deleted, in their order. Those whose text is no longer kept cease to be quoted.

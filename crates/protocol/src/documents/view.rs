@@ -79,8 +79,7 @@ pub struct View {
     /// How many clients are told of each change.
     pub watchers: u32,
     pub(super) used: Time,
-    /// When its text last did.
-    pub changed: Time,
+    pub(super) changed: Time,
     /// A client has read it, and its patches would need the history.
     pub awaits_patches_until: Time,
     /// Its heap when that was last counted, which takes a walk over the document, and what has been inserted since.

@@ -83,3 +83,17 @@ fn live_typing_in_one_word_raises_nothing_unless_it_is_a_number() {
         assert_eq!(shown(&mut fleet, READER).len(), due);
     }
 }
+
+#[test]
+fn a_client_whose_base_is_old_is_no_live_typist_though_someone_is_typing() {
+    let mut fleet = fleet("Open it.\nVent it.\nEnd\n");
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.run_for(HOUR);
+    let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+    fleet.splice(SHORE, 0..9, "");
+    fleet.run_for(20 * SECOND);
+    fleet.splice(SHIP, 12..12, "s");
+    fleet.patch_from(SHIP, &base, 0..0, "Never ").unwrap();
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER).len(), 1);
+}

@@ -29,6 +29,7 @@ A cut can have half of a commit, so even step 2 would miss a file that is moving
 
 - *The new line need name only the line that it replaces in the other table.* The exhaustive search doubled a file in 3 steps: that table may be behind by an earlier rename too. Each line now lists all its forebears. At first it kept only the last 32, and a tester brought a moved file's old line back with that many changes. The older ones now go into a mark.
 - *A void line can simply be removed.* It may be the only one that lists a forebear, which then showed again: 11 of 200 seeds. Its mark now keeps the list.
+- *A person's change need forestall only the next step of a stray.* A marked line is shown while its heir is on the way, and one seed in 13,000 deleted it while another peer took two steps. All that are ahead are now forestalled.
 - *A blob that a start finds whole is durable.* One seed in 3,000 ended a run between a rename and its sync, told another site of the copy, and cut the power. A start now syncs the folder.
 - *A delivery, once heard of, stays true.* A proof can take that copy, and the bytes be added again. A note of a delivery now names the emptyings that it came after, and so does the answer.
 

@@ -196,7 +196,11 @@ impl Catalog {
         for Ended { line, .. } in self.void.iter().chain(&self.left) {
             line.entry.contents.blobs().for_each(|blob| self.old_uses.entry(blob).or_default().push(line.clone()));
         }
-        lines.sort_by_key(|line| Reverse((line.entry.stamp.at, line.entry.contents.file, line.entry.id)));
+        // A stray's second listing, in its old folder, must not take the path from a file that somebody has put there since.
+        let is_meant = |line: &Line| line.lineage.step != Some(line.entry.id);
+        lines.sort_by_key(|line| {
+            Reverse((is_meant(line), line.entry.stamp.at, line.entry.contents.file, line.entry.id))
+        });
         let mut rivals = Vec::new();
         for line in lines {
             let Entry { id, state, path, contents, .. } = &line.entry;

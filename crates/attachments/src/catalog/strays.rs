@@ -27,12 +27,38 @@ impl Catalog {
         crossed.iter().filter(|(it, to)| is_first(it) && check_name(to).is_ok()).cloned().collect()
     }
 
-    /// Those that another peer may be taking for this line just now. One that has been heard of is a listed file of its own.
+    /// What its next step writes, for each rename that it follows.
+    fn next_lines(&self, line: &Line) -> Vec<(&Move, Entry, Lineage)> {
+        let next = |(it, path): (_, String)| {
+            let Move { seen, number, .. }: &Move = it;
+            let lineage = Lineage {
+                seen: line.lineage.seen.clone().and(seen.numbers()).and([*number]),
+                past_steps: line.lineage.steps().chain([line.number]).collect(),
+                step: Some(step_of(&line.text, &path)),
+                ..line.lineage.clone()
+            };
+            (it, Entry { path, ..line.entry.clone() }, lineage)
+        };
+        self.crossed_by(line).into_iter().map(next).collect()
+    }
+
+    /// Those that another peer may be taking for this line just now, and those that would come after them.
+    /// One that has been heard of is a listed file of its own.
     pub(super) fn steps_ahead_of(&self, line: &Line) -> Vec<u64> {
-        let mut paths = Vec::from_iter(self.crossed_by(line).into_iter().map(|(_, to)| to));
-        paths.extend((!paths.is_empty()).then(|| line.entry.path.clone()));
-        let is_taken = |step: &u64| self.tables.values().flatten().any(|it| it.lineage.step == Some(*step));
-        paths.iter().map(|to| step_of(&line.text, to)).filter(|step| !is_taken(step)).collect()
+        let is_open = |step: &u64| self.tables.values().flatten().all(|it| it.lineage.step != Some(*step));
+        let next = self.next_lines(line);
+        let mut steps =
+            Vec::from_iter((!next.is_empty()).then(|| step_of(&line.text, &line.entry.path)).filter(is_open));
+        // Renames that were made apart branch, so only a single way is followed further.
+        let is_one_way = next.len() == 1;
+        for (_, entry, mut lineage) in next.into_iter().filter(|(.., it)| it.step.iter().all(is_open)) {
+            steps.extend(lineage.step);
+            lineage.shed_steps();
+            let text = entry.line() + &lineage.ending();
+            let next = Line { number: super::number_of(&text), text, entry, lineage, firmness: line.firmness };
+            steps.extend(is_one_way.then(|| self.steps_ahead_of(&next)).into_iter().flatten());
+        }
+        steps
     }
 
     fn can_follow(&self, line: &Line, chosen: &Selection) -> bool {
@@ -152,20 +178,11 @@ impl<'a> Changes<'a> {
 
     /// Returns the renames that it has followed.
     fn take_step(&mut self, line: &Line) -> Vec<&'a Move> {
-        let (crossed, mut followed) = (self.catalog.crossed_by(line), Vec::new());
-        let nearest = crossed.iter().map(|(_, to)| to).min_by_key(|to| folder_of(to) != folder_of(&line.entry.path));
+        let next = self.catalog.next_lines(line);
+        let nearest =
+            next.iter().map(|(_, it, _)| &it.path).min_by_key(|to| folder_of(to) != folder_of(&line.entry.path));
         self.leave(line, nearest.expect("it can follow"));
-        for (it, path) in crossed {
-            let lineage = Lineage {
-                seen: line.lineage.seen.clone().and(it.seen.numbers()).and([it.number]),
-                family: line.lineage.family,
-                added: line.lineage.added,
-                past_steps: line.lineage.steps().chain([line.number]).collect(),
-                step: Some(step_of(&line.text, &path)),
-            };
-            self.add_unchecked(&Entry { path, ..line.entry.clone() }, &lineage);
-            followed.push(it);
-        }
-        followed
+        next.iter().for_each(|(_, entry, lineage)| self.add_unchecked(entry, lineage));
+        next.into_iter().map(|(it, ..)| it).collect()
     }
 }

@@ -120,3 +120,27 @@ fn a_new_file_has_no_other_looked_at_again() {
     fleet.tables.share(0, 1, Some("ice"), usize::MAX);
     assert_eq!(fleet.peers[1].keeper.read_tables(fleet.tables.readings(1), fleet.tables.vantage(1)), Some(vec![entry]));
 }
+
+#[test]
+fn a_stray_that_is_deleted_stays_so_though_another_peer_takes_it_through_two_renames() {
+    let mut fleet = two_sites();
+    fleet.add(1, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+    for (from, to) in [("ice", "crew"), ("crew", "old")] {
+        fleet.change(0, |changes| changes.refile_folder(from, Some(to))).unwrap();
+    }
+    fleet.share_all_tables();
+    fleet.change(0, |changes| changes.trash("ice/a", None)).unwrap();
+    while fleet.follow_moves(1, &[]) {}
+    fleet.settle_strays(0, &[]);
+    assert_eq!(sizes(&fleet), []);
+}
+
+#[test]
+fn a_strays_second_listing_takes_no_path_from_a_later_file() {
+    let mut fleet = two_sites();
+    fleet.add(1, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+    fleet.change(0, |changes| changes.refile_folder("ice", Some("crew"))).unwrap();
+    fleet.add(0, "ice/a", &[&bytes(2)], IfTaken::Refuse, false).unwrap();
+    fleet.settle_strays(0, &["ice/d.md".into()]);
+    assert!([("crew/a", 1), ("ice/a", 2)].iter().all(|it| sizes(&fleet).contains(it)));
+}

@@ -79,7 +79,8 @@ pub struct Status {
     #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
     /// The same, but `this-peer` while any attachment here may be at no other site.
-    #[schema(schema_with = schema::one_of::<Reach>)]
+    #[serde(default = "unknown_reach")]
+    #[schema(required, schema_with = schema::one_of::<Reach>)]
     pub reach_with_files: Reach,
     /// The absent and the retired peers of whose edits this disk may have the last copy.
     pub carries_for: Vec<String>,
@@ -125,6 +126,11 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub files: Option<super::files::FileSummary>,
+}
+
+/// For the status of an earlier build.
+fn unknown_reach() -> Reach {
+    Reach::ThisPeer
 }
 
 /// In documents.

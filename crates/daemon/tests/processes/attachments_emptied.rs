@@ -8,6 +8,7 @@ use driftline::attachments::{IfTaken, upload_shrunk};
 use driftline_node::problem::Code;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 
 #[tokio::test]
 async fn an_emptying_takes_no_file_that_has_moved_out_of_its_authors_sight() {
@@ -102,14 +103,12 @@ async fn a_full_disk_lets_a_file_be_deleted_and_not_added() {
     }
     // Its data has been copied.
     ada.says("restore-council --reason moved --yes");
-    let filler = format!("/proc/{}/root{}/filler", ada.pid().as_raw_nonzero(), ada.folder.data().display());
-    let mut filler = std::fs::File::create(filler).unwrap();
-    for number in 0.. {
-        filler.write_all(&[1; 1 << 20]).unwrap();
-        if ada.append(&number.to_string(), "x").await.is_err() {
-            break;
-        }
-    }
+    let data = PathBuf::from(format!("/proc/{}/root{}", ada.pid().as_raw_nonzero(), ada.folder.data().display()));
+    // Well within the reserve, since a peer that is just at its edge frees enough by itself.
+    let free = driftline_node::platform::free_bytes(&data).unwrap();
+    std::fs::write(data.join("filler"), vec![1; free as usize - (6 << 20)]).unwrap();
+    let mut ids = 0..;
+    until("it is full", async || ada.append(&ids.next().unwrap().to_string(), "x").await.err()).await;
     assert_eq!(code(put(&ada, "c", "radar", IfTaken::Refuse).await), Code::DiskFull);
     ada.says("rm a");
     ada.says("rm -r ice");

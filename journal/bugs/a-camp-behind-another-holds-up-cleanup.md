@@ -1,6 +1,6 @@
 # A removed camp that reaches only another camp returns, and holds up cleanup again
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: an independent test of the fixes
 - Cases: none

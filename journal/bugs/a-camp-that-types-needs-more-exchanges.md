@@ -1,6 +1,6 @@
 # A removed camp that goes on typing needs more than three exchanges of parcels
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the story `removed_by_parcel`, as `B4/returns`
 - Cases: none

@@ -1,6 +1,6 @@
 # A change that both sides made stands twice
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: an independent test of conflicts
 - Cases: `k27_the_same_change_is_doubled`

@@ -1,6 +1,6 @@
 # On a very thin link, a checkpoint delays the warning that a paste is on its way
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: `a_document_is_not_fresh_while_a_paste_is_on_its_way`, while every large paste brought a checkpoint two seconds later
 - Cases: none

@@ -1,6 +1,6 @@
 # Under `mirror`, a change that is repeated on an older text can pass for a choice of wording
 
-- Class: promise
+- Class: lost
 - State: open
 - Found by: the random days, on a fresh seed
 - Cases: none

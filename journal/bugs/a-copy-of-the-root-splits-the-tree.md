@@ -1,6 +1,6 @@
 # A running copy of the tree's root stayed unknown to the council
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: the fuzzer, seed 578
 - Cases: none

@@ -1,6 +1,6 @@
 # Under `mirror`, a correction after a stale save stands beside the old line
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: an independent trial as a user
 - Test: none

@@ -1,6 +1,6 @@
 # A disk without sparse files is full before the peer expects it
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: a reading of redb's source
 - Test: none

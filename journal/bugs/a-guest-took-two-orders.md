@@ -1,6 +1,6 @@
 # A removed peer took its crew's stale order over its host's
 
-- Class: promise
+- Class: wrong
 - State: partly mended
 - Found by: the fuzzer, in voyage 78 at 998841e8
 - Cases: none

@@ -1,6 +1,6 @@
 # A ship's edit lands at the end of a text that was wiped and restored
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: an independent test of the page
 - Test: `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial`

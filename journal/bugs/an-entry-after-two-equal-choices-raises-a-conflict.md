@@ -1,6 +1,6 @@
 # An entry that is appended after one of two equal choices can raise a new conflict
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: an independent test on real peers
 - Test: none

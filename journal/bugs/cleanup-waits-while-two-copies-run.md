@@ -1,6 +1,6 @@
 # While two copies of one folder run, cleanup waits
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the fix of [a copy that acknowledged for its original](copy-acknowledged-for-its-original.md), as its cost
 - Cases: none

@@ -1,6 +1,6 @@
 # Two concurrent inserts change sides on a third laptop, and neither is `moved`
 
-- Class: promise
+- Class: wrong
 - State: cannot be mended
 - Found by: the story `comings_and_a_lost_disk`, seeds 163757432 and 584361716
 - Cases: none

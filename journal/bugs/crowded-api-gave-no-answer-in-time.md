@@ -1,6 +1,6 @@
 # While its API was being filled, a peer gave no answer within 8 s
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the check from outside, seed 923911683, at 799f2bb8
 - Test: none

@@ -1,6 +1,6 @@
 # An early joiner was admitted late, and answered searches while it was `joining`
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the check from outside, seed 419581733, at 3bc69b57
 - Test: none

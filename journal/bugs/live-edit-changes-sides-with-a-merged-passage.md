@@ -1,6 +1,6 @@
 # An edit changed sides with a passage that its author had seen, and neither was reported as moved
 
-- Class: promise
+- Class: wrong
 - State: partly mended
 - Found by: the fuzzer's voyages, in seed 782801175
 - Test: `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` in `rigs/lab/tests/simulated/evidence.rs`

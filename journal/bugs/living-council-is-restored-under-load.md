@@ -1,6 +1,6 @@
 # On a starved machine, a council that was alive was restored
 
-- Class: promise
+- Class: wrong
 - State: partly mended
 - Found by: the check from outside, seed 923911695 with folders, at 799f2bb8. Seed 647466721 did the same at b400a554.
 - Test: `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` in `rigs/lab/tests/simulated/proof.rs`

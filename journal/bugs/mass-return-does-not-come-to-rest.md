@@ -1,6 +1,6 @@
 # After eight of nine members returned at once, the fleet did not come to rest
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the check from outside, seed 647466719 with folders, at b400a554
 - Test: none

@@ -1,6 +1,6 @@
 # Members' edits beside stranded text change sides on a third laptop, unreported
 
-- Class: promise
+- Class: wrong
 - State: partly mended
 - Found by: the check from outside, seed 53 at 88f13e35
 - Cases: none

@@ -1,6 +1,6 @@
 # A mirror waits for good if a file is saved during a ship's return
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: an independent test of recent fixes
 - Cases: none

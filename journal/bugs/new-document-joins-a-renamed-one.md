@@ -1,6 +1,6 @@
 # A ship's new document joins one that once had its name
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: an independent test of documents
 - Test: `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile`

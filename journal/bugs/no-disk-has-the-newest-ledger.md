@@ -1,6 +1,6 @@
 # A peer waits for good when no disk has the newest ledger
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: `driftline-lab fuzz --folders`, seeds 3470223817 and 3103356159, at b400a554
 - Test: `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger`

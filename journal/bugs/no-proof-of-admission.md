@@ -1,6 +1,6 @@
 # A ship believed no member that it had not heard of
 
-- Class: promise
+- Class: hang
 - State: partly mended
 - Found by: the audits of 0d7b917
 - Cases: `newcomer_and_cut_off_ship_never_sync`, `newcomer_on_a_cut_off_ship`, `ship_outlives_its_contacts`

@@ -1,6 +1,6 @@
 # A revoked laptop of the first release blocked `restore-council`
 
-- Class: promise
+- Class: hang
 - State: partly mended
 - Found by: an independent test of the operator's tools
 - Test: `a_caller_counts_only_if_it_could_be_a_member` in `crates/node/src/engine/versions.rs`

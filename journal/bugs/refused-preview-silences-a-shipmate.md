@@ -1,6 +1,6 @@
 # A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come
 
-- Class: promise
+- Class: hang
 - State: partly mended
 - Found by: the fuzzer
 - Cases: none

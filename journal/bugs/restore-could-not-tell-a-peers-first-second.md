@@ -1,6 +1,6 @@
 # `restore` could not tell the text in a peer's first second
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: its test, once, at 6796be1f
 - Cases: none

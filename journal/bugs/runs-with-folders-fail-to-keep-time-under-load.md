@@ -1,6 +1,6 @@
 # Three of seven runs with folders missed a time limit under load
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the check from outside with `--folders`, seeds 345171141, 345171143 and 345171145, at b5f3b795
 - Test: none

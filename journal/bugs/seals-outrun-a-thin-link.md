@@ -1,6 +1,6 @@
 # At 2 kbit/s, a fleet with many crossed edits takes hours to catch up
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: the fuzzer, seed 1737277099 at 10387992
 - Cases: six peers, all at sites of 2 kbit/s, edit one document while apart; the thresholds are the fuzzer's tiny ones

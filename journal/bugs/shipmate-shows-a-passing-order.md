@@ -1,6 +1,6 @@
 # For a moment, a shipmate showed two edits of one author in the wrong order
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: the audit of d8b544b4
 - Test: none

@@ -1,6 +1,6 @@
 # Shipmates did not see each other's edits if the link dropped during a preview
 
-- Class: promise
+- Class: hang
 - State: partly mended
 - Found by: the check from outside
 - Cases: none

@@ -1,6 +1,6 @@
 # Smaller misses that have no file of their own
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: several audits
 - Test: none

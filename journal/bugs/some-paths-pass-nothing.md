@@ -1,6 +1,6 @@
 # Peers that could reach each other do not link, on some paths
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: [the audits](../audits.md), by reading
 - Cases: none

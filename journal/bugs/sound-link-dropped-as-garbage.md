@@ -1,6 +1,6 @@
 # Sound peers dropped their link as garbage
 
-- Class: promise
+- Class: hang
 - State: partly mended
 - Found by: not recorded
 - Cases: none

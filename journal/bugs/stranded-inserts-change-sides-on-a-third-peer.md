@@ -1,6 +1,6 @@
 # Two inserts changed sides on a third peer, with only a notice
 
-- Class: promise
+- Class: wrong
 - State: open
 - Found by: the check from outside, seed 923911682, at 799f2bb8
 - Test: `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` in `rigs/lab/tests/simulated/crews.rs`

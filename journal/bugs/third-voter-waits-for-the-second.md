@@ -1,6 +1,6 @@
 # The council stalls if one of two voters goes just as a third is seated
 
-- Class: promise
+- Class: hang
 - State: open
 - Found by: a tester, as a lead, and repeated by another
 - Test: `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` and `five_seconds_after_a_third_voter_is_seated_any_two_decide` in `rigs/lab/tests/simulated/council.rs`. `known_issue_the_council_stalls_if_one_of_two_voters_goes_as_a_third_is_seated` in `rigs/lab/tests/simulated/council.rs` is expected to fail

@@ -1,0 +1,10 @@
+# A member with a changed program can write in anyone's name
+
+- Class: security
+- State: open
+- Found by: an independent reading of the project's record
+- Cases: none
+
+**How it shows.** That includes a reader and a removed peer. See [trust](../../docs/trust.md).
+
+**Cause,** by reading. Links are authenticated, but the edits that they relay are not signed.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-839 mended, 52 partly mended, 94 open, and 11 that no program can mend.
+839 mended, 52 partly mended, 92 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -60,7 +60,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | hang | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
-| [Two kills in a catch-up keep a removed ship's edits aboard for 40 minutes](two-kills-hold-back-a-return.md) | hang | open | see its file |
 | [A member can wait without end if it and the voter are both put back](two-old-disks-wait-beside-a-camp.md) | hang | open | see its file |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [Restoring a peer's folder lets removed people in again](a-restored-folder-lets-removed-people-in.md) | security | open | see its file |
@@ -95,7 +94,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [Some photographs get a bad preview, size or ending](some-photographs-are-shrunk-or-measured-badly.md) | promise | open | `ordinary.py long_screenshot_is_shrunk_to_a_strip` |
-| [Tablets are disconnected when many open one large document](sound-tablets-are-closed.md) | promise | open | see its file |
 | [A tablet can be given the wrong address, or the wrong advice](tablets-are-misdirected.md) | promise | open | `ordinary.py qr_code_names_the_vpn` |
 | [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | open | `connectors.py text_parcel_is_over_8_mib` |
 | [A wrong clock destroys the tablets' certificate, and a running peer lets it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | open | `ordinary.py start_with_a_wrong_clock_destroys_the_certificate` |

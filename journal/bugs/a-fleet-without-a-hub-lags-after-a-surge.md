@@ -5,6 +5,6 @@
 - Found by: an independent reading of the project's record
 - Cases: none
 
-**How it shows.** Simulated, it lacks saved edits twenty minutes after the load has ended, though its links have room. `scenarios/surge-without-hubs.toml` is such a fleet. That was at 0.10.0.
+**How it shows.** Simulated, it lacks saved edits twenty minutes after the load has ended, though its links have room. That was at 0.10.0.
 
 The cause has not been traced.

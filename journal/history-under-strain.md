@@ -36,7 +36,7 @@ The table's follower now peaks at 69 to 73 MiB.
 
 Asking the allocator for the memory first avoids even the first death where a limit refuses allocations. It says nothing where the system kills instead. A note on disk covers that, but costs one death, and cannot tell it from a power cut.
 So both are used, and only for work of 48 MiB or more. The wait after a kill is ten minutes, and four times as long after each further one.
-We had first guarded only compaction. A newcomer with 256 MiB then died at each start of a base of 100 MiB. A base is put off only after a second kill, since all catching up waits with it.
+We had first guarded only compaction. A newcomer with 256 MiB then died at each start of a base of 100 MiB. We then put off a base after a second kill too, and that [stopped a healthy ship's syncing](bugs/two-kills-stopped-all-syncing.md). Now only the allocator's refusal puts off a base.
 With a document of 48 MiB that is grown, trimmed, sent to a newcomer and wiped, the follower peaks at 196 MiB and the newcomer at 183.
 
 ## What is left

@@ -11,9 +11,9 @@
 **Cause.** The compaction and its chapter held the text six times over.
 
 **Fix.** The base is freed as its snapshot is written, history's copy waits on disk, and texts are stored in slices.
-A compaction or a neighbour's base that may take 48 MiB or more first asks the system for that memory, and leaves a note on disk, so that [a start after a kill puts it off](../history-under-strain.md).
+A compaction or a neighbour's base that may take 48 MiB or more first asks the system for that memory, and leaves a note on disk, so that [a start after a kill puts off the compaction](../history-under-strain.md).
 
 **Cost.** A document that is too large for a laptop keeps its markers and its journal there, with a warning. A power cut during a large compaction delays the next by ten minutes.
-A laptop that needs such a document's base stays up, but does not catch up.
+A laptop that needs such a document's base does not catch up. It stays up only if its system refuses the memory, and does not kill instead.
 
 **What is left.** To open the document, or to send its base, loads it unasked. So does receiving the bytes of a base, and reading them back at a start.

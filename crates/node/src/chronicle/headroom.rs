@@ -1,7 +1,7 @@
 //! Whether there is memory for a large piece of background work: a compaction, a neighbour's base, or old history.
 //!
 //! The system is asked first. But some say yes and then kill the process, so a file also notes that such work is under way.
-//! A start that finds it puts off all work of that size, for longer after each death.
+//! A start that finds it puts off tidying of that size, for longer after each death. A kill proves no lack of memory, so it never delays syncing.
 
 use super::stash::locked;
 use crate::heap;
@@ -62,9 +62,8 @@ impl Headroom {
     /// Whether work may begin that takes between `least` and `most` bytes.
     pub fn admits(&self, work: Work, least: u64, most: u64, now: Instant) -> bool {
         let Some(mut state) = self.0.as_deref().filter(|_| most >= LARGE_BYTES).map(locked) else { return true };
-        // The document may have shrunk a little since. One kill may be a power cut, which should not hold up catching up.
-        let forbids =
-            |it: Death| now < it.waits_until && most >= it.bytes / 4 * 3 && (work == Work::Tidying || it.count > 1);
+        // The document may have shrunk a little since.
+        let forbids = |it: Death| work == Work::Tidying && now < it.waits_until && most >= it.bytes / 4 * 3;
         let mut waits = state.death.is_some_and(forbids)
             || state.refused.is_some_and(|(bytes, at)| least >= bytes && now < at + RETRY);
         if !waits && !heap::can_have(least) {
@@ -126,7 +125,7 @@ impl State {
             Work::Tidying => "the cleanup or the history of a large document waits, though edits are saved and synced",
             Work::Install => "this peer cannot catch up, since a large document waits to be put in place",
         };
-        if self.death.is_some_and(|it| now < it.waits_until) {
+        if work == Work::Tidying && self.death.is_some_and(|it| now < it.waits_until) {
             let note = self.note.display();
             return Some(format!(
                 "{what}: it was killed during such work, perhaps for lack of memory. To try again at once, delete {note} and restart"
@@ -160,10 +159,13 @@ mod tests {
     }
 
     #[test]
-    fn catching_up_is_put_off_only_after_a_second_kill() {
+    fn no_number_of_kills_puts_off_catching_up() {
         let (home, now) = (tempfile::tempdir().unwrap(), Instant::now());
         let start = |()| Headroom::open(home.path(), 1.0, now).admits(Work::Install, 0, LARGE_BYTES, now);
-        assert_eq!([(); 4].map(start), [true, true, false, false]);
+        assert_eq!([(); 6].map(start), [true; 6]);
+        let headroom = Headroom::open(home.path(), 1.0, now);
+        assert!(!headroom.admits(Work::Install, 1 << 60, 1 << 60, now));
+        assert!(headroom.trouble(now).unwrap().ends_with("of free memory"));
     }
 
     #[test]

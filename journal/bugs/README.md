@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-839 mended, 52 partly mended, 92 open, and 11 that no program can mend.
+841 mended, 52 partly mended, 92 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -733,6 +733,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
+| [Two kills during a return kept a ship's saved edits aboard](two-kills-stopped-all-syncing.md) | hang | mended | `no_number_of_kills_puts_off_catching_up` |
 | [Two removals waited for each other, since together they left only a camp](two-removals-leave-only-a-camp.md) | hang | mended | `of_two_removals_that_together_leave_only_a_camp_one_goes_first` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
@@ -936,6 +937,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A read error that passed undid an edit of the settings, or brought back an old token](read-error-undid-an-edit-of-the-settings.md) | promise | mended | `a_read_error_does_not_undo_an_edit` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A report that had been read was announced as new](read-report-was-announced-again.md) | promise | mended | `a report that was read is no news when only its digest changes, as it does on becoming final` |
+| [Healthy tablets were closed when many opened one large document](reading-sockets-were-closed.md) | promise | mended | `of_many_that_open_a_large_text_only_those_that_stall_are_closed` |
 | [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [A preview that was refused again and again stopped the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | mended | `a_refused_preview_holds_up_no_other_document` |
 | [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | mended | see its file |

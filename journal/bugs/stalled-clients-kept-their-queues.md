@@ -10,6 +10,6 @@
 
 **Cause.** The bound of 64 MiB was for each socket, and only headers had a time limit.
 
-**Fix.** All sockets share that bound, and those that lag most are closed first. A text that goes to many counts once, or one paste would close every tab. A write or a body that makes no progress for ten minutes ends its connection.
+**Fix.** All sockets [that have stalled](reading-sockets-were-closed.md) share that bound, and those that lag most are closed first. A text that goes to many counts once, or one paste would close every tab. A write or a body that makes no progress for ten minutes ends its connection.
 
 **What is left.** Answers over plain HTTP are not counted in that bound. Each is kept for ten minutes at most.

@@ -86,8 +86,8 @@ fn accept(
     App { engine, credits, .. }: App,
     first: Option<(Arc<str>, LiveRequest)>,
 ) -> Response {
-    upgrade.accept(async move |mut sender, receiver| {
-        let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
+    let (outbox, Inbox { mut messages, dismissal, progress }) = Outbox::new();
+    upgrade.accept(progress, async move |mut sender, receiver| {
         let Ok(subscriber) = engine.subscribe(outbox).await else { return };
         let credits = SocketCredits::new(&credits, &caller);
         tokio::select! {

@@ -7,18 +7,21 @@ use super::MAX_REQUEST_BYTES;
 use axum::extract::{FromRequest, Request};
 use axum::http::{HeaderValue, header};
 use axum::response::Response;
+use driftline_node::engine::Progress;
 use driftline_node::problem::{Code, Problem};
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use soketto::connection::{Builder, Mode};
 use tokio::io::BufStream;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
+use tokio_util::io::InspectWriter;
 
 const PROTOCOL: &str = "driftline";
 const READ_BUFFER_BYTES: usize = 4 << 10;
 const WRITE_BUFFER_BYTES: usize = 16 << 10;
 
-type Stream = Compat<BufStream<TokioIo<Upgraded>>>;
+type OnWrite = Box<dyn FnMut(&[u8]) + Send>;
+type Stream = Compat<BufStream<InspectWriter<TokioIo<Upgraded>, OnWrite>>>;
 pub(super) type Sender = soketto::Sender<Stream>;
 pub(super) type Receiver = soketto::Receiver<Stream>;
 
@@ -43,14 +46,20 @@ impl<S: Sync> FromRequest<S> for Upgrade {
 }
 
 impl Upgrade {
-    /// `converse` runs as a task, once the client has the answer.
-    pub fn accept<F>(self, converse: impl FnOnce(Sender, Receiver) -> F + Send + 'static) -> Response
+    /// `converse` runs as a task, once the client has the answer. Each write that the connection takes is `progress`.
+    pub fn accept<F>(
+        self,
+        progress: Progress,
+        converse: impl FnOnce(Sender, Receiver) -> F + Send + 'static,
+    ) -> Response
     where
         F: Future<Output = ()> + Send,
     {
         tokio::spawn(async move {
             let Ok(connection) = self.connection.await else { return };
-            let stream = BufStream::with_capacity(READ_BUFFER_BYTES, WRITE_BUFFER_BYTES, TokioIo::new(connection));
+            let on_write: OnWrite = Box::new(move |_| progress.note());
+            let stream = InspectWriter::new(TokioIo::new(connection), on_write);
+            let stream = BufStream::with_capacity(READ_BUFFER_BYTES, WRITE_BUFFER_BYTES, stream);
             let mut socket = Builder::new(stream.compat(), Mode::Server);
             socket.set_max_message_size(MAX_REQUEST_BYTES);
             socket.set_max_frame_size(MAX_REQUEST_BYTES);

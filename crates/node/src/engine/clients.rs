@@ -220,7 +220,7 @@ impl Clients {
 
     /// Undoes what was done for clients that have gone.
     pub fn sweep(&mut self, supervisor: &mut Supervisor, now: Time) {
-        let unwatches = self.subscribers.sweep();
+        let unwatches = self.subscribers.sweep(std::time::Instant::now());
         self.unwatch(supervisor, now, unwatches);
         for (id, _) in self.motions.extract_if(|_, answer| answer.is_closed()) {
             supervisor.working().into_iter().for_each(|peer| peer.retract(id));

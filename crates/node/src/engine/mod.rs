@@ -28,7 +28,7 @@ pub use clock::system_wall;
 pub use features::{BackgroundNews, Spending};
 pub use handle::Handle;
 pub use history::Sample;
-pub use outbox::{Inbox, Messages, Outbox, Share};
+pub use outbox::{Inbox, Messages, Outbox, Progress, Share};
 pub use subscribers::SubscriberId;
 pub use wire::bind;
 

@@ -108,6 +108,7 @@ pub struct Subscribers {
     states: Job,
     awaits: Job,
     all_awaits: Job,
+    swept: Option<Instant>,
 }
 
 impl Subscribers {
@@ -138,8 +139,10 @@ impl Subscribers {
     }
 
     /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
-    pub fn sweep(&mut self) -> Vec<Request> {
-        outbox::close_the_slowest(self.all.values().map(|it| &it.outbox));
+    pub fn sweep(&mut self, now: Instant) -> Vec<Request> {
+        let elapsed = now - self.swept.replace(now).unwrap_or(now);
+        self.all.values_mut().for_each(|it| it.outbox.note_time(elapsed));
+        outbox::close_the_slowest(self.all.values().map(|it| &it.outbox).filter(|it| it.has_stalled()));
         let gone = self.all.extract_if(|_, subscriber| subscriber.outbox.is_closed());
         gone.flat_map(|(_, it)| it.watches.into_values()).map(Watch::unwatch).collect()
     }

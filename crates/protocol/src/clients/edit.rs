@@ -121,11 +121,16 @@ fn patches_of(
         Draft::Patches(_, patches) if patches.len() > MAX_PATCHES => Err(Rejection::TooLarge),
         Draft::Patches(base, patches) => {
             documents.view(env, doc)?;
+            let awaits_keys_until = if is_one_key(&patches) { env.now + TYPING_PAUSE } else { env.now };
             let placed = place(env.now, documents, doc, base, patches, intent);
-            documents.note_patched(env.now, doc);
+            documents.note_patched(env.now, doc, awaits_keys_until);
             placed
         }
     }
+}
+
+fn is_one_key(patches: &[Splice]) -> bool {
+    matches!(patches, [it] if it.deleted + it.inserted.chars().take(2).count() == 1)
 }
 
 /// The document must have a view.
@@ -143,14 +148,17 @@ fn place(
         None => Vec::new(),
     };
     let quotes = view.history.quotes_of(&mut unseen);
+    // A typist who does not wait for answers has not seen their own last keys, and the slower the peer, the more of them.
+    let goes_on_typing = is_one_key(&patches) && view.watchers > 0 && now < view.awaits_keys_until;
     // Any other edit is a program's, which has chosen what to type anew.
     let may_be_a_paste = matches!(intent, Some(Intent::Plain));
     let patches = if may_be_a_paste { without_the_unchanged(patches, &unseen, &view.document)? } else { patches };
-    let is_a_key = matches!(&patches[..], [it] if it.deleted + it.inserted.chars().take(2).count() == 1);
+    let is_a_key = is_one_key(&patches);
     let rebased = rebase(patches, &unseen, view.document.len())?;
     let is_recent = || base.is_none_or(|base| view.history.was_current(base, now, TYPING_PAUSE));
     let sight = match intent {
         None => None,
+        Some(Intent::Plain) if goes_on_typing => None,
         Some(Intent::Restoring) => Some(Sight::Planned),
         Some(_) if (view.watchers > 0 || is_a_key) && is_recent() => Some(Sight::Live),
         Some(_) => Some(Sight::Blind),

@@ -130,8 +130,9 @@ impl Documents {
     }
 
     /// The patches that the document's view was kept for have come.
-    pub fn note_patched(&mut self, now: Time, doc: DocId) {
-        self.parts.views.get_mut(doc).expect("it was just used").awaits_patches_until = now;
+    pub fn note_patched(&mut self, now: Time, doc: DocId, awaits_keys_until: Time) {
+        let view = self.parts.views.get_mut(doc).expect("it was just used");
+        (view.awaits_patches_until, view.awaits_keys_until) = (now, awaits_keys_until);
     }
 
     /// Starts one watch of a view that was just used.

@@ -97,3 +97,17 @@ fn a_client_whose_base_is_old_is_no_live_typist_though_someone_is_typing() {
     meet(&mut fleet);
     assert_eq!(shown(&mut fleet, READER).len(), 1);
 }
+
+#[test]
+fn a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys() {
+    let mut fleet = fleet("Wind .\n");
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.run_for(HOUR);
+    let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+    for key in "45 knots and rising".matches(|_| true) {
+        fleet.patch_from(SHIP, &base, 5..5, key).unwrap();
+        fleet.run_for(SECOND);
+    }
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER).len(), 0);
+}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-841 mended, 52 partly mended, 92 open, and 11 that no program can mend.
+841 mended, 53 partly mended, 95 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -16,6 +16,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | wrong | open | `the_first_seeds_pass` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | see its file |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | open | see its file |
+| [A garbled line that is moved in one edit, or in part, loses its conflict](a-moved-line-loses-its-conflict.md) | wrong | open | see its file |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | open | see its file |
@@ -39,6 +40,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [A fleet with no fast site is still behind long after a surge](a-fleet-without-a-hub-lags-after-a-surge.md) | hang | open | see its file |
+| [Under a flood of edits, their author's memory keeps growing](a-flood-fills-its-authors-memory.md) | hang | open | see its file |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | open | `connectors.py renamed_folder_never_comes_by_parcel` |
@@ -65,6 +67,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Restoring a peer's folder lets removed people in again](a-restored-folder-lets-removed-people-in.md) | security | open | see its file |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | see its file |
 | [A rename at sea ends a folder's protection, with no warning](a-crossed-rename-ends-a-protection.md) | promise | open | `operating.py crossed_rename_ends_a_protection` |
+| [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
 | [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | open | see its file |
@@ -115,6 +118,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | wrong | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
+| [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | partly mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | hang | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |

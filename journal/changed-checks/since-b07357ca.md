@@ -32,3 +32,8 @@ It holds for what `mirror` observes: the two stories give the same notices and b
 
 It does not show that the loss cannot be mended. To keep the line in both stories loses nothing, and passed the strict judge. Its price is needless conflicts: 18% of the saves of a writer who reopens the file, for 4%.
 That is a trade which was declined, so the bug is rightly listed as open.
+
+## Since then
+
+The crossings of attachments are judged both before and after their rest, and `fuzz --logs` excuses only the first text that has no last line break. Both are as that reader asked.
+Nobody has read [kills put off no base](kills-put-off-no-base.md) or [a stall takes time](a-stall-takes-time.md).

@@ -45,17 +45,19 @@ pub fn play(seed: u64, counts: &mut Counts) {
     }
 
     it.come_together(&documents);
-    if it.rng.random() {
-        it.fleet.rest();
-    }
     let expected = BTreeMap::from_iter(it.files.iter().cloned().chain(stays));
-    for peer in [OFFICE].into_iter().chain(SHIPS).chain(OTHERS) {
-        let mut listed = it.listed(peer);
-        let is_a_copy = |path: &String, bytes: &Vec<u8>| {
-            !documents.is_empty() && !expected.contains_key(path) && expected.values().any(|it| it == bytes)
-        };
-        let copies = listed.extract_if(.., |path, bytes| is_a_copy(path, bytes)).count();
-        assert_eq!(listed, expected, "on peer {peer}, besides {copies} copies");
+    for has_rested in [false, true] {
+        if has_rested {
+            it.fleet.rest();
+        }
+        for peer in [OFFICE].into_iter().chain(SHIPS).chain(OTHERS) {
+            let mut listed = it.listed(peer);
+            let is_a_copy = |path: &String, bytes: &Vec<u8>| {
+                !documents.is_empty() && !expected.contains_key(path) && expected.values().any(|it| it == bytes)
+            };
+            let copies = listed.extract_if(.., |path, bytes| is_a_copy(path, bytes)).count();
+            assert_eq!(listed, expected, "on peer {peer}, besides {copies} copies; at rest: {has_rested}");
+        }
     }
     it.count("listed in both folders", expected.len() > it.files.len());
 }

@@ -1,0 +1,12 @@
+# Users who never hold back keep an overloaded fleet busy for minutes after their load
+
+- Class: promise
+- State: open
+- Found by: `overload.toml`, once the rule that slowed the fleet was gone
+- Cases: none
+- Test: none
+
+**How it shows.** With users who send every edit however many are unanswered, saves were still going on when the run ended, and one document was beyond its memory multiple. Given ten minutes the fleet comes to rest, with nothing lost.
+
+**Cause.** [Nothing sheds load now](../no-rule-for-the-fleet.md). The scenario's users [were changed to hold back](../changed-checks/users-hold-back-in-an-overload.md), so no test plays the old load.
+An independent reader found that weaker, and asks for a second scenario with the old users and a longer `settle`.

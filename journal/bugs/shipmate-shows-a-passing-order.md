@@ -10,6 +10,7 @@
 **Cause.** Not traced. The shipmate was still returning, and the author had been home for a while, so two replacements of its old copy probably fell in one poll.
 
 One of 300 later voyages had a passing order, with a notice. A child took its parent's old copy, which had the anchor of one of its passages elsewhere. That passage followed, past another by the same author.
+[One way to such an order](an-old-copy-that-was-behind-imposed-a-guess.md) is mended.
 
 It did not show in 530 earlier voyages, and no test has it. Nor has any test [two other single runs](../runs-of-the-outside-check.md) that are not traced:
 in 785401369 a laptop showed two edits in another order than one of their authors had, with a notice, and 1644643 broke `between-neighbours` before its crew had reported.

@@ -5,15 +5,16 @@
 //!
 //! Old copies are no replicas of each other, since each refresh gives stranded text new keys. So the two are put on the
 //! fleet's copy one after the other, and the one with [`Precedence`] goes first and keeps its order. Along a tree of links,
-//! all come to show the order of the root.
+//! all come to show the order of the root. But a copy that is behind has no order against what the fleet has gained since,
+//! and must not make the other yield to a guess.
 
-use super::reanchor::ground;
+use super::reanchor::{carrying, ground, reanchor};
 use super::strand::{Dead, strand};
 use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
 use crate::documents::{Documents, Replacing};
 use crate::env::Env;
-use driftline_text::{Carrying, Version, characters_in};
+use driftline_text::{Carrying, Document, Edit, Version, characters_in};
 
 /// Whether to take `theirs`, less what is of no use here.
 pub(super) fn select(
@@ -41,13 +42,12 @@ pub(super) fn select(
     } else {
         let mut differs = || !theirs.copy.reordered(&stranded::old_copy(&mut env.store, doc)).is_empty();
         // One that is behind cannot show the difference yet, and theirs will not come again.
-        let is_behind = documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc]);
-        !ours.includes(&ids) || *precedence == Precedence::Theirs && (is_behind || differs())
+        !ours.includes(&ids) || *precedence == Precedence::Theirs && (is_behind(documents, doc) || differs())
     }
 }
 
 /// Makes what [`select`] has left of `theirs` this peer's own stranded changes.
-pub(super) fn merge(env: &mut Env, documents: &mut Replacing, theirs: SharedCopy, precedence: Precedence) {
+pub(super) fn merge(env: &mut Env, documents: &mut Replacing, theirs: SharedCopy, mut precedence: Precedence) {
     let doc = documents.doc();
     let needed =
         || characters_in(&theirs.copy).spans().chain(theirs.changes.iter().flat_map(Change::characters)).collect();
@@ -59,20 +59,63 @@ pub(super) fn merge(env: &mut Env, documents: &mut Replacing, theirs: SharedCopy
         carried.merge(&stranded.ids);
         seen.merge(&stranded.provenance.seen);
     }
+    let settled = Version::clone(&documents.level(doc).cut);
+    let carrying = Carrying { settled, carried, seen, is_private: true };
     let mut ours = Vec::new();
+    if precedence == Precedence::Ours && documents.shows_old_copy(doc) && is_behind(documents, doc) {
+        let mut keeps_both =
+            |first| keeps_both_orders(env, documents, copy.clone(), (&guide, &shared), &carrying, first);
+        if !keeps_both(Precedence::Ours) && keeps_both(Precedence::Theirs) {
+            env.counts.bump("old copy placed by a shipmate's");
+            precedence = Precedence::Theirs;
+        }
+    }
     if precedence == Precedence::Ours && documents.stranded.contains(doc) {
         // A refresh, since theirs may name what has come into the fleet's copy.
         strand(env, documents, copy, Dead::default());
         (copy, ours) = (stranded::old_copy(&mut env.store, doc), stranded::changes(&mut env.store, doc));
         shared.retain(|change| !documents.stranded[doc].ids.touches(change.span()));
     }
-    let settled = Version::clone(&documents.level(doc).cut);
-    let carrying = Carrying { settled, carried, seen, is_private: true };
-    let edits = Vec::from_iter(shared.iter().flat_map(|change| change.edits.iter().cloned()));
-    if copy.reanchor(&guide, &edits, &carrying).is_ok() {
+    if copy.reanchor(&guide, &edits_of(&shared), &carrying).is_ok() {
         env.counts.bump("old copy merged with a shipmate's");
         let provenance = Provenance { seen: carrying.seen, must_show: true, ..Provenance::default() };
         ours.extend(shared);
         strand(env, documents, copy, Dead { provenance, placed: ours, ..Dead::default() });
     }
+}
+
+/// Tries the merge on `copy`, which is the fleet's. Whether it turns no text of either old copy, if `first` goes first.
+fn keeps_both_orders(
+    env: &mut Env,
+    documents: &Replacing,
+    mut copy: Document,
+    (guide, shared): (&Document, &[Change]),
+    of_both: &Carrying,
+    first: Precedence,
+) -> bool {
+    let doc = documents.doc();
+    let (mut ours, mut shared) = (stranded::changes(&mut env.store, doc), shared.to_vec());
+    ours.retain(|change| !documents.holds(doc, change.span()) || documents.previews.hides(doc, change.span()));
+    let of_ours = Carrying { is_private: true, ..carrying(documents, doc) };
+    if first == Precedence::Ours {
+        reanchor(&mut env.store, documents, doc, &mut copy, &ours, &of_ours);
+        shared.retain(|change| !of_ours.carried.touches(change.span()));
+    }
+    if copy.reanchor(guide, &edits_of(&shared), of_both).is_err() {
+        return false;
+    }
+    if first == Precedence::Theirs {
+        let placed: Version = shared.iter().map(Change::span).collect();
+        ours.retain(|change| !placed.touches(change.span()));
+        reanchor(&mut env.store, documents, doc, &mut copy, &ours, &of_ours);
+    }
+    copy.reordered(guide).is_empty() && copy.reordered(&stranded::old_copy(&mut env.store, doc)).is_empty()
+}
+
+fn is_behind(documents: &Documents, doc: DocId) -> bool {
+    documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc])
+}
+
+fn edits_of(changes: &[Change]) -> Vec<Edit> {
+    changes.iter().flat_map(|change| change.edits.iter().cloned()).collect()
 }

@@ -31,6 +31,7 @@ mod lost_council;
 mod lost_cut;
 mod memory;
 mod mending;
+mod merged_orders;
 mod metered;
 mod names;
 mod newcomers;

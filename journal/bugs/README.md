@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-841 mended, 53 partly mended, 95 open, and 11 that no program can mend.
+842 mended, 53 partly mended, 96 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -18,6 +18,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | open | see its file |
 | [A garbled line that is moved in one edit, or in part, loses its conflict](a-moved-line-loses-its-conflict.md) | wrong | open | see its file |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
+| [An insert ended on the other side of text that its author had seen](a-reissued-insert-changed-sides-unreported.md) | wrong | open | see its file |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | open | see its file |
 | [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | open | see its file |
@@ -365,6 +366,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [The advice of `import` erased colleagues' work](advice-to-replace-erased-other-work.md) | wrong | mended | `the_advice_for_a_file_that_no_peer_has_concerns_only_that_file` |
+| [An old copy that was behind imposed a guess on a shipmate's order](an-old-copy-that-was-behind-imposed-a-guess.md) | wrong | mended | `an_old_copy_that_is_behind_takes_a_shipmates_order_among_text_that_it_lacks` |
 | [An edit with an older base made "58 psi" of 48 and 55, with no conflict](an-older-base-garbled-a-number.md) | wrong | mended | `two_changes_to_one_sentence_are_a_conflict_in_which_each_can_be_chosen` |
 | [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |

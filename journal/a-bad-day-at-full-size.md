@@ -42,3 +42,7 @@ So both builds played it side by side, each on four hosts of eight cores. The ho
 | `delay_p99`; `save_p99` | 13.5 s; 2.2 s | 11.2 s; 0.6 s |
 | Bytes an edit; largest peer | 8.8; 138 MiB | 8.2; 141 MiB |
 | `base-too-old` | 5 | 100 |
+
+## The quick blackout
+
+Sixteen real peers, one document and 183,000 edits, of which b07357ca never caught up. One run at 8f45414b, beside a build, passed with a `delay_p99` of 31.4 s, a `save_p99` of 11 ms, 9.7 bytes an edit and 140 MiB. It answered 109 edits with `base-too-old`.

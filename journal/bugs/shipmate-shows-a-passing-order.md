@@ -14,3 +14,5 @@ One of 300 later voyages had a passing order, with a notice. A child took its pa
 
 It did not show in 530 earlier voyages, and no test has it. Nor has any test [two other single runs](../runs-of-the-outside-check.md) that are not traced:
 in 785401369 a laptop showed two edits in another order than one of their authors had, with a notice, and 1644643 broke `between-neighbours` before its crew had reported.
+
+Of 600 fresh voyages from 1428378900, b07357ca failed one in this way (1428379197), and 8f45414b two (also 1428379382). That is before [a shipmate's order was kept](an-old-copy-that-was-behind-imposed-a-guess.md).

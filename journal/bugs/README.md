@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-842 mended, 53 partly mended, 97 open, and 11 that no program can mend.
+842 mended, 54 partly mended, 96 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -62,7 +62,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | hang | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
-| [Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time](the-peak-fails-since-the-fixes-of-0-11.md) | hang | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A member can wait without end if it and the voter are both put back](two-old-disks-wait-beside-a-camp.md) | hang | open | see its file |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
@@ -130,6 +129,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | hang | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | hang | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
+| [Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time](the-peak-fails-since-the-fixes-of-0-11.md) | hang | partly mended | see its file |
 | [A returning fleet spent its processors on building views again](views-were-built-again-for-each-late-edit.md) | hang | partly mended | `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` |
 | [A ship's backup brought back a document that was deleted for good](a-backup-published-an-emptied-document.md) | security | partly mended | `a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |

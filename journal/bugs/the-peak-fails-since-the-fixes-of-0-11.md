@@ -1,7 +1,7 @@
 # Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time
 
 - Class: hang
-- State: open
+- State: partly mended
 - Found by: timing it in turns against b07357ca
 - Cases: none
 - Test: none
@@ -21,3 +21,7 @@ At the end markers were left in all three. In two, peers lacked changes that no 
 Only the first and last few failures of each run were kept.
 
 **Cause.** Not traced. 14c97ed0 has [the seals for a typist's own keys](a-typist-had-conflicts-with-their-own-keys.md), which raised bytes in the same way. Nothing slows authors in the surge now, either.
+
+**With that mended,** one run at 8f45414b, on another machine with 32 cores, passed every gate: `delay_p99` 3.5 s, `save_p99` 1.3 s, 6.6 bytes an edit and 99 MiB. So those seals are the likely cause.
+
+**What is left.** Three runs in turns, and the reason for the texts that differed.

@@ -2,6 +2,7 @@
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use driftline_text::StreamId;
+use driftline_text::work::Step;
 use ring::digest::{SHA512, digest};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ impl Key {
     }
 
     pub(crate) fn has_signed(&self, message: &[u8], signature: &Signature) -> bool {
+        Step::Signature.charge(1);
         !self.is_weak() && UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature.0.as_flattened()).is_ok()
     }
 }
@@ -40,6 +42,7 @@ impl Secret {
 
     /// The transport signs with it too, so a message must begin with words that say what it is for.
     pub(crate) fn sign(&self, message: &[u8]) -> Signature {
+        Step::Signature.charge(1);
         let signature = self.pair().sign(message);
         Signature(signature.as_ref().as_chunks().0.try_into().expect("an Ed25519 signature has 64 bytes"))
     }

@@ -85,6 +85,7 @@ mod utf8;
 mod version;
 mod wire;
 mod withdraw;
+pub mod work;
 
 pub use deleters::{apply_telling, deleters};
 pub use delta::ids_in;

@@ -4,6 +4,7 @@
 use crate::bytes::{Reader, put_varint, unzigzag, zigzag};
 use crate::document::GAP;
 use crate::sequence::run::{self, LOWEST};
+use crate::work::Step;
 use crate::{Id, Span, StreamId, Version};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -76,6 +77,7 @@ impl Pieces {
     /// Appends a piece, as part of the last one if it can be.
     #[inline]
     pub fn push(&mut self, piece: Piece) {
+        Step::Piece.charge(1);
         match self.latest.last_mut() {
             _ if piece.span.len == 0 => {}
             Some(last)

@@ -6,6 +6,7 @@
 use crate::document::ExtraDelete;
 use crate::sequence::Place;
 use crate::sequence::run::{self, COUNTER_LIMIT, KEY_LIMIT, LIVE, Name, Run};
+use crate::work::Step;
 use crate::{Document, Edit, Error, Id, Span, Splice, utf8};
 
 impl Document {
@@ -40,6 +41,7 @@ impl Document {
             let mut run = self.sequence.rest(place);
             run.len = run.len.min(end - run.name);
             name = run.name + run.len;
+            Step::Edit.charge(1);
             visit(self, place, run);
         }
     }
@@ -66,6 +68,7 @@ pub(crate) fn integrate(
     edit: &Edit,
     tell: impl FnMut(&mut Document, Place, u64, &str),
 ) -> Result<(), Error> {
+    Step::Edit.charge(1);
     let result = match edit {
         Edit::Insert { id, anchor, clock, text } => integrate_insert(document, *id, *anchor, *clock, text, tell),
         Edit::Delete { id, targets } => integrate_delete(document, *id, targets, tell),

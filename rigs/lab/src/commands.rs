@@ -40,6 +40,9 @@ pub struct Run {
     /// Overrides the scenario's.
     #[arg(long)]
     seed: Option<u64>,
+    /// Gives each simulated site that has no `speed` this one, in cores.
+    #[arg(long)]
+    speed: Option<f64>,
     #[cfg(feature = "real")]
     #[command(flatten)]
     real: driftline_lab::real::Options,
@@ -88,6 +91,11 @@ pub struct Fuzz {
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "readers", "folders", "bad_disks", "shrink"])]
     // Off, since it takes the place of the usual faults. Run it after a change to `seals`. See journal/log-entries.md.
     logs: bool,
+    /// Puts slow processors under load, through blackouts. The fleet must catch up and come to rest.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "fences", "logs", "parcels", "readers", "folders", "bad_disks", "deletions", "shrink"])]
+    // The only seeds in which work takes time. Off, since each takes seconds and has few kinds of fault. Run it after a change to what
+    // a peer does when it is behind. See journal/a-processor-for-the-simulator.md.
+    loads: bool,
     /// Has camps with no link sync by parcels, which are lost, repeated, reordered and spoilt.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "logs", "readers", "folders", "bad_disks", "shrink"])]
     // The only seeds with parcels. Off, since it takes the place of the usual faults. Run it after a change to `replication/parcels` or
@@ -145,6 +153,8 @@ impl Run {
         scenario.duration = self.duration.unwrap_or(scenario.duration);
         scenario.settle = self.settle.unwrap_or(scenario.settle);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        anyhow::ensure!(self.speed.is_none_or(|it| it.is_finite() && it > 0.0), "--speed must be above zero");
+        scenario.sites.iter_mut().for_each(|group| group.speed = group.speed.or(self.speed));
         let total = scenario.ends().micros;
         let describe = |done: u64| match done {
             0 => "setting up".to_owned(),
@@ -180,6 +190,7 @@ impl Fuzz {
             _ if self.deletions => fuzz::run_deletions,
             _ if self.crossings => fuzz::run_crossings,
             _ if self.fences => fuzz::run_fences,
+            _ if self.loads => fuzz::run_loads,
             _ if self.logs => fuzz::run_logs,
             _ if self.parcels => fuzz::run_parcels,
             _ if self.readers => fuzz::run_readers,

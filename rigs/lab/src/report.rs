@@ -5,6 +5,7 @@ use crate::scenario::{Bounds, Layout, Scenario, show_seconds};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::{Map, Value};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
@@ -41,6 +42,8 @@ pub struct Figures {
     pub most_documents_behind: Option<u64>,
     pub stability_bytes_per_s: Option<f64>,
     pub signature_bytes_per_s: Option<f64>,
+    pub longest_turn: Option<f64>,
+    pub busy_at_rest: Option<f64>,
 }
 
 impl Figures {
@@ -92,6 +95,9 @@ pub struct Report {
     pub figures: Figures,
     /// The open pairs by the trouble that they met, with the cause of most of the slowest first.
     pub causes: Vec<Cause>,
+    /// How often each rare path ran, if it was simulated. The notes have that too.
+    #[serde(skip)]
+    pub counts: BTreeMap<&'static str, u64>,
     #[serde(flatten)]
     pub notes: Map<String, Value>,
 }
@@ -99,7 +105,7 @@ pub struct Report {
 impl Report {
     pub fn new(mode: &'static str) -> Report {
         let (figures, notes) = (Figures::default(), Map::new());
-        Report { mode, passed: true, failures: Vec::new(), figures, causes: Vec::new(), notes }
+        Report { mode, passed: true, failures: Vec::new(), figures, causes: Vec::new(), counts: BTreeMap::new(), notes }
     }
 
     pub fn fail(&mut self, why: String) {
@@ -159,6 +165,8 @@ impl fmt::Display for Report {
             ("most_documents_behind", figures.most_documents_behind.and_then(count)),
             ("stability_bytes_per_s", number(figures.stability_bytes_per_s)),
             ("signature_bytes_per_s", number(figures.signature_bytes_per_s)),
+            ("longest_turn", show_time(figures.longest_turn)),
+            ("busy_at_rest", number(figures.busy_at_rest)),
             ("memory_multiple", number(figures.memory_multiple)),
             ("peak_memory", mebibytes(figures.peak_memory)),
             ("peak_disk", mebibytes(figures.peak_disk)),

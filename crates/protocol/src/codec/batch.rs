@@ -11,6 +11,7 @@ use super::record::read_change_within;
 use super::{Allowance, Malformed, require, write_change};
 use crate::change::{Change, DocId};
 use driftline_text::coding::put_varint;
+use driftline_text::work::Step;
 use std::sync::Arc;
 
 const PLAIN: u8 = 0;
@@ -65,6 +66,7 @@ struct CodedWriter {
 impl CodedWriter {
     #[inline]
     fn begin(&mut self, next: Next) {
+        Step::ChangeSent.charge(1);
         if std::mem::take(&mut self.owes_restart) {
             self.sequence.code(&mut self.writer, Next::Restart);
         }
@@ -321,6 +323,7 @@ impl ChangeDecoder {
                         self.docs.clear();
                     }
                     (_, next) => {
+                        Step::ChangePredicted.charge(1);
                         let coded = context.code(&mut reader, None)?;
                         left.spend((self.weigh)(&coded.change), 1)?;
                         self.docs.extend(coded.name.map(|name| doc_of(&name)));

@@ -7,6 +7,7 @@ use super::Allowance;
 use super::coded::{Coder, CodingContext, Known, Tape, Writer};
 use super::gathered::Uncoded;
 use crate::change::{Change, DocId};
+use driftline_text::work::Step;
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
@@ -55,6 +56,7 @@ impl Predictor {
     /// Returns how much of its reader's allowance the change takes.
     #[inline]
     pub fn code(&mut self, coder: &mut impl Coder, doc: DocId, name: &str, change: &Change) -> u64 {
+        Step::ChangePredicted.charge(1);
         let (numbering, context) = Arc::make_mut(self.0.get_or_insert_default());
         context.allowance = Allowance::UNLIMITED;
         context.code(coder, Some(Known { doc: numbering.mention(doc), name, change })).expect("our changes are sound");

@@ -13,6 +13,7 @@ use super::bytes::{take_byte, take_number, take_slice, take_word, text_of};
 use super::{Allowance, Malformed, require};
 use crate::change::{Change, EDIT_BYTES, Index, TARGET_BYTES};
 use driftline_text::coding::put_varint;
+use driftline_text::work::Step;
 use driftline_text::{Edit, Id, Span, StreamId};
 use smallvec::SmallVec;
 
@@ -80,6 +81,7 @@ impl<'a> EncodedChange<'a> {
 /// Appends a change in the form that [`read_change`] reads.
 #[inline]
 pub fn write_change(out: &mut Vec<u8>, change: &Change) {
+    Step::ChangeSent.charge(1);
     put_header(out, change.edits[0].id(), change.basis);
     write_edits(out, &change.edits);
 }
@@ -134,6 +136,7 @@ pub(super) fn read_change_within(bytes: &mut &[u8], allowance: Allowance) -> Res
 
 #[inline]
 fn read_edits(bytes: &mut &[u8], mut id: Id, basis: Index, mut allowance: Allowance) -> Result<Change, Malformed> {
+    Step::ChangeRead.charge(1);
     let (first, mut more) = take_edit(bytes, &mut id, &mut allowance)?;
     let mut edits = SmallVec::from_buf([first]);
     while more {

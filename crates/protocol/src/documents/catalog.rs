@@ -9,6 +9,7 @@ use crate::naming::{Identity, is_hidden};
 use crate::store::{self, Kind, Room, Store};
 use crate::time::{Time, Wall};
 use driftline_text::Version;
+use driftline_text::work::Step;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -325,6 +326,7 @@ impl Catalog {
 
     /// In order of their numbers, including the absent.
     pub fn iter(&self) -> impl Iterator<Item = (DocId, &Metadata)> {
+        Step::Document.charge(self.all.len());
         (0..).map(DocId).zip(&self.all)
     }
 

@@ -8,6 +8,7 @@ use crate::codec::{EncodedChange, JournalReader, JournalWriter, decode_version, 
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Slot, Store};
+use driftline_text::work::Step;
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::borrow::Cow;
@@ -368,6 +369,7 @@ pub(super) fn scan_to_a_hole(
         let mut rest = &bytes[..];
         while !rest.is_empty() {
             let record = reader.take(&mut rest).ok().flatten().ok_or(Damaged)?;
+            Step::ChangeScanned.charge(1);
             let is_spent = has_spent && spent.contains(record.span.start);
             if !is_spent && !visit(record) {
                 return Ok(());

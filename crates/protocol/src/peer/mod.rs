@@ -82,6 +82,7 @@ use crate::replication::{Filling, LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
 use comparison::Comparison;
+use driftline_text::work::Step;
 use forks::Forks;
 use gate::Commit;
 use own_tickets::OwnTickets;
@@ -145,6 +146,7 @@ impl Peer {
 
     /// If the packet waited for a busy driver, `now` should be when it arrived, even if that was before the last poll.
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
+        Step::Packet.charge(1);
         self.network.handle_packet(now, from, bytes);
     }
 

@@ -9,6 +9,7 @@ use super::seal::{Bounds, Demand, Seal};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
+use driftline_text::work::Step;
 use driftline_text::{Id, Span, StreamId};
 use std::str::{Bytes, Chars};
 
@@ -175,6 +176,7 @@ pub fn write(seal: &Seal) -> String {
 
 /// None if it is no seal.
 pub fn read(line: &str) -> Option<Seal> {
+    Step::SealRead.charge(1);
     let (digits, words) = line.split_once(' ')?;
     let words = words.replace("\\n", "\n").replace("\\b", "\\");
     let mut reader = Reader { digits: digits.bytes(), words: words.chars(), ends: Vec::new() };

@@ -4,6 +4,7 @@ use crate::config::Thresholds;
 use crate::documents::Renumberings;
 use crate::first::First;
 use crate::identity::PeerId;
+use driftline_text::work::Step;
 use driftline_text::{Document, Id, Span, Version, last_ids};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -51,6 +52,7 @@ impl<'a> Text<'a> {
     /// For work that does not go through this type.
     #[inline]
     pub fn charge(self, steps: usize) {
+        Step::SealStep.charge(steps);
         self.meter.into_iter().for_each(|meter| meter.steps.update(|before| before + steps));
     }
 

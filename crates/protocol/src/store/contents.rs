@@ -11,6 +11,7 @@ use super::log::{Wal, Write};
 use super::slot::{Kind, Slot};
 use super::spare::{is_kept_twice, original_of, spare_of};
 use super::successors::Successors;
+use driftline_text::work::Step;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -135,7 +136,7 @@ impl Contents {
     pub fn flush(&mut self, wal: &Wal, settle: Settle) -> Result<(), DiskError> {
         let unflushed = std::mem::take(&mut self.unflushed).into_iter();
         let blocks = unflushed.flat_map(|(key, change)| with_spare(key, change)).collect();
-        self.unflushed_bytes = 0;
+        Step::DiskByte.charge(std::mem::take(&mut self.unflushed_bytes) as usize);
         let Writes { slots, sheets: mut blobs } = self.layers.lay(&mut *self.disk, blocks, settle)?;
         blobs.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
         self.successors = Successors::among(&blobs);
@@ -230,6 +231,7 @@ impl Contents {
     pub fn read_blocks(&mut self, key: u64) -> Result<Vec<u8>, DiskError> {
         let mut blocks = self.blobs.read(&mut *self.disk, key)?;
         self.layers.read(&mut *self.disk, key, &mut blocks)?;
+        Step::DiskByte.charge(blocks.len());
         Ok(blocks)
     }
 

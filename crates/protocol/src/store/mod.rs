@@ -49,6 +49,7 @@ pub use syncs::{Mark, Syncs, Urgency};
 use crate::config::Thresholds;
 use crate::time::Time;
 use contents::Contents;
+use driftline_text::work::Step;
 use entries::Holds;
 use log::Wal;
 use recovery::Recovered;
@@ -293,6 +294,7 @@ impl Store {
     }
 
     fn write(&mut self, write: Write, slot: Slot, bytes: &[u8]) {
+        Step::Write.charge(1);
         assert!(!slot.kind.is_the_stores_own(), "only the store writes {slot:?}");
         self.wal.frame.push(write, slot.key(), bytes);
         self.contents.remember(write, slot.key(), bytes);

@@ -2,6 +2,7 @@
 //! costs minus the logarithm of its odds, which can be far less than a bit.
 
 use super::Coder;
+use crate::work::Step;
 
 /// A range is widened again whenever it gets narrower than this.
 const NARROWEST: u64 = 1 << 32;
@@ -28,6 +29,7 @@ impl Writer {
 
     /// The shortest bytes that, followed by zeros, lie inside the range. At least one.
     pub fn finish(mut self) -> Vec<u8> {
+        Step::CodedByte.charge(self.bytes.len());
         let unneeded = self.range.ilog2() / 8;
         self.raise((1 << (8 * unneeded)) - 1);
         self.bytes.extend_from_slice(&self.low.to_be_bytes()[..8 - unneeded as usize]);
@@ -86,6 +88,7 @@ pub struct Reader<'a> {
 impl<'a> Reader<'a> {
     /// Any bytes can be read. Garbage gives garbage, and never a panic.
     pub fn new(bytes: &'a [u8]) -> Reader<'a> {
+        Step::CodedByte.charge(bytes.len());
         let mut reader = Reader { bytes, point: 0, range: u64::MAX };
         reader.refill();
         reader.refill();

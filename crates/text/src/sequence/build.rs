@@ -6,6 +6,7 @@ use super::leaf::{self, FULL_BYTES, FULL_RUNS, Leaf};
 use super::run::{self, COUNTER_BITS, COUNTER_LIMIT, LOWEST, Run};
 use super::tree::Summary;
 use super::{MAX_BYTES, Sequence, Streams};
+use crate::work::Step;
 use crate::{Error, utf8};
 
 const RUNS_PER_PASS: usize = 1 << 20;
@@ -93,6 +94,7 @@ fn is_sound(run: &Run, streams: &Streams, clock: u64) -> bool {
 /// Fills in each stream's index and its count of markers.
 fn index(streams: &mut Streams, leaves: &[Leaf]) -> Result<(), Error> {
     let runs: usize = leaves.iter().map(Leaf::run_count).sum();
+    Step::RunBuilt.charge(runs);
     // The list would take as much as the document, so a large one has its streams sorted in several passes.
     let passes = runs.div_ceil(RUNS_PER_PASS).max(1);
     for pass in 0..passes {

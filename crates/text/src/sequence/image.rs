@@ -5,6 +5,7 @@ use super::tree::Summary;
 use super::{Sequence, Streams};
 use crate::Error;
 use crate::bytes::{Reader, Spool, put_varint};
+use crate::work::Step;
 
 const DISORDERED: Error = Error::Corrupt("the leaves are out of order");
 /// More than any leaf takes.
@@ -31,6 +32,7 @@ impl Sequence {
     }
 
     fn write_head(&self, out: &mut Vec<u8>) {
+        Step::Leaf.charge(self.leaves.len());
         self.streams.write(out);
         put_varint(out, self.leaves.len() as u64);
         for leaf in self.tree.leaves() {
@@ -42,6 +44,7 @@ impl Sequence {
     /// Unless the image is known to be genuine, the result is good for nothing but [`Sequence::rebuild`].
     pub fn read_image(spool: &mut Spool) -> Result<Sequence, Error> {
         let (streams, order) = spool.read(|reader| Ok((Streams::read(reader)?, read_order(reader)?)))?;
+        Step::Leaf.charge(order.len());
         let mut leaves = Vec::with_capacity(order.len());
         for _ in 0..order.len() {
             leaves.push(spool.read(Leaf::read)?);

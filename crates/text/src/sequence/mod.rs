@@ -22,6 +22,7 @@ pub use place::Place;
 pub use streams::Streams;
 
 use crate::utf8;
+use crate::work::Step;
 use leaf::Leaf;
 use run::Run;
 use std::collections::VecDeque;
@@ -107,7 +108,11 @@ impl Sequence {
 
     /// Visits every run, from left to right.
     pub fn for_each_run(&self, mut visit: impl FnMut(&Run)) {
-        self.order().for_each(|leaf| self.leaves[leaf].runs().iter().for_each(&mut visit));
+        for leaf in self.order() {
+            let runs = self.leaves[leaf].runs();
+            Step::RunVisited.charge(runs.len());
+            runs.iter().for_each(&mut visit);
+        }
     }
 
     /// Hands over every run, from left to right, and frees each leaf as it goes. Only the streams' ids are left.

@@ -7,6 +7,7 @@ use super::run::{self, LOWEST, Name, Run};
 use super::tree::{Summary, Tree};
 use crate::Span;
 use crate::fingerprint::Fingerprint;
+use crate::work::Step;
 use driftline_rules::Rule;
 use std::mem;
 
@@ -18,6 +19,7 @@ impl Sequence {
     /// Drops the markers in `leaf` whose delete is stable, and lowers the keys of stable inserts. `stable` says how
     /// many names from the given one on are. Returns the highest key and the characters that were forgotten.
     pub fn sweep(&mut self, leaf: usize, mut stable: impl FnMut(Name) -> u64) -> (u64, Fingerprint) {
+        Step::RunVisited.charge(self.run_count(leaf));
         let changes =
             |run: &Run| (run.key != LOWEST && stable(run.name) > 0) || (!run.is_live() && stable(run.deleted_by) > 0);
         if !self.leaves[leaf].any_unsettled(changes) {

@@ -5,6 +5,7 @@ mod corrections;
 mod crossings;
 pub mod deletions;
 mod history;
+mod loads;
 mod logs;
 mod parcels;
 mod places;
@@ -116,6 +117,11 @@ pub fn run_crossings(seed: u64, trace: bool) -> Tally {
 pub fn run_fences(seed: u64, trace: bool) -> Tally {
     let thresholds = Thresholds { crowded_seals: 1 + (seed / 2 % 3) as usize, ..Thresholds::USUAL };
     tally_of(seed, || [corrections::run, crossings::run][(seed % 2) as usize](seed, thresholds, trace))
+}
+
+/// Like [`run_seed`], for slow processors under load. Its trace is the scenario that it drew, and the report.
+pub fn run_loads(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || loads::run(seed, trace))
 }
 
 /// Like [`run_seed`], for entries that are added to one log.

@@ -94,6 +94,8 @@ pub struct Group {
     pub metered: bool,
     /// How many folders each site holds. None is all.
     pub holds: Option<usize>,
+    /// Of each simulated peer's processor, in cores. With None, work takes no time.
+    pub speed: Option<f64>,
 }
 
 impl Group {
@@ -126,6 +128,7 @@ impl Default for Group {
             activity: 1.0,
             metered: false,
             holds: None,
+            speed: None,
         }
     }
 }
@@ -251,6 +254,11 @@ impl Scenario {
         self.load_ends() + self.settle
     }
 
+    /// The last quarter of the time to settle, in which a processor should have little left to do.
+    pub fn rest_begins(&self) -> Time {
+        self.load_ends() + self.settle * 3 / 4
+    }
+
     /// Every peer that there will ever be, and every occurrence of every event, in the order in which they happen.
     pub fn unfold(&self) -> (Layout, Vec<Occurrence<'_>>) {
         let mut starts = Vec::new();
@@ -290,6 +298,7 @@ impl Scenario {
             ensure!(group.told_kbit.is_none_or(amount), "{name}: `told_kbit` may not be negative");
             ensure!(!group.queue.is_zero(), "{name}: `queue` must be above zero");
             ensure!((0.0..=1.0).contains(&group.loss), "{name}: `loss` is a chance, from 0 to 1");
+            ensure!(group.speed.is_none_or(|it| amount(it) && it > 0.0), "{name}: `speed` must be above zero");
             ensure!(amount(group.activity), "{name}: `activity` may not be negative");
             ensure!(group.window.is_none_or(|(up, period)| up <= period && !period.is_zero()), "{name}: bad `window`");
             ensure!(group.stall.is_none_or(|(gap, _)| !gap.is_zero()), "{name}: stalls need a gap between them");

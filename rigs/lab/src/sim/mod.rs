@@ -1,5 +1,6 @@
 //! Runs a scenario on virtual time, with real peers. The same scenario gives the same report on any number of threads.
 
+mod busy;
 mod drawing;
 pub(crate) mod event_queue;
 mod gauges;
@@ -155,6 +156,7 @@ fn judge(world: &World, mut sites: Vec<Site>) -> Report {
     let mut report = Report::new("sim");
     let looks: Vec<_> = sites.par_iter_mut().with_max_len(1).flat_map_iter(Site::finish).collect();
     summary::measure(world, &mut sites, &mut report);
+    busy::measure(world, &sites, &mut report);
 
     let mut machines: Vec<(Machine, _)> = sites.into_iter().flat_map(|site| site.machines).zip(looks).collect();
     machines.sort_by_key(|(machine, _)| machine.host.number);

@@ -43,6 +43,7 @@ pub enum Event {
     Sample,
     Weigh,
     LoadEnds,
+    RestBegins,
     AskReach,
     FollowReturn {
         peer: usize,

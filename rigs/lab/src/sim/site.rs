@@ -6,7 +6,7 @@ pub use super::network::RemoteEvent;
 use super::network::{Event, Packet, SiteNetwork};
 use super::user::User;
 use crate::check::LastLook;
-use crate::host::{Backup, Host, Order};
+use crate::host::{Backup, Host, Order, Processor};
 use crate::link::LinkControl;
 use crate::load::Run;
 use crate::scenario::START;
@@ -28,6 +28,8 @@ pub struct Machine<'w> {
     backups: BTreeMap<usize, Backup>,
     /// The checker knows what had arrived on its disk before this time.
     unseen_since: Time,
+    /// For how long it had computed when the fleet was to have come to rest.
+    pub computed_before_rest: Duration,
 }
 
 pub struct Site<'w> {
@@ -65,7 +67,14 @@ impl<'w> Site<'w> {
                 host.start(START);
                 user.reopen(START, START, &mut host);
             }
-            Machine { host, user, frozen: None, backups: BTreeMap::new(), unseen_since: START }
+            Machine {
+                host,
+                user,
+                frozen: None,
+                backups: BTreeMap::new(),
+                unseen_since: START,
+                computed_before_rest: Duration::ZERO,
+            }
         };
         let machines: Vec<Machine> = layout.sites[number].peers.iter().map(boot).collect();
         Site {
@@ -92,6 +101,10 @@ impl<'w> Site<'w> {
         let world = self.world;
         self.network.rewind(now.micros);
         self.machines.iter_mut().for_each(|machine| machine.host.rewind(now.micros));
+        if let Some(speed) = world.timeline.layout.sites[self.number].group.speed {
+            self.machines.iter_mut().for_each(|machine| machine.host.processor = Processor::with_speed(speed));
+            self.network.schedule(world.scenario.rest_begins(), Event::RestBegins);
+        }
         (0..self.machines.len()).for_each(|place| self.refresh(place));
         self.schedule_cue(0);
         self.schedule_run(0);
@@ -167,7 +180,10 @@ impl<'w> Site<'w> {
     /// Polls the machine of this peer, if it is here and awake, so that it can be looked at for free.
     fn awake(&mut self, now: Time, peer: usize) -> Option<usize> {
         let place = self.place_of(peer).filter(|_| self.conditions.is_running(peer))?;
-        self.poll(now, place);
+        // One that is still computing has just been polled.
+        if self.machines[place].host.processor.free_at(now) == now {
+            self.poll(now, place);
+        }
         if self.machines[place].host.awaits_a_promise() {
             // Or the checker would see in the peer what its observations have yet to tell of.
             self.machines[place].host.finish_syncs_in_next_poll();
@@ -183,7 +199,7 @@ impl<'w> Site<'w> {
 
     fn poll(&mut self, now: Time, place: usize) {
         let Machine { host, user, .. } = &mut self.machines[place];
-        user.poll(now, host, &mut self.network);
+        user.take_turn(now, host, &mut self.network);
         if let Some(error) = host.disk_error.take() {
             host.record.fail(now, format!("stopped on a disk that works: {error}"));
         }
@@ -241,6 +257,9 @@ impl<'w> Site<'w> {
             Event::LoadEnds => {
                 let traffic = self.network.fabric.site_traffic(self.number);
                 self.bytes_under_load = traffic.sent_bytes + traffic.received_bytes;
+            }
+            Event::RestBegins => {
+                self.machines.iter_mut().for_each(|it| it.computed_before_rest = it.host.processor.time_until(now));
             }
             Event::Weigh => {
                 if self.world.paths_without_stalls.is_calm(now, self.world.scenario.settle) {

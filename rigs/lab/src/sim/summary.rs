@@ -102,7 +102,8 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     report.note("packets_that_met_a_full_queue", overflows);
     report.note("packets_between_sites", packets);
     report.note("bytes_by_purpose_since_each_start", by_purpose);
-    report.note("counts", counts);
+    report.note("counts", &counts);
+    report.counts = counts;
 }
 
 fn removals(world: &World, sites: &[Site], report: &mut Report) {

@@ -21,6 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const TRY_OPENING_AGAIN: Duration = Duration::from_secs(1);
+/// For how long a node takes requests in one turn, in a core's time.
+const TIME_FOR_KEYS: Duration = Duration::from_millis(50);
 
 /// A run under way.
 struct Session {
@@ -30,14 +32,15 @@ struct Session {
     typist: Option<Typist>,
     /// For a sample of runs: the text as its client has been told it is.
     mirror: Option<Mirror>,
-    last_edit_id: String,
+    /// The ids of its edits since the last poll.
+    unheard_edits: Vec<String>,
     /// How many of the changes that wait for the disk it has followed already. Its edits name no base, so it must.
     followed_ahead: usize,
 }
 
 impl Session {
     fn follow(&mut self, splices: &[Splice], edit_id: Option<&String>) {
-        for splice in splices.iter().filter(|_| edit_id != Some(&self.last_edit_id)) {
+        for splice in splices.iter().filter(|_| edit_id.is_none_or(|id| !self.unheard_edits.contains(id))) {
             self.typist.iter_mut().for_each(|typist| typist.follow(splice));
             self.mirror.iter_mut().for_each(|mirror| mirror.apply(splice));
         }
@@ -57,6 +60,8 @@ pub struct User<'w> {
     rng: SmallRng,
     open: Vec<usize>,
     sessions: Vec<Session>,
+    /// The runs whose next keys wait for a processor that takes time, each with when that key was pressed.
+    waiting_keys: VecDeque<(usize, Time)>,
     awaited: Vec<(RequestId, Awaited)>,
     pub probes: Probes,
     /// Documents with probes that have grown in this poll.
@@ -77,6 +82,7 @@ impl<'w> User<'w> {
             rng: generator(world.scenario.seed, "user", peer),
             open: Vec::new(),
             sessions: Vec::new(),
+            waiting_keys: VecDeque::new(),
             awaited: Vec::new(),
             probes: Probes::default(),
             grown: Vec::new(),
@@ -100,6 +106,7 @@ impl<'w> User<'w> {
                 session.followed_ahead += 1;
             }
         }
+        self.sessions.iter_mut().for_each(|session| session.unheard_edits.clear());
         let mut found = Vec::new();
         while let Some(doc) = self.grown.pop() {
             host.inspect(|inspector| {
@@ -132,6 +139,7 @@ impl<'w> User<'w> {
         self.unsynced.drain(..).rev().for_each(|(_, probe)| self.probes.put_back(&self.world.names[probe.doc], probe));
         self.open.clear();
         self.sessions.clear();
+        self.waiting_keys.clear();
         self.awaited.clear();
     }
 
@@ -158,24 +166,63 @@ impl<'w> User<'w> {
             run,
             typist: None,
             mirror: None,
-            last_edit_id: String::new(),
+            unheard_edits: Vec::new(),
             followed_ahead: 0,
         });
     }
 
     pub fn keystroke(&mut self, now: Time, run: usize, host: &mut Host, network: &mut SiteNetwork) {
+        if host.processor.takes_time() {
+            self.waiting_keys.push_back((run, now));
+            return host.wake_by(now);
+        }
         // Positions refer to the current text, so the typist must have heard of every change to it.
         if host.has_unpolled_input() {
             self.poll(now, host, network);
         }
         let Some(place) = self.sessions.iter().position(|session| session.number == run) else { return };
-        let Session { run: Run { doc, .. }, typist: Some(typist), mirror, last_edit_id, .. } =
-            &mut self.sessions[place]
-        else {
-            return self.end_run(now, place, host);
-        };
-        let keystroke = typist.next(&self.world.load).filter(|_| now < self.world.scenario.load_ends());
-        let Some(keystroke) = keystroke else { return self.end_run(now, place, host) };
+        let Some(is_done) = self.press_key(now, now, place, host) else { return self.end_run(now, place, host) };
+        self.poll(now, host, network);
+        if is_done {
+            self.end_run(now, place, host);
+        } else {
+            network.schedule(now + KEYSTROKE_GAP, Event::Keystroke { peer: self.peer, run });
+        }
+    }
+
+    /// One turn of a machine: the keys that have waited for it, as many as a node would take, and then a poll.
+    pub fn take_turn(&mut self, now: Time, host: &mut Host, network: &mut SiteNetwork) {
+        let (began, mut later) = (host.processor.time_in_turn(), Vec::new());
+        while host.processor.time_in_turn() - began < host.processor.stretch(TIME_FOR_KEYS)
+            && let Some((run, pressed)) = self.waiting_keys.pop_front()
+        {
+            let Some(place) = self.sessions.iter().position(|session| session.number == run) else { continue };
+            let doc = self.sessions[place].run.doc;
+            let is_unheard = |it: &Session| it.number != run && it.run.doc == doc && !it.unheard_edits.is_empty();
+            if self.sessions.iter().any(is_unheard) {
+                later.push((run, pressed));
+                continue;
+            }
+            match (self.press_key(now, pressed, place, host), pressed + KEYSTROKE_GAP) {
+                (None, _) if self.sessions[place].unheard_edits.is_empty() => self.end_run(now, place, host),
+                // The others who type in this document must hear of its last keys before it goes.
+                (None | Some(true), _) => later.push((run, pressed)),
+                (Some(false), next) if next <= now => self.waiting_keys.push_back((run, next)),
+                (Some(false), next) => network.schedule(next, Event::Keystroke { peer: self.peer, run }),
+            }
+        }
+        later.into_iter().rev().for_each(|key| self.waiting_keys.push_front(key));
+        self.poll(now, host, network);
+        if !self.waiting_keys.is_empty() {
+            host.wake_by(now);
+        }
+    }
+
+    /// Hands the peer the session's next key, and says whether that was its last. None if it has no more.
+    fn press_key(&mut self, now: Time, pressed: Time, place: usize, host: &mut Host) -> Option<bool> {
+        let Session { run: Run { doc, .. }, typist, mirror, unheard_edits, .. } = &mut self.sessions[place];
+        let typist = typist.as_mut()?;
+        let keystroke = typist.next(&self.world.load).filter(|_| pressed < self.world.scenario.load_ends())?;
 
         let name = self.world.names[*doc].clone();
         let (inserted, deleted) = match &keystroke {
@@ -185,27 +232,21 @@ impl<'w> User<'w> {
         host.record.is_removed = host.inspect(|inspector| inspector.state()) == Some(State::Removed);
         let number =
             host.record.ask(Ask { doc: name.clone(), inserted, deleted, replaced: String::new(), has_base: false });
-        *last_edit_id = edit_id(number);
+        unheard_edits.push(edit_id(number));
         let request = match keystroke {
             Keystroke::Patch(patch) => {
                 mirror.iter_mut().for_each(|mirror| mirror.apply(&patch));
-                Request::Edit { doc: name, id: last_edit_id.clone(), base: None, patches: vec![patch] }
+                Request::Edit { doc: name, id: edit_id(number), base: None, patches: vec![patch] }
             }
             Keystroke::Append(text) => {
                 mirror.iter_mut().for_each(|mirror| mirror.append(&text));
-                Request::Append { doc: name, id: last_edit_id.clone(), text }
+                Request::Append { doc: name, id: edit_id(number), text }
             }
         };
         let request =
             request.in_run(host.inspect(|inspector| inspector.run()).filter(|_| !self.world.scenario.load.bare));
-        self.awaited.push((host.request(now, &request), Awaited::Saved { number, doc: *doc, since: now }));
-        let is_done = typist.is_done();
-        self.poll(now, host, network);
-        if is_done {
-            self.end_run(now, place, host);
-        } else {
-            network.schedule(now + KEYSTROKE_GAP, Event::Keystroke { peer: self.peer, run });
-        }
+        self.awaited.push((host.request(now, &request), Awaited::Saved { number, doc: *doc, since: pressed }));
+        Some(typist.is_done())
     }
 
     /// Call it right after a poll.

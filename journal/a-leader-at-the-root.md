@@ -1,6 +1,6 @@
 # The leader should be the root
 
-**This was [taken out again](what-was-taken-out.md).**
+The first design was [taken out again](what-was-taken-out.md). [The second](#the-second-design) is in the product.
 
 All figures are simulated, one run each.
 
@@ -41,3 +41,26 @@ The short form went from 10.9 s to 5.3 s, which is what d614c6e3 takes for it. T
 
 - **That vouching had slowed the admission.** It was the only new step on that way. But its question is answered within 1.5 s, and holds nothing up.
 - **That the council took the three admissions one at a time.** They were 1.3 s apart, but only because their requests had come so.
+
+## The second design
+
+At b07357ca `dark-hubs` took 18.5 s. We traced every proposal and decision in a form that lasts an hour (`scenarios/dark-hour.toml`). There were two causes.
+
+- **The leader was beneath the root,** as above: 11 s. When the hubs fail, the new root is often no voter. It gets a seat a minute later, its confirmation deposes the leader, and the first in the ledger's order wins again.
+- **The admissions themselves moved seats.** Seats are spread over fifths of the members, and the edges of those move with each newcomer. A voter is the first of its fifth, so one admission can push it into the
+  fifth before. The leader then gave up its own seat 0.4 s after the second admission, and nobody led for 7 s. Three more changes and two more elections followed within 70 s.
+  If the third newcomer's request came in that gap, it waited 19 s. So the step from 11.9 to 18.5 s was a change of luck, and not of the council's code: the old code takes either, by the seed.
+
+| Change | |
+|---|---|
+| A voter at the root's site stands first | It costs no election, and is enough for this scenario. The first design dismissed it, but the root's own confirmation brings an election at just the right time. |
+| That site gets a seat, and stands against a leader elsewhere, after 15 minutes | For a root that changes while the leader stays. It needs no threshold of speed: between hubs it gains little, and costs as little. |
+| A voter keeps its seat while it is three quarters of a fifth from the next | The fleet must grow by a third before a seat moves for that. With half a fifth, a fleet of 15 kept two founders that were only two places apart. |
+| The inviter sponsors the newcomer behind its ticket | Still not built. It would save two hops of seven, but only where a newcomer starts before its ticket is decided, as in the lab. |
+
+| `delay_p99` of `dark-hour`, by seed | 301 | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|--:|
+| Before | 11.0 | 11.2 | 11.0 | 11.1 | 19.1 |
+| After | 5.5 | 6.4 | 5.5 | 6.3 | 5.5 |
+
+**What is left** is the floor of seven hops, 4.9 s, and half a second of sending. A lost packet on the way adds a round trip.

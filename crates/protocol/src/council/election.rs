@@ -3,8 +3,12 @@
 //! There are no heartbeats. The tree already says who is in contact, and a follower that has work and has not heard
 //! from its leader asks after it. One that no longer leads says so. Silence is the weakest evidence, since an answer
 //! waits behind whatever else is on its links.
+//!
+//! A leader away from the root reaches most voters and members by way of it, which doubles the time of each decision. So a
+//! [central](Turn::is_central) voter stands first, and in time also stands against a leader that answers.
 
 use super::message::Message;
+use super::presence::{Presence, SETTLED_ROOT};
 use super::turn::Turn;
 use crate::identity::PeerId;
 use crate::time::Time;
@@ -25,8 +29,8 @@ const QUEUED_BYTES: usize = 2 << 10;
 /// How long a nudge, or a ledger that is not yet stable, counts as work.
 const BUSY_FOR: Duration = Duration::from_secs(45);
 
-/// Voters stand in the ledger's order, this far apart, so that the best connected usually wins unopposed. It doubles
-/// with each failure, or two that are farther apart than this would split the vote again and again.
+/// Voters stand this far apart, the central ones first and then in the ledger's order, so that the best connected usually wins
+/// unopposed. It doubles with each failure, or two that are farther apart than this would split the vote again and again.
 const RANK_GAP: Duration = Duration::from_secs(2);
 
 /// Two round trips on a slow link. It doubles with each failure.
@@ -47,6 +51,8 @@ pub(super) struct Election {
     stand_at: Option<Time>,
     /// How many campaigns have come to nothing since it last had a leader.
     failures: u32,
+    /// Since when this leader has had no challenge from this voter.
+    unchallenged_since: Time,
 }
 
 impl Election {
@@ -60,6 +66,9 @@ impl Election {
 
     pub fn hear_from(&mut self, now: Time, leader: PeerId, term: u64) {
         if self.leader.is_none_or(|known| term >= known.1) {
+            if self.leader != Some((leader, term)) {
+                self.unchallenged_since = now;
+            }
             (self.leader, self.heard, self.asked_since) = (Some((leader, term)), now, None);
         }
     }
@@ -81,10 +90,11 @@ impl Election {
     }
 
     /// Whether to campaign now.
-    pub fn advance(&mut self, turn: &mut Turn, term: u64) -> bool {
+    pub fn advance(&mut self, turn: &mut Turn, presence: &Presence, term: u64) -> bool {
         let is_there = |&leader: &PeerId| leader != turn.me && turn.reaches(leader);
         let leader = self.leader(term).filter(is_there).filter(|leader| turn.ledger.voters().contains(leader));
-        if leader.is_some_and(|leader| self.answers(turn, leader)) || !turn.has_quorum() {
+        let is_content = |leader| self.answers(turn, leader) && !self.challenges(turn, presence, leader);
+        if leader.is_some_and(is_content) || !turn.has_quorum() {
             (self.stand_at, self.failures) = (None, 0);
             return false;
         }
@@ -97,6 +107,16 @@ impl Election {
         self.failures += 1;
         turn.wake(turn.now);
         true
+    }
+
+    /// Whether this voter would lead better. It tries for the length of one campaign, and then not for as long again.
+    fn challenges(&mut self, turn: &Turn, presence: &Presence, leader: PeerId) -> bool {
+        let is_fit = turn.cx.held == turn.ledger.newest().index && !turn.cx.is_damaged && turn.cx.lag.is_zero();
+        let is_better = presence.is_long_central(turn, turn.me) && !turn.is_central(leader);
+        if self.failures > 0 && self.stand_at.is_some_and(|at| turn.now >= at) {
+            self.unchallenged_since = turn.now;
+        }
+        is_better && is_fit && turn.now >= self.unchallenged_since + SETTLED_ROOT
     }
 
     fn answers(&mut self, turn: &mut Turn, leader: PeerId) -> bool {
@@ -115,8 +135,10 @@ impl Election {
     }
 
     fn slot(&self, turn: &mut Turn) -> Time {
-        let ahead = turn.ledger.voters().iter().take_while(|&&voter| voter != turn.me);
-        let rank = ahead.filter(|&&voter| turn.reaches(voter)).count() as u32;
+        let mut order = turn.ledger.voters().to_vec();
+        order.sort_by_key(|&voter| !turn.is_central(voter));
+        let ahead = order.into_iter().take_while(|&voter| voter != turn.me);
+        let rank = ahead.filter(|&voter| turn.reaches(voter)).count() as u32;
         let alone = turn.ledger.voters().len() == 1;
         let jitter = if alone { 0 } else { turn.rng.random_range(100..500 << self.failures.min(MAX_DOUBLINGS)) };
         let gap = RANK_GAP * (1 << self.failures.min(MAX_DOUBLINGS));

@@ -33,6 +33,10 @@ const QUICK_STARTS: u32 = 3;
 /// Enough for an election and a checkpoint.
 const CALM: Duration = Duration::from_secs(60);
 
+/// The council moves to a root that has lasted this long. Each new leader gives silent members ten more minutes, so a root
+/// that keeps changing must not take the lead with it.
+pub(super) const SETTLED_ROOT: Duration = Duration::from_secs(900);
+
 /// A voter's newest request for a fence.
 #[derive(Clone, Copy)]
 struct Start {
@@ -59,11 +63,14 @@ pub(super) struct Presence {
     contact: PeerSet,
     seen: Vec<Sighting>,
     quorum_since: Option<Time>,
+    /// The tree's root, and since when.
+    root: (Option<PeerId>, Time),
 }
 
 impl Presence {
     pub fn new(turn: &Turn) -> Presence {
-        Presence { folders: BTreeMap::new(), contact: turn.cx.contact.clone(), seen: Vec::new(), quorum_since: None }
+        let (contact, root) = (turn.cx.contact.clone(), (turn.cx.root, turn.now));
+        Presence { folders: BTreeMap::new(), contact, seen: Vec::new(), quorum_since: None, root }
     }
 
     pub fn update(&mut self, turn: &Turn) {
@@ -81,6 +88,15 @@ impl Presence {
             self.contact.clone_from(turn.cx.contact);
         }
         self.quorum_since = turn.has_quorum().then(|| self.quorum_since.unwrap_or(turn.now));
+        // A voter whose own link stalls is the root of its site meanwhile.
+        if turn.has_quorum() && self.root.0 != turn.cx.root {
+            self.root = (turn.cx.root, turn.now);
+        }
+    }
+
+    /// Whether that peer is at the root's site, and the root has long been the same.
+    pub fn is_long_central(&self, turn: &Turn, peer: PeerId) -> bool {
+        turn.is_central(peer) && self.root.0 == turn.cx.root && turn.now >= self.root.1 + SETTLED_ROOT
     }
 
     pub fn note_folder(&mut self, voter: PeerId, instance: Instance) {
@@ -133,10 +149,11 @@ impl Presence {
         !turn.reaches(peer) && self.unchanged_for(turn.now, peer) >= ABSENT
     }
 
-    pub fn attendance(&self, now: Time, peer: PeerId) -> Attendance {
+    pub fn attendance(&self, turn: &Turn, peer: PeerId) -> Attendance {
         let Sighting { lapsed_until, uptime: (uptime, until), .. } =
             self.seen.get(usize::from(peer.0)).copied().unwrap_or_default();
-        Attendance { uptime: if now < until { uptime } else { Uptime::Moments }, has_lapsed: now < lapsed_until }
+        let uptime = if turn.now < until { uptime } else { Uptime::Moments };
+        Attendance { uptime, has_lapsed: turn.now < lapsed_until, is_central: self.is_long_central(turn, peer) }
     }
 }
 

@@ -100,8 +100,8 @@ impl Reconfiguration<'_> {
         let choose = |may_stand: &dyn Fn(PeerId) -> bool| {
             choose_voters(ledger, stays, |peer| match sits(peer) {
                 sits if !sits && !may_stand(peer) => None,
-                _ if self.knows_attendance => Some(self.presence.attendance(self.turn.now, peer)),
-                true => Some(Attendance { uptime: Uptime::Minutes, has_lapsed: false }),
+                _ if self.knows_attendance => Some(self.presence.attendance(self.turn, peer)),
+                true => Some(Attendance { uptime: Uptime::Minutes, ..Attendance::default() }),
                 false => Some(Attendance::default()),
             })
         };

@@ -58,6 +58,8 @@ pub struct Context<'a> {
     pub is_ahead_of_ledger: bool,
     /// The next hop up the tree. None at its root.
     pub parent: Option<PeerId>,
+    /// Of that tree, if this peer is in one.
+    pub root: Option<PeerId>,
     /// Who is in this tree.
     pub contact: &'a PeerSet,
     /// How much later than usual a neighbour's answer may come, because peers are overloaded or far apart.
@@ -152,6 +154,13 @@ impl Turn<'_, '_> {
 
     pub fn reaches(&self, peer: PeerId) -> bool {
         peer == self.me || self.cx.contact.contains(peer)
+    }
+
+    /// Whether that peer is at the root's site, from where a leader reaches the voters and the members in the fewest hops.
+    /// A metered site does not count, since a leader sends the most.
+    pub fn is_central(&self, peer: PeerId) -> bool {
+        let profile = |peer| self.ledger.roster().get(peer).map(|it| &it.profile);
+        self.cx.root.and_then(profile).zip(profile(peer)).is_some_and(|(root, it)| it.site == root.site && !it.metered)
     }
 
     /// Fails if the configuration names a peer that the roster lacks, since this ledger is then older than one that

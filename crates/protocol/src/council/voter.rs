@@ -227,7 +227,7 @@ impl Voter {
         self.presence.update(turn);
         self.obstacle = self.confirm(turn, lost_cut).err();
         if self.is_confirmed() {
-            if !self.consensus.is_leader() && self.election.advance(turn, self.consensus.log().term) {
+            if !self.consensus.is_leader() && self.election.advance(turn, &self.presence, self.consensus.log().term) {
                 self.campaign(turn);
             }
             if let Some(leader) = &mut self.leader {

@@ -19,6 +19,8 @@ const SEATS_BEFORE_METERED: usize = 3;
 /// A voter keeps its seat against a link up to this many times faster.
 const INCUMBENCY: u64 = 8;
 
+const BAND: usize = 1 << 16;
+
 /// How long a peer has run without a restart or a sleep, by its own word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Uptime {
@@ -36,13 +38,16 @@ pub(crate) struct Attendance {
     pub uptime: Uptime,
     /// It was away for a while, not long ago.
     pub has_lapsed: bool,
+    /// It has long been at the site of the tree's root, from where the council is led best.
+    pub is_central: bool,
 }
 
 struct Candidate<'a> {
     member: &'a Member,
     attendance: Attendance,
-    /// Which fifth of the members it is in, from the fastest link to the slowest. Seats are spread over these.
-    band: usize,
+    /// Among the members, from the fastest link to the slowest. Seats are spread over the **bands** of this order, which
+    /// each have a fifth of the members, and [`BAND`] places.
+    place: usize,
     /// Its link is faster than at least half of the sites'.
     is_fast: bool,
     /// Its site pays for each message of the council's, and may fall silent.
@@ -86,11 +91,11 @@ fn candidates(ledger: &Ledger, attendance: impl Fn(PeerId) -> Option<Attendance>
     members.sort_by_key(|member| Reverse(kbit(member)));
     let (usual_kbit, metered) = (median_kbit(ledger), ledger.roster.metered());
     let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
-        let (band, is_fast) = (place * COUNCIL_SIZE / members.len(), kbit(member) > usual_kbit);
+        let (place, is_fast) = (BAND * place * COUNCIL_SIZE / members.len(), kbit(member) > usual_kbit);
         Some(Candidate {
             member,
             attendance: attendance(member.id)?,
-            band,
+            place,
             is_fast,
             is_metered: metered.contains(member.id),
         })
@@ -110,19 +115,24 @@ impl Candidate<'_> {
     /// it are equal.
     fn merit(&self, chosen: &[Candidate], incumbents: &[PeerId]) -> impl Ord + use<> {
         let Member { id, profile, .. } = self.member;
-        let Attendance { uptime, has_lapsed } = self.attendance;
+        let Attendance { uptime, has_lapsed, is_central } = self.attendance;
         let site_mates = chosen.iter().filter(|voter| voter.member.profile.site == profile.site).count();
         let fast_seats = chosen.iter().filter(|voter| voter.is_fast).count();
         let leaves_the_majority_to_others = !self.is_fast || fast_seats < COUNCIL_SIZE / 2;
-        let band_mates = chosen.iter().filter(|voter| site_mates == 0 && voter.band == self.band).count();
+        // Each admission moves the bands' edges. A voter that only slips over one keeps its seat, or there would be an
+        // election just when other newcomers wait.
+        let is_incumbent = incumbents.contains(id);
+        let is_near = |place: usize| !is_incumbent || place.abs_diff(self.place) < BAND * 3 / 4;
+        let is_band_mate = |voter: &&Candidate| voter.place / BAND == self.place / BAND && is_near(voter.place);
+        let band_mates = chosen.iter().filter(|voter| site_mates == 0 && is_band_mate(voter)).count();
         // Until a peer has shown that it keeps running, a fast link is the best sign of that.
         let spread = (uptime > Uptime::Moments).then_some((
             leaves_the_majority_to_others,
             !has_lapsed,
             uptime,
             Reverse(band_mates),
+            is_central,
         ));
-        let is_incumbent = incumbents.contains(id);
         let speed = kbit(self.member) * if is_incumbent { INCUMBENCY } else { 1 };
         (!self.is_metered, Reverse(site_mates), spread, speed, is_incumbent, profile.address.is_some(), Reverse(*id))
     }
@@ -144,8 +154,9 @@ mod tests {
     use crate::ledger::tests::found;
 
     fn voters(attendance: impl Fn(u16) -> (Uptime, bool)) -> Vec<u16> {
-        let attendance =
-            |peer: PeerId| Some(attendance(peer.0)).map(|(uptime, has_lapsed)| Attendance { uptime, has_lapsed });
+        let attendance = |peer: PeerId| {
+            Some(attendance(peer.0)).map(|(uptime, has_lapsed)| Attendance { uptime, has_lapsed, is_central: false })
+        };
         choose_voters(&found(600), |_| true, attendance).into_iter().map(|voter| voter.0).collect()
     }
 

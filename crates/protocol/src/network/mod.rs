@@ -446,6 +446,11 @@ impl Network {
         self.neighbours.branch.lineage().path.iter().nth_back(1).copied()
     }
 
+    /// Of this peer's tree. `None` for a guest.
+    pub fn root(&self) -> Option<PeerId> {
+        self.neighbours.branch.lineage().path.first().copied()
+    }
+
     /// Whether this link leads towards the root of a crew's tree.
     pub fn is_crews_uplink(&self, link: LinkId) -> bool {
         self.upkeep.crew.link == Some(link)

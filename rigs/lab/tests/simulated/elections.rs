@@ -230,3 +230,51 @@ fn voters_that_are_starved_of_processor_time_decide_within_twenty_turns() {
 fn voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end() {
     assert!(time_to_decide_with_a_turn_every(120) < 120 * MINUTE, "they decide in the end");
 }
+
+/// Peer 0 is the root, and every hop is as long.
+fn equal_sites(founders: usize, peers: usize) -> Fleet {
+    let mut fleet =
+        Fleet::new(Plan { site_kbit: vec![352], founders, ..Plan::new(&Vec::from_iter(0..peers), "wind 40 kn") });
+    fleet.run_for(10 * MINUTE);
+    fleet
+}
+
+fn leader(fleet: &mut Fleet) -> Option<u16> {
+    fleet.inspect(1, |it| it.ledger()?.leader()).flatten().map(|leader| leader.0)
+}
+
+#[test]
+fn the_root_gets_a_seat_back_and_the_lead_with_it() {
+    let mut fleet = equal_sites(12, 12);
+    fleet.stop(0);
+    fleet.run_for(5 * MINUTE);
+    assert!(!fleet.voters(1).unwrap().contains(&0));
+    fleet.run_for(30 * MINUTE);
+    let root = (1..12).find(|&peer| fleet.inspect(peer, |it| it.network().parent()) == Some(None)).unwrap();
+    assert_eq!(leader(&mut fleet), Some(root as u16));
+}
+
+#[test]
+fn a_root_that_has_lasted_takes_the_lead_from_a_voter_beneath_it() {
+    let mut fleet = equal_sites(6, 6);
+    fleet.seat(0, &[1, 2, 3, 4]);
+    fleet.seat(0, &[0, 1, 2, 3, 4]);
+    fleet.pause(0);
+    fleet.run_for(MINUTE / 6);
+    fleet.start(0);
+    fleet.run_for(20 * MINUTE);
+    assert_eq!(leader(&mut fleet), Some(0));
+    let elections = count(&mut fleet, "leader-elected");
+    fleet.run_for(60 * MINUTE);
+    assert_eq!(count(&mut fleet, "leader-elected"), elections);
+}
+
+#[test]
+fn a_few_admissions_move_no_seat() {
+    let mut fleet = equal_sites(15, 18);
+    let (voters, elections) = (fleet.voters(0), count(&mut fleet, "leader-elected"));
+    (15..18).for_each(|newcomer| fleet.join(newcomer, 0));
+    fleet.run_for(10 * MINUTE);
+    assert!((15..18).all(|newcomer| fleet.state(newcomer) == Some(State::Member)));
+    assert_eq!((fleet.voters(0), count(&mut fleet, "leader-elected")), (voters, elections));
+}

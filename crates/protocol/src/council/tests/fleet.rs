@@ -343,6 +343,7 @@ impl Fleet {
                 contact: &contact,
                 lag,
                 thinnest_kbit: 352,
+                root: None,
                 only_seals: self.only_seals.clone(),
             },
         );

@@ -236,6 +236,7 @@ fn garbage_never_panics_a_voter() {
                     contact,
                     lag: Default::default(),
                     thinnest_kbit: 352,
+                    root: None,
                     only_seals: Default::default(),
                 },
             );

@@ -12,7 +12,7 @@ use super::nearby::choices_of_each;
 use super::notes::{self, Cause, Note};
 use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{Text, common_words, covers, ends_word, hull};
+use super::text::{Stretches, Text, common_words, covers, ends_word, hull};
 use super::{fences, wording};
 use crate::api::{self, Side};
 use crate::change::Index;
@@ -38,6 +38,16 @@ pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, 
         side.is_partial = true;
     }
     Seal::new(text, range, &Origins::default(), Demand::Disputed(sides), edit, seen)
+}
+
+/// Keeps all of `extent` marked, together with the disputes that name the `marked` characters already.
+///
+/// It names the other characters, and the two at the ends. So a conflict that keeps growing costs only what is new in it.
+fn mark(text: Text, extent: Range<usize>, marked: &Version, edit: Id) -> Seal {
+    let mut mark = dispute(text, extent, Vec::new(), edit, UNCUT).without_context();
+    let (last, mut places) = (mark.passage.runs.len().saturating_sub(1), 0..);
+    mark.passage.runs.retain(|run| places.next().is_some_and(|at| at == 0 || at == last) || !marked.covers(run.ids));
+    mark
 }
 
 /// Holds a passage of a late edit, which was saved under `ids`, against the text. Returns where it stands as it was meant.
@@ -188,8 +198,9 @@ impl Touched {
             let disputes = parties.iter().filter(|it| matches!(it.demand, Demand::Disputed(_)));
             let marked = Version::from_iter(disputes.clone().flat_map(|it| &it.passage.runs).map(|run| run.ids));
             // A dispute lasts while any of its characters does, so what it has needs no other seal.
+            let held = Stretches::from_iter(disputes.clone().filter_map(|it| it.passage.remains(text)));
             let is_held = disputes.clone().count() == parties.len()
-                || disputes.clone().any(|it| it.passage.remains(text).is_some_and(|it| covers(&it, &(start..end))))
+                || held.touching(&clash.extent).iter().any(|it| covers(it, &clash.extent))
                     && text.words(start..end).into_iter().all(|(at, word)| {
                         !garbled.contains(&word) || text.ids(at).into_iter().any(|it| marked.touches(it))
                     });
@@ -202,8 +213,7 @@ impl Touched {
                 false => is_cut.then_some(Cause::Cut),
             };
             Touched {
-                mark: needs_a_mark
-                    .then(|| dispute(text, start..end, Vec::new(), parties[0].edit, UNCUT).without_context()),
+                mark: needs_a_mark.then(|| mark(text, start..end, &marked.without(&deleted), parties[0].edit)),
                 note: (is_settling || !changed.types_a_key())
                     .then(|| note(clash, sides.clone()).of_the_first_cut(is_first)),
                 cut: if is_settling { Some(Cause::Choice) } else { cut },

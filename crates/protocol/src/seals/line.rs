@@ -236,12 +236,13 @@ mod tests {
     use super::*;
     use crate::change::{Change, DocId};
     use crate::codec::{ChangeEncoder, Coding};
+    use crate::seals::notes::Note;
     use driftline_text::Edit;
 
     /// `codec/coded/seal_lines.rs` must follow any change to the format, or links would spell every seal out.
     #[test]
-    fn a_link_knows_a_seal_by_its_shape() {
-        let bytes = |demand: &Demand, line_end| {
+    fn a_link_knows_a_seal_or_a_note_by_its_shape() {
+        let bytes = |demand: &Demand, is_note: bool, line_end| {
             let (mut encoder, stream) = (ChangeEncoder::new(Coding::Entropy), StreamId::grouped(0, 7, 0x1234_5678));
             for at in (0..200).map(|it| 1000 * it) {
                 let run =
@@ -260,15 +261,17 @@ mod tests {
                     follows: Vec::new(),
                     bounds: Bounds::default(),
                 };
-                let text = (write(&seal) + line_end).into();
+                let note = |seal| Note::of_words([at, at + 1, at + 2].map(|it| it.to_string()), seal).write();
+                let text = (if is_note { note(seal) } else { write(&seal) } + line_end).into();
                 let insert = Edit::Insert { id: edit.plus(1), anchor: None, clock: 1, text };
                 encoder.push(DocId(0), "seals", &Change { basis: seen, edits: [insert].into() });
             }
             encoder.finish().len()
         };
         let side = Side { author: Some(PeerId(3)), text: "55".into(), is_partial: false };
-        for demand in [Demand::Words, Demand::Disputed(vec![side])] {
-            let (known, spelt) = (bytes(&demand, "\n"), bytes(&demand, "."));
+        let dispute = Demand::Disputed(vec![side]);
+        for (demand, is_note) in [(&Demand::Words, false), (&dispute, false), (&dispute, true)] {
+            let (known, spelt) = (bytes(demand, is_note, "\n"), bytes(demand, is_note, "."));
             assert!(4 * known < 3 * spelt, "{known} bytes, against {spelt}");
         }
     }

@@ -205,6 +205,7 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
     let Editor { env, documents, recovery } = editor;
     let companion = documents.intern(env, &documents.identity(doc).of_seals());
     let lines = Vec::from_iter(add.iter().map(line::write));
+    env.counts.add("bytes of seals", lines.iter().map(|it| it.len() as u64).sum());
     match hidden::replace(env, documents, recovery, companion, &remove, &lines) {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
             let (first, second) = add.split_at(add.len().div_ceil(2));

@@ -1,13 +1,16 @@
-//! The shape of a seal's line, as far as a link needs it to predict one. `seals/line.rs` has the format.
+//! The shape of a seal's line, as far as a link needs it to predict one. `seals/line.rs` and `seals/notes.rs` have the formats.
 //!
 //! Text that has another shape is coded as any other, so a change to that format could cost bytes, but never a seal.
 
 use driftline_text::{Id, StreamId};
+use std::io::Write;
 
 const FIRST_DIGIT: u8 = b'0';
 const DIGIT_BITS: u32 = 5;
 const MORE: u64 = 1 << DIGIT_BITS;
 const DISPUTED: u64 = 5;
+/// A note is this sign, some numbers in hexadecimal, a space, and a seal.
+const NOTE: u8 = b'!';
 /// In one line. Each run is looked for among them.
 const MOST_STREAMS: usize = 256;
 /// Its left neighbour, its passage, its right neighbour, and its context on each side.
@@ -18,6 +21,13 @@ pub const RUN_KINDS: usize = 6;
 /// What comes next in a line.
 #[derive(Clone, Copy)]
 pub enum Field {
+    /// 1 or 0.
+    IsNote,
+    /// Of the three parts of a note's sentence.
+    NoteLength(usize),
+    NoteChecksum,
+    NoteCause,
+    NoteTime,
     Head,
     /// Any number of a disputed seal's sides.
     Side,
@@ -76,11 +86,24 @@ pub trait Source {
     fn run(&mut self, ends: &Ends, place: RunPlace) -> Option<Run>;
 }
 
+/// By its [`Field::Head`].
+pub fn is_disputed(head: u64) -> bool {
+    head % 16 / 2 == DISPUTED
+}
+
 /// Spells out one line's numbers from `source`, and the space after them. Returns how many characters they say will follow.
 pub fn spell(source: &mut impl Source, out: &mut Vec<u8>) -> Option<u64> {
     let mut line = Speller { source, out, ends: Ends::default() };
     let mut characters = 0u64;
-    if line.number(Field::Head)? % 16 / 2 == DISPUTED {
+    if line.source.number(Field::IsNote)? == 1 {
+        line.out.push(NOTE);
+        let lengths = (0..3).map(Field::NoteLength);
+        for field in lengths.chain([Field::NoteChecksum; 3]).chain([Field::NoteCause, Field::NoteTime]) {
+            let end = if matches!(field, Field::NoteTime) { ' ' } else { ',' };
+            write!(line.out, "{:x}{end}", line.source.number(field)?).ok()?;
+        }
+    }
+    if is_disputed(line.number(Field::Head)?) {
         for _ in 0..line.number(Field::Side)? {
             line.number(Field::Side)?;
             characters = characters.wrapping_add(line.number(Field::Side)? / 2);
@@ -151,6 +174,13 @@ impl Digits<'_> {
         None
     }
 
+    /// With the character that ends it.
+    fn take_hexadecimal(&mut self) -> Option<u64> {
+        let digits = self.0.split_off(..self.0.iter().position(|it| !it.is_ascii_hexdigit())?)?;
+        self.0.split_off_first();
+        u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    }
+
     fn id(&mut self, ends: &Ends) -> Option<Id> {
         let end = match ends.ids.get(usize::try_from(self.take()?).ok()?) {
             Some(&end) => end,
@@ -163,8 +193,13 @@ impl Digits<'_> {
 }
 
 impl Source for Digits<'_> {
-    fn number(&mut self, _: Field) -> Option<u64> {
-        self.take()
+    fn number(&mut self, field: Field) -> Option<u64> {
+        match field {
+            Field::IsNote => Some(self.0.strip_prefix(&[NOTE]).map(|rest| self.0 = rest).is_some().into()),
+            Field::NoteChecksum => self.take_hexadecimal().filter(|&it| it <= u32::MAX.into()),
+            Field::NoteLength(_) | Field::NoteCause | Field::NoteTime => self.take_hexadecimal(),
+            Field::Head | Field::Side | Field::Seen | Field::Runs { .. } => self.take(),
+        }
     }
 
     fn edit(&mut self) -> Option<Id> {

@@ -17,16 +17,38 @@ const PASSAGE: usize = 1;
 const NEIGHBOUR: usize = RUN_KINDS;
 const CONTEXT: usize = RUN_KINDS + 1;
 
+const SHAPES: usize = 4;
+
+/// Kinds of line that have runs in different places.
+#[derive(Clone, Copy, Default)]
+enum Shape {
+    #[default]
+    Seal,
+    Answer,
+    Dispute,
+    Note,
+}
+
 /// What a link has learnt of seals.
 #[derive(Clone, Default)]
 pub struct SealOdds {
     has_more: [Odds; 2],
+    /// By whether the line before was one.
+    is_note: [Odds; 2],
+    was_note: bool,
+    note_lengths: [Magnitudes; 3],
+    note_cause: Magnitudes,
+    note_time: Offsets,
+    last_note_time: u64,
     sides: Magnitudes,
-    head: Table<32>,
+    /// By whether it is a note's.
+    head: [Table<32>; 2],
     rare: Magnitudes,
+    /// Whether it names no checkpoint, by the [`Shape`].
+    has_seen_all: [Odds; SHAPES],
     seen: Offsets,
-    /// By whether it is an answer.
-    runs: [[Magnitudes; SECTIONS]; 2],
+    /// By the same.
+    runs: [[Magnitudes; SECTIONS]; SHAPES],
     /// By the run's place, and the kind of the one before.
     kind: [[Table<8>; RUN_KINDS]; SECTIONS + 3],
     /// Of each kind in a passage, then of neighbours, and of context.
@@ -87,7 +109,7 @@ impl SealOdds {
             let known = Digits(line.as_bytes());
             let mut source = Line { coder, odds: self, origins, known, state: LineState::default() };
             let expected = seal_lines::spell(&mut source, out).ok_or(Malformed)?;
-            let words = line.split_once(' ').unwrap_or_default().1;
+            let words = &line[line.len() - source.known.0.len().saturating_sub(1)..];
             let escapes = coder.number(&mut self.escapes, (words.chars().count() as u64).wrapping_sub(expected));
             let count = expected.wrapping_add(escapes);
             require(count <= LONG_TEXT_BYTES as u64)?;
@@ -114,7 +136,7 @@ struct Line<'a, 'b, C> {
 struct LineState {
     /// A number can cost far less than a bit, so garbage could ask for any amount.
     numbers: usize,
-    is_answer: bool,
+    shape: Shape,
     last_kind: usize,
     /// The place of the stream before the last.
     earlier: usize,
@@ -126,14 +148,31 @@ impl<C: Coder> Source for Line<'_, '_, C> {
     fn number(&mut self, field: Field) -> Option<u64> {
         let (known, Line { coder, odds, state, origins, .. }) = (self.known.number(field).unwrap_or(0), &mut *self);
         let number = match field {
+            Field::IsNote => {
+                odds.was_note = coder.flag(&mut odds.is_note[usize::from(odds.was_note)], known == 1);
+                odds.was_note.into()
+            }
+            Field::NoteLength(part) => coder.number(&mut odds.note_lengths[part], known),
+            Field::NoteChecksum => coder.bits(known, u32::BITS),
+            Field::NoteCause => coder.number(&mut odds.note_cause, known),
+            Field::NoteTime => {
+                odds.last_note_time = odds.note_time.offset(*coder, odds.last_note_time, known);
+                odds.last_note_time
+            }
             Field::Head => {
-                let low = odds.head.symbol(*coder, known as usize % 32) as u64;
-                state.is_answer = low % 2 == 1;
+                let low = odds.head[usize::from(odds.was_note)].symbol(*coder, known as usize % 32) as u64;
+                state.shape = match low {
+                    _ if odds.was_note => Shape::Note,
+                    _ if seal_lines::is_disputed(low) => Shape::Dispute,
+                    _ if low % 2 == 1 => Shape::Answer,
+                    _ => Shape::Seal,
+                };
                 coder.number(&mut odds.rare, known / 32) << 5 | low
             }
             Field::Side => coder.number(&mut odds.sides, known),
+            Field::Seen if coder.flag(&mut odds.has_seen_all[state.shape as usize], known == u64::MAX) => u64::MAX,
             Field::Seen => odds.seen.offset(*coder, origins.author.basis, known),
-            Field::Runs { section } => coder.number(&mut odds.runs[usize::from(state.is_answer)][section], known),
+            Field::Runs { section } => coder.number(&mut odds.runs[state.shape as usize][section], known),
         };
         self.count().map(|()| number)
     }

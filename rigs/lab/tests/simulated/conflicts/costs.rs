@@ -39,7 +39,11 @@ pub fn rng() -> SmallRng {
 
 /// Of all peers together.
 pub fn steps(fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> u64 {
-    let count = |fleet: &mut Fleet| fleet.counts().get("steps for seals").copied().unwrap_or(0);
+    counted("steps for seals", fleet, work)
+}
+
+fn counted(name: &str, fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> u64 {
+    let count = |fleet: &mut Fleet| fleet.counts().get(name).copied().unwrap_or(0);
     let before = count(fleet);
     work(fleet);
     count(fleet) - before
@@ -238,4 +242,30 @@ fn a_late_edit_is_reviewed_in_bounded_pieces() {
     let most = each_second.iter().max().unwrap();
     assert!(*most < 3_000_000, "{most} steps in one second, and {} in all", each_second.iter().sum::<u64>());
     assert!(fleet.conflicts(SHIP).unwrap().iter().any(|it| it.text.contains("QQ")));
+}
+
+#[test]
+fn a_conflict_that_has_grown_gets_a_mark_for_the_new_part_only() {
+    let costs = [20, 200].map(|words| {
+        let mut fleet = at_sea(&format!("First. {}45 psi. Last.\n", "a ".repeat(words)));
+        let key =
+            |fleet: &mut Fleet, at: usize| counted("bytes of seals", fleet, |it| it.splice(SHORE, at..at + 1, ""));
+        replace_all(&mut fleet, SHORE, "a ", "ab ");
+        fleet.splice(SHIP, 7..7 + 2 * words, "");
+        super::meet(&mut fleet);
+        assert!(key(&mut fleet, 10) > 0);
+        super::meet(&mut fleet);
+
+        fleet.isolate(&[SHIP]);
+        fleet.run_for(HOUR);
+        let end = fleet.text(SHIP).find("45 psi").unwrap();
+        fleet.splice(SHIP, end + 2..end + 4, "-P");
+        fleet.splice(SHORE, end + 5..end + 6, "a");
+        super::meet(&mut fleet);
+        let cost = key(&mut fleet, end + 1);
+        let (text, conflicts) = (fleet.text(SHIP), fleet.conflicts(SHIP).unwrap());
+        assert!(matches!(&conflicts[..], [it] if text == format!("First. {} Last.\n", it.text)), "{conflicts:?}");
+        cost
+    });
+    assert_grows_at_most(2, costs);
 }

@@ -95,7 +95,7 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
-    /// In one turn, the thin links to children together code so many pieces of what nobody is waiting for. Live changes pass between turns.
+    /// In one turn, the thin links to children together code so many pieces of backlogs, less what has come in it. Live changes pass between turns.
     pub turn_pieces: usize,
     /// Each bulk channel takes a copy of its link's coder. While so many are open, deferred keystrokes open no other.
     pub bulk_channels: usize,
@@ -171,7 +171,7 @@ impl Thresholds {
         resumable_after: Duration::from_secs(2),
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
-        turn_pieces: 16,
+        turn_pieces: 4,
         bulk_channels: 8,
         shared_codings: 40_000,
         restart_changes: 100_000,
@@ -199,7 +199,7 @@ impl Thresholds {
         resumable_after: Duration::ZERO,
         batch_bytes: 60,
         low_priority_bytes: 1,
-        turn_pieces: 3,
+        turn_pieces: 1,
         bulk_channels: 1,
         shared_codings: 40_000,
         restart_changes: 30,

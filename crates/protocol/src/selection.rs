@@ -25,6 +25,11 @@ fn home_of(identity: &str) -> Option<Cow<'_, str>> {
     if is_hidden(identity) { table_of(identity)?.1.map(Cow::from) } else { Some(folder_of(parts_of(identity).0)) }
 }
 
+/// The folder by which a selection has this document, or its seals. None if every selection has it.
+pub(crate) fn folder_holding(identity: &str) -> Option<Cow<'_, str>> {
+    home_of(sealed_by(identity).unwrap_or(identity))
+}
+
 /// A set of documents, which also says whether it has those that are yet to be created. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection(Option<Arc<Part>>);
@@ -64,6 +69,16 @@ impl Selection {
     /// None if it has all.
     pub fn folders(&self) -> Option<&BTreeSet<String>> {
         self.0.as_ref().map(|part| &part.folders)
+    }
+
+    /// None if it has all, or any single document.
+    pub(crate) fn whole_folders(&self) -> Option<&BTreeSet<String>> {
+        self.0.as_ref().filter(|part| part.documents.is_empty()).map(|part| &part.folders)
+    }
+
+    /// A quick test of equality, which may say no to an equal one.
+    pub(crate) fn is_clone_of(&self, other: &Selection) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
     }
 
     /// Whether it has the folder in which this name lies.

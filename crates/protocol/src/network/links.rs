@@ -17,6 +17,9 @@ use std::time::Duration;
 /// Between two ships, each with its own satellite hop.
 const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
 
+/// A link of this rate is fast, and any other between sites is thin.
+pub const FAST_LINK_KBIT: u32 = 5_000;
+
 const COUNT_QUEUEING_EVERY: Duration = Duration::from_millis(250);
 
 /// What a link keeps if it is a side link.
@@ -65,6 +68,17 @@ pub struct Link {
 impl Link {
     pub fn has_wanted_room(&self) -> bool {
         self.wants_room.is_some_and(|channel| self.session.has_room(channel))
+    }
+
+    /// A fast link by which further sites are reached, as between hubs. Hundreds of peers may be waiting for what it carries.
+    fn is_trunk(&self) -> bool {
+        (self.upward || self.relays)
+            && !self.session.is_local()
+            && self.session.capacity() >= u64::from(FAST_LINK_KBIT) * 125
+    }
+
+    fn is_trunk_with_live_data(&self) -> bool {
+        self.is_trunk() && self.session.ready_channel() == Some(Channel::Live)
     }
 
     pub fn is_guest(&self) -> bool {
@@ -140,6 +154,8 @@ struct Slot {
 /// The order in which links get the uplink, by what they have to send next.
 #[derive(Clone, Copy, PartialEq)]
 enum Rank {
+    /// What is live on a [trunk](Link::is_trunk).
+    Trunk,
     Live,
     Bulk,
     Background,
@@ -154,8 +170,10 @@ pub struct Links {
     uplink: Pacer,
     /// Each backlogged session's part of the uplink.
     pub share_bytes_per_second: u64,
+    /// The same for a trunk, which goes first.
+    trunk_share_bytes_per_second: u64,
     /// Where the next round of sending starts for each rank, so that a busy uplink is shared fairly.
-    first: [usize; 3],
+    first: [usize; 4],
     /// When the sessions are next told how many of them wait in queues.
     counts_queueing_at: Time,
 }
@@ -170,7 +188,8 @@ impl Links {
             due_at: Time::NEVER,
             uplink,
             share_bytes_per_second,
-            first: [0; 3],
+            trunk_share_bytes_per_second: share_bytes_per_second,
+            first: [0; 4],
             counts_queueing_at: Time::default(),
         }
     }
@@ -237,7 +256,13 @@ impl Links {
     }
 
     pub fn room(&self, link: &Link, channel: Channel) -> usize {
-        link.session.room(channel, self.share_bytes_per_second)
+        link.session.room(channel, self.share_of(link, channel))
+    }
+
+    /// In bytes a second.
+    pub fn share_of(&self, link: &Link, channel: Channel) -> u64 {
+        let goes_first = channel == Channel::Live && link.is_trunk();
+        if goes_first { self.trunk_share_bytes_per_second } else { self.share_bytes_per_second }
     }
 
     /// Panics unless the table can be searched as it is, and each key has one link.
@@ -257,12 +282,15 @@ impl Links {
             self.slots.iter_mut().for_each(|slot| slot.link.session.set_queueing_sessions(sessions));
         }
         // One neighbour's catch-up gets only what the others' live messages leave of the uplink.
-        for rank in [Rank::Live, Rank::Bulk, Rank::Background] {
+        for rank in [Rank::Trunk, Rank::Live, Rank::Bulk, Rank::Background] {
             self.take_turns(now, rank, turn, traffic, out);
         }
         self.due_at = self.slots.iter().map(|slot| slot.due_at).min().unwrap_or(Time::NEVER);
         self.share_bytes_per_second = self.uplink.bytes_per_second();
+        self.trunk_share_bytes_per_second = self.share_bytes_per_second;
         if now < self.uplink.free_at() {
+            let trunks = self.iter().filter(|link| link.is_trunk_with_live_data()).count();
+            self.trunk_share_bytes_per_second /= trunks.max(1) as u64;
             let is_waiting = |link: &&Link| !link.session.is_local() && link.session.has_text_backlog();
             self.share_bytes_per_second /= self.iter().filter(is_waiting).count().max(1) as u64;
         }
@@ -282,7 +310,8 @@ impl Links {
         while std::mem::take(&mut has_more) {
             let first = self.first[rank as usize].min(self.slots.len());
             for at in (first..self.slots.len()).chain(0..first) {
-                if now < self.slots[at].due_at {
+                if now < self.slots[at].due_at || rank == Rank::Trunk && !self.slots[at].link.is_trunk_with_live_data()
+                {
                     continue;
                 }
                 let is_overdue = self.slots[at].link.session.age_bulk(now);

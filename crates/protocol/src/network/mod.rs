@@ -41,6 +41,7 @@ pub(crate) mod wire;
 
 pub use event::{Event, LinkId, LinkStatus};
 pub use gauge::Uplink;
+pub(crate) use links::FAST_LINK_KBIT;
 pub use session::Channel;
 pub use traffic::Traffic;
 pub use upkeep::CatchUp;
@@ -421,7 +422,8 @@ impl Network {
 
     /// The same, but no more than its part of this site's uplink, while other links are busy too.
     pub fn share_kbit(&self, link: LinkId) -> u32 {
-        self.rate_kbit(link).min((self.neighbours.links.share_bytes_per_second / 125) as u32)
+        let links = &self.neighbours.links;
+        links.get(link).map_or(0, |it| (it.session.capacity().min(links.share_of(it, Channel::Live)) / 125) as u32)
     }
 
     /// The least that a link to a member is taken to carry, and no more than an ordinary ship's rate.

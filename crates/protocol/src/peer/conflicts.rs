@@ -37,7 +37,9 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     // No checkpoint has an edit that the only voter lacks.
     let is_certain = ledger.voters() == [me] && !env.disk_age.may_be_old();
     let is_queued = links.parent().is_some_and(|link| link.backlog(network).documents > 0);
-    let contact = |doc| match links.freshness(network) {
+    // A root asks all its links.
+    let freshness = std::cell::LazyCell::new(|| links.freshness(network));
+    let contact = |doc| match *freshness {
         _ if is_certain => Contact::Fresh,
         _ if is_away => Contact::Away,
         _ if is_cut_off => Contact::Interrupted,

@@ -20,7 +20,7 @@ use crate::change::{Change, DocId};
 use crate::codec::{ChangeEncoder, Coding, Prediction};
 use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
-use crate::network::{Channel, LinkId, MAX_PACKET_BYTES, Network};
+use crate::network::{Channel, FAST_LINK_KBIT, LinkId, MAX_PACKET_BYTES, Network};
 use crate::store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -56,8 +56,7 @@ const IN_STEP_BATCHES: usize = 4;
 /// Whatever is short passes a transfer that has longer than this to go.
 const LONG_SECONDS: usize = 5;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
-/// A thin link becomes fast at the first rate, and a fast one thin under the second.
-const FAST_LINK_KBIT: u32 = 5_000;
+/// A fast link becomes thin only under this rate.
 const THIN_LINK_KBIT: u32 = 1_250;
 
 /// What a link runs over, which decides how much time is worth spending to save bytes.

@@ -5,11 +5,12 @@
 //! goes as an **echo**, which is read and dropped. A link that falls behind, or would carry too many echoes, goes on by itself.
 //! `journal/one-coder-for-a-hub.md` has the reasons.
 
+use super::audience::Audience;
 use super::batcher::Batcher;
 use super::context::LinkContext;
 use super::echo_debt::{FAST_DISCOUNT, discount};
 use super::link::Link;
-use super::offer::{can_keep_step, keep_step, offer_all};
+use super::offer::{Picks, can_keep_step, keep_step, offer_all};
 use super::outgoing::Outgoing;
 use super::passed::Passed;
 use super::quota::Quota;
@@ -19,7 +20,7 @@ use crate::time::Time;
 use std::time::Duration;
 
 /// Links take changes in runs of so many at most. Each stays in step, or not, for a whole run.
-const RUN_CHANGES: usize = 128;
+const RUN_CHANGES: usize = Picks::BITS as usize;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// Links stay in step until that saves this many times less than it took to restart them.
 const HYSTERESIS: usize = 4;
@@ -28,6 +29,9 @@ const HYSTERESIS: usize = 4;
 #[derive(Default)]
 pub struct Fanout {
     pub passed: Passed,
+    audience: Audience,
+    /// Those of this turn's changes, once for each link that was offered them and once for this peer.
+    handled_bytes: usize,
     /// Of this turn's [`Quota`] for news.
     spent_bytes: usize,
     reviewed: Time,
@@ -41,6 +45,7 @@ impl Fanout {
     pub fn pass_on(&mut self, links: &mut [Link], events: &[DocEvent], cx: &mut LinkContext) {
         cx.quota = Quota::for_news(cx.docs.thresholds(), self.spent_bytes);
         let quota = cx.quota;
+        self.audience.review(links);
         let mut run = Vec::with_capacity(events.len().min(RUN_CHANGES));
         for event in events {
             let DocEvent::Change(doc, change) = event else {
@@ -58,7 +63,9 @@ impl Fanout {
             }
             if is_large {
                 let alone = [change];
-                links.iter_mut().for_each(|link| offer_all(link, &alone, &self.passed, cx));
+                for (link, serves) in self.share_out(links, &alone, cx) {
+                    offer_all(link, &alone, serves, &self.passed, cx);
+                }
                 self.note_passed(links, &alone);
             } else {
                 run.push(change);
@@ -68,8 +75,31 @@ impl Fanout {
         self.spent_bytes += quota.left() - cx.quota.left();
     }
 
-    pub fn end_turn(&mut self) {
+    /// Returns how many bytes it has handled.
+    pub fn end_turn(&mut self) -> usize {
         self.spent_bytes = 0;
+        std::mem::take(&mut self.handled_bytes)
+    }
+
+    /// The links that serve any of these changes, each with those.
+    fn share_out<'a>(
+        &mut self,
+        links: &'a mut [Link],
+        run: &[Outgoing],
+        cx: &LinkContext,
+    ) -> impl Iterator<Item = (&'a mut Link, Picks)> + use<'a> {
+        let (mut serves, mut first) = (vec![0; links.len()], 0);
+        for stretch in run.chunk_by(|one, next| one.doc == next.doc) {
+            let picks = Picks::MAX >> (RUN_CHANGES - stretch.len()) << first;
+            let bytes: usize = stretch.iter().map(Outgoing::coded_bytes).sum();
+            self.handled_bytes += bytes;
+            for at in self.audience.of_document(cx.docs.identity(stretch[0].doc)) {
+                serves[at] |= picks;
+                self.handled_bytes += bytes;
+            }
+            first += stretch.len();
+        }
+        links.iter_mut().zip(serves).filter(|(_, serves)| *serves != 0)
     }
 
     /// Empties `run`.
@@ -82,16 +112,17 @@ impl Fanout {
             self.review(links, cx);
         }
         let (bytes, mut sharing) = (run.iter().map(Outgoing::coded_bytes).sum(), Vec::new());
-        for link in &mut *links {
+        for (link, serves) in self.share_out(links, run, cx) {
             if link.batcher.encoder().is_shared() && can_keep_step(link, bytes, cx) {
                 sharing.push(link);
             } else {
-                offer_all(link, run, &self.passed, cx);
+                offer_all(link, run, serves, &self.passed, cx);
             }
         }
         for mut group in by_coder(sharing) {
             if HYSTERESIS * self.codings_saved(&group) < cx.docs.thresholds().shared_codings {
-                group.into_iter().for_each(|link| offer_all(link, run, &self.passed, cx));
+                let all = Picks::MAX >> (RUN_CHANGES - run.len());
+                group.into_iter().for_each(|link| offer_all(link, run, all, &self.passed, cx));
                 continue;
             }
             let changes = run.iter().map(|it| (it.doc, &**cx.docs.identity(it.doc), it.change));

@@ -16,17 +16,19 @@ use driftline_text::Span;
 /// typing that someone is waiting for.
 const TYPED_BYTES: u64 = 1024;
 
-/// The link codes these by itself.
-pub fn offer_all(link: &mut Link, changes: &[Outgoing], passed: &Passed, cx: &mut LinkContext) {
-    let (mut terms, mut is_reviewed) = (None, false);
-    for (at, change) in changes.iter().enumerate() {
-        let Some(feed) = &mut link.feed else { return };
-        if !feed.overlap.serves(change.doc, &cx.docs) {
-            continue;
-        }
-        if !std::mem::replace(&mut is_reviewed, true) {
-            passed.review(feed);
-        }
+/// Some of the changes of a run: a bit for each, the first lowest.
+pub type Picks = u128;
+
+/// The link codes by itself the changes that it `serves`.
+pub fn offer_all(link: &mut Link, changes: &[Outgoing], mut serves: Picks, passed: &Passed, cx: &mut LinkContext) {
+    let mut terms = None;
+    link.feed.iter_mut().for_each(|feed| passed.review(feed));
+    while serves != 0
+        && let Some(feed) = &mut link.feed
+    {
+        let at = serves.trailing_zeros() as usize;
+        let change = &changes[at];
+        serves &= serves - 1;
         if feed.owed.contains_key(&change.doc) {
             debug_assert!(!feed.follows, "it would count this change as sent");
             continue;

@@ -1,6 +1,6 @@
 //! What a link knows of the folders at its two ends.
 
-use crate::change::{DocId, Index};
+use crate::change::Index;
 use crate::documents::Documents;
 use crate::selection::Selection;
 use driftline_rules::Rule;
@@ -16,40 +16,18 @@ pub struct Overlap {
     pub lacks_theirs: bool,
     /// The reverse.
     pub they_lack_ours: bool,
-    /// For each 64 documents: those that [`Overlap::serves`] has looked up, and those that it has found.
-    looked_up: Vec<[u64; 2]>,
 }
 
 impl Overlap {
     pub fn new(ours: &Selection, theirs: Selection) -> Overlap {
         let served = if Rule::ServeOnlyHeld.holds() { ours.intersection(&theirs) } else { theirs.clone() };
         let (lacks_theirs, they_lack_ours) = (!ours.includes(&theirs), !theirs.includes(ours));
-        Overlap { served, lacks_theirs, they_lack_ours, theirs, looked_up: Vec::new() }
+        Overlap { served, lacks_theirs, they_lack_ours, theirs }
     }
 
     /// Whether the neighbour holds only a part of this peer's folders.
     pub fn is_a_part_of_ours(&self) -> bool {
         self.they_lack_ours && !self.lacks_theirs
-    }
-
-    /// Whether the document is among the `served`, which a hub asks for each change and each child. The answer is
-    /// cached, since a `DocId` keeps its identity.
-    #[inline]
-    pub fn serves(&mut self, doc: DocId, documents: &Documents) -> bool {
-        if self.served.is_all() {
-            return true;
-        }
-        let (at, bit) = (doc.0 as usize / 64, 1 << (doc.0 % 64));
-        if at >= self.looked_up.len() {
-            self.looked_up.resize(at + 1, [0; 2]);
-        }
-        let [known, found] = &mut self.looked_up[at];
-        if *known & bit == 0 && self.served.covers(documents.identity(doc)) {
-            *found |= bit;
-        }
-        *known |= bit;
-        debug_assert_eq!(*found & bit != 0, self.served.covers(documents.identity(doc)));
-        *found & bit != 0
     }
 }
 

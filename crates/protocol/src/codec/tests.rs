@@ -3,7 +3,7 @@
 use super::Coding::{Entropy, Plain};
 use super::*;
 use crate::change::{Change, DocId, Index};
-use driftline_text::{Edit, Id, Span, StreamId, Version};
+use driftline_text::{Document, Edit, Id, Span, Splice, StreamId, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::sync::Arc;
 
@@ -326,6 +326,37 @@ fn interleaved_typing_costs_little_more_than_its_letters() {
         *text = [rng.random_range('a'..='p')].iter().collect();
     }
     assert!(coded(&changes).len() * 8 < changes.len() * 5, "four bits a letter, and less than one for the rest");
+}
+
+#[test]
+fn a_range_of_text_that_was_typed_with_corrections_costs_little_more_than_its_ends() {
+    let (mut rng, mut document, mut changes) = (SmallRng::seed_from_u64(7), Document::new(), Vec::new());
+    let mut next = [1, 2].map(|stream| Id { stream: StreamId(stream), counter: 0 });
+    let mut write = |document: &mut Document, author: usize, splice: Splice| {
+        let edit = match splice.deleted {
+            0 => document.insert(next[author], splice.position, &splice.inserted),
+            len => document.delete(next[author], splice.position, len),
+        };
+        let change = Change { basis: Index(1), edits: [edit.unwrap()].into() };
+        next[author] = change.span().end();
+        (DocId(0), change)
+    };
+    for _ in 0..100 {
+        let mut position = rng.random_range(0..=document.len());
+        for _ in 0..20 {
+            let deleted = usize::from(position > 0 && rng.random_bool(0.25));
+            let splice = Splice { position: position - deleted, deleted, inserted: "a".repeat(1 - deleted).into() };
+            changes.push(write(&mut document, 0, splice));
+            position = position + 1 - 2 * deleted;
+        }
+    }
+    let typing_bytes = coded(&changes).len();
+    for _ in 0..20 {
+        let splice = Splice { position: rng.random_range(0..document.len() - 40), deleted: 40, inserted: "".into() };
+        changes.push(write(&mut document, 1, splice));
+    }
+    let bytes_each = (coded(&changes).len() - typing_bytes) / 20;
+    assert!(bytes_each < 16, "{bytes_each} bytes each, where it takes 24 with no guesses");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::authors::Authors;
 use super::letters::Letters;
 use super::odds::{Magnitudes, Odds, Offsets, Table};
+use super::order::Order;
 use super::places::{Landmarks, Places};
 use super::seals::SealOdds;
 use super::streams::StreamTable;
@@ -19,6 +20,7 @@ pub struct CodingContext {
     pub(super) last_doc: u32,
     pub(super) last_basis: u64,
     pub(super) places: Places,
+    pub(super) order: Order,
     pub(super) letters: Letters,
     /// None until the link has carried a seal.
     pub(super) seals: Option<Box<SealOdds>>,

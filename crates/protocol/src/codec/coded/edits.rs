@@ -61,7 +61,8 @@ impl CodingContext {
         let count = if kind == RANGE { coder.number(&mut self.edit_odds.targets, known.len() as u64) } else { 1 };
         self.allowance.spend(count, TARGET_BYTES)?;
         let landmarks = &mut self.docs[author.doc as usize - 1].landmarks;
-        let (situation, origins) = (situation(author), &mut Origins { author, landmarks, streams: &mut self.streams });
+        let (situation, origins) =
+            (situation(author), &mut Origins { author, landmarks, streams: &mut self.streams, order: &mut self.order });
         let targets: SmallVec<_> = match kind {
             BACKSPACE => SmallVec::from_buf([author.caret.at(id.stream).into()]),
             RANGE => self.places.targets(coder, origins, situation, count, known)?,
@@ -79,6 +80,10 @@ impl CodingContext {
                 author.caret.jump(id.stream, first.start);
             }
             author.caret.backspace();
+            match kind {
+                RANGE => self.order.cut(*first, targets[targets.len() - 1], &self.streams),
+                _ => self.order.erase(author.caret.at(id.stream), first.start, &self.streams),
+            }
         }
         Ok(targets)
     }
@@ -103,7 +108,12 @@ impl CodingContext {
         } else if coder.flag(&mut self.edit_odds.anchored, anchor.is_some()) {
             let purpose =
                 (if kind == TYPE_ELSEWHERE { PlaceKind::Keystroke } else { PlaceKind::Passage }, situation(author));
-            let origins = &mut Origins { author, landmarks: &mut self.docs[doc].landmarks, streams: &mut self.streams };
+            let origins = &mut Origins {
+                author,
+                landmarks: &mut self.docs[doc].landmarks,
+                streams: &mut self.streams,
+                order: &mut self.order,
+            };
             Some(self.places.place(coder, origins, purpose, anchor)?)
         } else {
             None
@@ -123,6 +133,7 @@ impl CodingContext {
                 doc.landmarks.passage = Landmark::new(author.stream_slot, id.plus(count - 1).counter);
             }
         }
+        self.order.insert(anchor.unwrap_or(NOWHERE), Span { start: id, len: count }, &self.streams);
         author.caret.type_on(Span { start: id, len: count });
         Ok((Edit::Insert { id, anchor, clock, text }, count))
     }
@@ -161,7 +172,8 @@ impl CodingContext {
             return Ok((self.text(coder, &mut author.typed, known, count)?, count));
         }
         self.scratch.clear();
-        let origins = &mut Origins { author, landmarks: &mut doc.landmarks, streams: &mut self.streams };
+        let origins =
+            &mut Origins { author, landmarks: &mut doc.landmarks, streams: &mut self.streams, order: &mut self.order };
         self.seals.get_or_insert_default().code(coder, origins, &mut self.letters, known, &mut self.scratch)?;
         self.allowance.spend(self.scratch.len() as u64, 1)?;
         text_of(&self.scratch).map(|text| (text.into(), text.chars().count() as u64))

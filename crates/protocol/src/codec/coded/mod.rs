@@ -10,6 +10,7 @@ mod context;
 mod edits;
 mod letters;
 mod odds;
+mod order;
 mod places;
 mod prefetch;
 mod seal_lines;

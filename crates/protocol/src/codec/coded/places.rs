@@ -2,6 +2,7 @@
 
 use super::authors::Author;
 use super::odds::{Magnitudes, Offsets, Table};
+use super::order::{Order, RunOdds};
 use super::streams::StreamTable;
 use crate::codec::Malformed;
 use driftline_text::coding::Coder;
@@ -55,6 +56,8 @@ pub struct Places {
     resumed: [Offsets; 2],
     gap: [[Table<3>; 2]; 2],
     length: [Magnitudes; 4],
+    /// The last of a range is a kind of its own.
+    runs: RunOdds<2>,
 }
 
 const CARET: usize = 0;
@@ -70,6 +73,7 @@ pub struct Origins<'a> {
     pub author: &'a Author,
     pub landmarks: &'a mut Landmarks,
     pub streams: &'a mut StreamTable,
+    pub order: &'a mut Order,
 }
 
 impl Places {
@@ -77,7 +81,7 @@ impl Places {
     pub fn place(
         &mut self,
         coder: &mut impl Coder,
-        Origins { author, landmarks, streams }: &mut Origins,
+        Origins { author, landmarks, streams, .. }: &mut Origins,
         (purpose, situation): (PlaceKind, usize),
         known: Option<Id>,
     ) -> Result<Id, Malformed> {
@@ -135,8 +139,16 @@ impl Places {
             let start = known.get(at).map(|target| target.start);
             let nearest = start.and_then(|start| (0..ends.len()).min_by_key(|&end| distance(start, ends[end])));
             let nearest = nearest.filter(|&end| start.is_some_and(|start| distance(start, ends[end]) < 256));
-            let choice = if at == 0 { 4 } else { self.resumes[last_choice].choice(coder, nearest.unwrap_or(4)) };
-            let (start, kind) = if choice < ends.len() {
+            let next =
+                ends.first().and_then(|&end| self.runs.start(coder, (origins.order, origins.streams), 0, end, start));
+            let choice = match next {
+                Some(next) => ends.iter().position(|&end| distance(next, end) < 256).unwrap_or(4),
+                None if at == 0 => 4,
+                None => self.resumes[last_choice].choice(coder, nearest.unwrap_or(4)),
+            };
+            let (start, kind) = if let Some(next) = next {
+                (next, (choice < ends.len()).then(|| ends.remove(choice)).map_or(2, |_| usize::from(choice == 0)))
+            } else if choice < ends.len() {
                 let (end, is_last) = (ends.remove(choice), usize::from(choice == 0));
                 let counter = start.map_or(0, |start| start.counter);
                 let gap = counter.wrapping_sub(end.counter);
@@ -151,7 +163,9 @@ impl Places {
                 (self.place(coder, origins, purpose, start)?, 2)
             };
             let odds = &mut self.length[if count == 1 { 3 } else { kind }];
-            let target = Span { start, len: coder.number(odds, known.get(at).map_or(0, |target| target.len)) };
+            let len = known.get(at).map_or(0, |target| target.len);
+            let guessed = self.runs.len(coder, origins.order, usize::from(at as u64 + 1 == count), start, len);
+            let target = Span { start, len: guessed.unwrap_or_else(|| coder.number(odds, len)) };
             start.counter.checked_add(target.len).ok_or(Malformed)?;
             targets.push(target);
             ends.insert(0, target.end());

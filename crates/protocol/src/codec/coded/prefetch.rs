@@ -22,6 +22,7 @@ impl CodingContext {
             black_box(author.map(|it| (self.streams.slots[usize::from(it.stream_slot)].next, it.typed, it.caret)));
         }
         for ((_, change), author) in changes.iter().zip(authors) {
+            change.edits[0].names().take(1).for_each(|ids| self.order.prefetch(ids.start));
             if let Edit::Insert { text, .. } = &change.edits[0] {
                 self.letters.prefetch(author.map_or(Typed::default(), |it| it.typed), text.as_bytes());
             }

@@ -1,16 +1,16 @@
 //! Seals, by their ids and numbers. Spelt out as letters they take twice the bytes, and spoil the guesses for real text.
 
 use super::authors::Author;
-use super::caret::{Caret, NOWHERE};
+use super::caret::Caret;
 use super::letters::{LONG_TEXT_BYTES, Letters, Typed};
 use super::odds::{Magnitudes, Odds, Offsets, Table};
+use super::order::RunOdds;
 use super::places::{Origins, PlaceKind, Places};
 use super::seal_lines::{self, Digits, Ends, Field, RUN_KINDS, Run, RunPlace, SECTIONS, Source};
 use crate::codec::{Malformed, require};
 use driftline_text::Id;
 use driftline_text::coding::Coder;
 
-const SUCCESSOR_BITS: u32 = 8;
 /// Among the sections.
 const PASSAGE: usize = 1;
 /// Among the lengths.
@@ -61,36 +61,9 @@ pub struct SealOdds {
     step: [[Offsets; 2]; 2],
     places: Places,
     escapes: Magnitudes,
-    successors: Successors,
-    /// By whether the last such guess was right.
-    is_successor: [Odds; 3],
-    is_as_long: [Odds; RUN_KINDS + 2],
+    order: RunOdds<8>,
     /// At the last id that was far from any other of its line. The next seal is often beside it.
     caret: Caret,
-}
-
-/// The run that followed each id when a seal last named it. Whoever edits under a seal, or answers one, names its runs again.
-#[derive(Clone)]
-struct Successors(Box<[Successor]>);
-
-#[derive(Clone, Copy)]
-struct Successor {
-    check: u32,
-    len: u32,
-    start: Id,
-}
-
-impl Default for Successors {
-    fn default() -> Successors {
-        Successors(vec![Successor { check: 0, len: 0, start: NOWHERE }; 1 << SUCCESSOR_BITS].into())
-    }
-}
-
-impl Successors {
-    fn entry(&mut self, end: Id) -> (&mut Successor, u32) {
-        let hash = (end.stream.0.rotate_left(32) ^ end.counter).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (&mut self.0[(hash >> (64 - SUCCESSOR_BITS)) as usize], (hash >> 16) as u32)
-    }
 }
 
 impl SealOdds {
@@ -140,8 +113,6 @@ struct LineState {
     last_kind: usize,
     /// The place of the stream before the last.
     earlier: usize,
-    /// Of the last run's start: 0 if it had no guess, 1 if that was wrong, and 2 if right.
-    guessed: usize,
 }
 
 impl<C: Coder> Source for Line<'_, '_, C> {
@@ -190,25 +161,20 @@ impl<C: Coder> Source for Line<'_, '_, C> {
         let kind = self.odds.kind[at][last_kind].symbol(self.coder, known.map_or(0, |run| run.kind));
         let kind = Some(kind).filter(|&kind| kind < RUN_KINDS)?;
 
-        let (entry, check) = self.odds.successors.entry(ends.ids[ends.last]);
-        let guess = Some(*entry).filter(|entry| entry.check == check);
-        let is_right = |guess: &Successor| {
-            let odds = &mut self.odds.is_successor[self.state.guessed];
-            self.coder.flag(odds, known.is_some_and(|run| run.start == guess.start))
-        };
-        let right = guess.filter(is_right);
-        let start = match right {
-            Some(guess) => guess.start,
-            None => self.start(ends, at, [kind / 2, last_kind / 2], known.map(|run| run.start))?,
-        };
-        let (Line { coder, odds, state, .. }, len) = (&mut *self, known.map_or(0, |run| run.len));
+        let (end, Origins { order, streams, .. }) = (ends.ids[ends.last], &*self.origins);
+        let how = if is_first { section } else { SECTIONS + usize::from(kind != last_kind) };
+        let next = self.odds.order.start(self.coder, (order, streams), how, end, known.map(|run| run.start));
+        let start = next.or_else(|| self.start(ends, at, [kind / 2, last_kind / 2], known.map(|run| run.start)))?;
+        let (Line { coder, odds, state, origins, .. }, len) = (&mut *self, known.map_or(0, |run| run.len));
         let part = [NEIGHBOUR, kind, NEIGHBOUR, CONTEXT, CONTEXT][section];
-        let len = match right.map(|guess| u64::from(guess.len)) {
-            Some(guess) if part != NEIGHBOUR && coder.flag(&mut odds.is_as_long[part], len == guess) => guess,
-            _ => coder.number(&mut odds.length[part], len),
-        };
-        *odds.successors.entry(ends.ids[ends.last]).0 = Successor { check, len: len as u32, start };
-        (state.last_kind, state.guessed) = (kind, usize::from(guess.is_some()) + usize::from(right.is_some()));
+        let how = 4 * usize::from(section != PASSAGE) + edge;
+        let guessed = (part != NEIGHBOUR).then(|| odds.order.len(*coder, origins.order, how, start, len)).flatten();
+        let len = guessed.unwrap_or_else(|| coder.number(&mut odds.length[part], len));
+        // Whoever edits under a seal, or answers one, names its runs again.
+        if !is_first && next.is_none() {
+            origins.order.join(end, start, origins.streams);
+        }
+        state.last_kind = kind;
         if ends.place_of(start.stream) != ends.last {
             state.earlier = ends.last;
         }
@@ -246,8 +212,9 @@ impl<C: Coder> Line<'_, '_, C> {
     }
 
     fn far_id(&mut self, purpose: PlaceKind, situation: usize, known: Option<Id>) -> Option<Id> {
-        let Origins { author, landmarks, streams } = self.origins;
-        let origins = &mut Origins { author: &Author { caret: self.odds.caret, ..**author }, landmarks, streams };
+        let Origins { author, landmarks, streams, order } = self.origins;
+        let origins =
+            &mut Origins { author: &Author { caret: self.odds.caret, ..**author }, landmarks, streams, order };
         let id = self.odds.places.place(self.coder, origins, (purpose, situation), known).ok()?;
         if situation == 1 {
             self.odds.caret.jump(id.stream, id);

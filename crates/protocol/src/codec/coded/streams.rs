@@ -58,7 +58,7 @@ impl StreamTable {
         self.slot_of(id).map(|slot| &self.slots[usize::from(slot)])
     }
 
-    fn slot_of(&self, id: StreamId) -> Option<u16> {
+    pub fn slot_of(&self, id: StreamId) -> Option<u16> {
         self.taken.find(FxBuildHasher.hash_one(id), |&slot| self.slots[usize::from(slot)].id == id).copied()
     }
 

@@ -135,8 +135,8 @@ impl LostCut {
         }
         let members = || turn.ledger.roster().iter().filter(|it| it.is_member());
         let must_ask = self.together_since.is_some() && members().any(|it| !it.holds_all());
-        let present = members().map(|it| it.id).filter(|&it| it == turn.me || turn.cx.contact.contains(it));
-        let mut asked = if must_ask { present.collect() } else { Vec::new() };
+        let present = || members().map(|it| it.id).filter(|&it| it == turn.me || turn.cx.contact.contains(it));
+        let mut asked = if must_ask { present().collect() } else { Vec::new() };
         if must_ask && turn.is_due(self.ask_at) {
             self.ask_at = turn.now + REPEAT;
             turn.wake(self.ask_at);

@@ -7,7 +7,7 @@ use super::position::Age;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store;
-use driftline_text::{Renumbering, Version};
+use driftline_text::{Renumbering, StreamId, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -85,18 +85,36 @@ pub(super) struct Claimed {
 /// two bytes like this, rather than sixteen.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Claim", into = "Claim")]
-struct PackedClaim(Arc<[u8]>);
+struct PackedClaim {
+    bytes: Arc<[u8]>,
+    /// The first and the last of its ids' streams. Streams sort by their age, so this rules out nearly all old claims.
+    streams: Option<[StreamId; 2]>,
+}
 
 impl From<Claim> for PackedClaim {
     fn from(claim: Claim) -> PackedClaim {
-        PackedClaim(store::encode(&claim).into())
+        PackedClaim { bytes: store::encode(&claim).into(), streams: outermost_streams(&claim.ids) }
     }
 }
 
 impl From<PackedClaim> for Claim {
     fn from(packed: PackedClaim) -> Claim {
-        postcard::from_bytes(&packed.0).expect("we packed it ourselves")
+        postcard::from_bytes(&packed.bytes).expect("we packed it ourselves")
     }
+}
+
+fn outermost_streams(ids: &Version) -> Option<[StreamId; 2]> {
+    Some([ids.streams().next()?, ids.streams().next_back()?])
+}
+
+/// Those of the `claims` that name any of these ids, each unpacked. Few others are.
+pub(super) fn claims_on<'a>(claims: &'a [Claimed], ids: &'a Version) -> impl Iterator<Item = (&'a Claimed, Claim)> {
+    let ours = Vec::from_iter(ids.streams());
+    let may_name_any = move |claimed: &&Claimed| {
+        let Some([first, last]) = claimed.claim.streams else { return false };
+        ours.get(ours.partition_point(|&stream| stream < first)).is_some_and(|&stream| stream <= last)
+    };
+    claims.iter().filter(may_name_any).map(|it| (it, it.unpack())).filter(|(_, claim)| claim.ids.overlaps(ids))
 }
 
 impl Claimed {
@@ -107,12 +125,12 @@ impl Claimed {
     /// [`Claim::ids`], in the codec's form. It is read in place, where unpacking three years of claims takes 30 ms.
     pub fn packed_ids(&self) -> &[u8] {
         let (_by, _nonce, _read, ids): (PeerId, u64, Index, _) =
-            postcard::from_bytes(&self.claim.0).expect("we packed it ourselves");
+            postcard::from_bytes(&self.claim.bytes).expect("we packed it ourselves");
         ids
     }
 
     pub fn bytes(&self) -> &[u8] {
-        &self.claim.0
+        &self.claim.bytes
     }
 
     pub fn unpack(&self) -> Claim {
@@ -144,7 +162,7 @@ mod tests {
         let bursts = (0..10_000).map(|burst| Span::new(PeerId(1).stream(0), 60 * burst..60 * burst + 25));
         let (mut ledger, ids) = (found(3), Version::from_iter(bursts));
         assert_eq!(ledger.ask_claim(1, ids.clone()), Some(Ok(())));
-        assert!(ledger.claims[0].claim.0.len() < 20_000);
+        assert!(ledger.claims[0].claim.bytes.len() < 20_000);
         assert_eq!(ledger.claims[0].unpack().ids, ids);
         assert_eq!(ledger.claims[0].packed_ids(), crate::codec::encode_version(&ids, &Version::default()));
     }

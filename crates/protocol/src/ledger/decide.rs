@@ -1,6 +1,6 @@
 //! What each motion does to the ledger, once `permission` has let it pass.
 
-use super::claim::Claim;
+use super::claim::{Claim, claims_on};
 use super::closings::Closings;
 use super::epoch::EpochKind;
 use super::motion::{Decision, Denial, Motion};
@@ -38,7 +38,7 @@ impl Transition<'_> {
             }
             results.push((signed.token, checked.and_then(|()| self.enact(signed))));
         }
-        self.ledger.decisions.change(index).insert(batch.from, Decision { index, results });
+        self.ledger.decisions.remember(batch.from, Decision { index, results });
     }
 
     /// Carries out a motion that has passed `check`. Asking for what is already so succeeds, and changes nothing.
@@ -144,8 +144,7 @@ impl Transition<'_> {
 /// Two shipmates could cancel each other's claims for ever, so each round gives the claimant twice as long.
 /// One that can never return shuts nobody out.
 fn lock_out(ledger: &Ledger, claim: &Claim) -> Duration {
-    let earlier = ledger.claims.iter().map(|claimed| (claimed, claimed.unpack()));
-    let earlier = Vec::from_iter(earlier.filter(|(_, earlier)| earlier.ids.overlaps(&claim.ids)));
+    let earlier = Vec::from_iter(claims_on(&ledger.claims, &claim.ids));
     let is_rival = |by| by != claim.by && ledger.roster.get(by).is_some_and(|rival| !rival.standing.is_final());
     let waits =
         earlier.iter().enumerate().filter(|(_, (_, theirs))| is_rival(theirs.by)).map(|(at, (rival, theirs))| {

@@ -128,6 +128,30 @@ impl Epoch {
     }
 }
 
+/// The epochs that name one peer. Only those that have begun since the last look are searched.
+#[derive(Default)]
+pub(crate) struct EpochsOfPeer {
+    places: Vec<usize>,
+    /// Whose they are, and the place and seal of the last epoch that was searched.
+    searched: Option<(PeerId, usize, u64)>,
+}
+
+impl EpochsOfPeer {
+    /// Oldest first.
+    pub(crate) fn find<'a>(
+        &'a mut self,
+        history: &'a [Epoch],
+        peer: PeerId,
+    ) -> impl DoubleEndedIterator<Item = &'a Epoch> + Clone {
+        let mark = |place: usize| Some((peer, place, history.get(place)?.seal));
+        let searched = self.searched.filter(|&it| mark(it.1) == Some(it)).map_or(0, |(_, place, _)| place + 1);
+        self.places.retain(|&place| place < searched);
+        self.places.extend((searched..history.len()).filter(|&place| history[place].peers.contains(&peer)));
+        self.searched = history.len().checked_sub(1).and_then(mark);
+        self.places.iter().map(|&place| &history[place])
+    }
+}
+
 /// The council's decision to go on from a cut that no disk holds in full.
 ///
 /// A cut never shrinks, so the missing ids stay in it. But from the write-off on, they count as edits that did nothing.

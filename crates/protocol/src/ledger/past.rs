@@ -86,7 +86,7 @@ fn remove_and_readmit(ledger: &mut Ledger, peer: PeerId, ids: &Version) {
     let claim = Claim { ids: ids.clone(), ..Claim::of_nothing(peer, u64::MAX - ledger.index().0, ledger.index()) };
     next_entry(ledger).record_claim(claim);
     let index = ledger.index();
-    ledger.decisions.change(index).insert(peer, Decision { index, results: vec![(u32::MAX, Ok(()))] });
+    ledger.decisions.remember(peer, Decision { index, results: vec![(u32::MAX, Ok(()))] });
 }
 
 fn admit_and_retire(ledger: &mut Ledger, profile: &Profile, secret: &Secret) {

@@ -3,9 +3,11 @@
 use super::position::Age;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, PeerSet, Profile};
+use crate::store::encode;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 /// A peer that has had more names than this, or more sites, may have had any.
 const MAX_ALIASES: usize = 128;
@@ -184,18 +186,39 @@ impl Member {
     }
 }
 
-/// Every peer that has ever been admitted. None is ever taken out.
+/// A [`Member`] with its encoding, which is hashed with each state of the ledger and seldom changes.
+#[derive(Clone, Debug)]
+struct Line {
+    member: Member,
+    encoded: OnceLock<Box<[u8]>>,
+}
+
+impl Line {
+    fn new(member: Member) -> Arc<Line> {
+        Arc::new(Line { member, encoded: OnceLock::new() })
+    }
+}
+
+impl PartialEq for Line {
+    fn eq(&self, other: &Line) -> bool {
+        self.member == other.member
+    }
+}
+
+impl Eq for Line {}
+
+/// Every peer that has ever been admitted. None is ever taken out. A clone shares all lines that neither has changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
-    peers: Vec<Member>,
-    keys: FxHashMap<Key, PeerId>,
+    peers: Arc<Vec<Arc<Line>>>,
+    keys: Arc<FxHashMap<Key, PeerId>>,
     changed: Index,
 }
 
 impl Roster {
     /// By number, in any standing.
     pub fn get(&self, peer: PeerId) -> Option<&Member> {
-        self.peers.get(usize::from(peer.0))
+        self.peers.get(usize::from(peer.0)).map(|line| &line.member)
     }
 
     /// By key, in any standing.
@@ -205,18 +228,18 @@ impl Roster {
 
     /// A retired or revoked peer's name may be given out again, so this finds its newest bearer.
     pub fn by_name(&self, name: &str) -> Option<&Member> {
-        let bearers = self.peers.iter().filter(|peer| peer.profile.name == name);
+        let bearers = self.iter().filter(|peer| peer.profile.name == name);
         bearers.max_by_key(|peer| !peer.standing.is_final())
     }
 
     /// Everyone, whatever their standing, by number.
-    pub fn iter(&self) -> std::slice::Iter<'_, Member> {
-        self.peers.iter()
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Member> + ExactSizeIterator + Clone {
+        self.peers.iter().map(|line| &line.member)
     }
 
     /// Those that are members now, by number.
     pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
-        self.peers.iter().filter(|peer| peer.is_member())
+        self.iter().filter(|peer| peer.is_member())
     }
 
     /// Whether this peer is a member now.
@@ -263,23 +286,31 @@ impl Roster {
     /// Replaces a peer's line, or adds the next one. A profile that is withheld stays as it was last known.
     pub(super) fn put(&mut self, mut peer: Member) {
         self.changed = self.changed.max(peer.changed);
-        self.keys.insert(peer.profile.key, peer.id);
-        match self.peers.get_mut(usize::from(peer.id.0)) {
+        if self.keys.get(&peer.profile.key) != Some(&peer.id) {
+            Arc::make_mut(&mut self.keys).insert(peer.profile.key, peer.id);
+        }
+        let peers = Arc::make_mut(&mut self.peers);
+        match peers.get_mut(usize::from(peer.id.0)) {
             Some(line) => {
                 if peer.is_withheld() {
-                    peer.profile = line.profile.clone();
+                    peer.profile = line.member.profile.clone();
                 }
-                peer.remember(line);
-                *line = peer;
+                peer.remember(&line.member);
+                *line = Line::new(peer);
             }
-            None => self.peers.push(peer),
+            None => peers.push(Line::new(peer)),
         }
     }
 
     pub(super) fn change(&mut self, peer: PeerId, index: Index) -> &mut Member {
         self.changed = index;
-        let peer = &mut self.peers[usize::from(peer.0)];
-        peer.changed = index;
-        peer
+        let line = Arc::make_mut(&mut Arc::make_mut(&mut self.peers)[usize::from(peer.0)]);
+        (line.member.changed, line.encoded) = (index, OnceLock::new());
+        &mut line.member
+    }
+
+    /// Each line as [`encode`] gives it, by number.
+    pub(super) fn encoded(&self) -> impl Iterator<Item = &[u8]> {
+        self.peers.iter().map(|line| &**line.encoded.get_or_init(|| encode(&line.member).into()))
     }
 }

@@ -7,12 +7,12 @@
 //! A fleet's first state has no certificate, nor has any from before folder format 11. A peer demands one from the first that it sees.
 
 use super::Checkpoint;
+use super::block_hasher::BlockHasher;
 use super::certificate::{Attestation, Backing, Certificate, Signer, Statement};
 use super::roster::{Member, Standing};
 use super::state::Ledger;
 use crate::change::Index;
 use crate::identity::{PeerId, Secret};
-use crate::store::encode;
 use driftline_text::Version;
 use std::sync::Arc;
 
@@ -36,14 +36,15 @@ pub(crate) fn statement(ledger: &Ledger, leader: PeerId) -> Statement {
 fn hash(ledger: &Ledger) -> [u8; 32] {
     let Ledger { fleet, head, table, term_ends, marks, voters, settings, .. } = ledger;
     let cuts = [&ledger.newest, &ledger.stable].map(|checkpoint| (checkpoint.index, checkpoint.cut.digest()));
-    let (seal, roster) = (ledger.history.last().map(|epoch| epoch.seal), ledger.roster.iter().as_slice());
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&encode(&(fleet, head, cuts, seal, roster, table, term_ends, marks, voters, settings)));
-    hasher.update(&encode(&ledger.decisions.value));
-    for claimed in &ledger.claims {
-        hasher.update(&encode(&(claimed.index, claimed.age, claimed.bytes().len()))).update(claimed.bytes());
+    let mut hasher = BlockHasher::default();
+    hasher.add(&(fleet, head, cuts, ledger.history.last().map(|epoch| epoch.seal), ledger.roster.len()));
+    ledger.roster.encoded().for_each(|line| hasher.add_bytes(line));
+    hasher.add(&(table, term_ends, marks, voters, settings, &ledger.decisions.value));
+    for claimed in ledger.claims.iter() {
+        hasher.add(&(claimed.index, claimed.age, claimed.bytes().len()));
+        hasher.add_bytes(claimed.bytes());
     }
-    hasher.finalize().into()
+    hasher.finish()
 }
 
 /// Signs the state as the `leader` that has committed it.
@@ -116,19 +117,15 @@ pub(crate) fn proven(
     state: Ledger,
     certificate: Option<Arc<Certificate>>,
 ) -> Result<Ledger, Unproven> {
-    match &certificate {
-        Some(certificate) => check(reader, &state, certificate)?,
-        None if reader.certificate.is_some() => return Err(Unproven::Unsigned),
-        None => {}
-    }
+    check_proof(reader, &state, certificate.as_deref())?;
     Ok(Ledger { certificate, ..state })
 }
 
-fn check(
-    reader: &Ledger,
-    state: &Ledger,
-    Certificate { check, leader, backing }: &Certificate,
-) -> Result<(), Unproven> {
+/// The check of [`proven`]. It does not look at the `reader`'s history.
+pub(super) fn check_proof(reader: &Ledger, state: &Ledger, certificate: Option<&Certificate>) -> Result<(), Unproven> {
+    let Some(Certificate { check, leader, backing }) = certificate else {
+        return reader.certificate.is_none().then_some(()).ok_or(Unproven::Unsigned);
+    };
     let statement = statement(state, leader.peer);
     (statement.check() == *check).then_some(()).ok_or(Unproven::Unsigned)?;
     has_signed(state, leader, &statement).then_some(()).ok_or(Unproven::Forged)?;

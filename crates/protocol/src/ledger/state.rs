@@ -2,7 +2,7 @@
 
 use super::certificate::Certificate;
 use super::checkpoint::Checkpoint;
-use super::claim::{Claim, Claimed};
+use super::claim::{Claim, Claimed, claims_on};
 use super::epoch::{Epoch, EpochKind, Extent, WriteOff};
 use super::marks::Mark;
 use super::motion::{Decision, Denial, Motion};
@@ -17,10 +17,11 @@ use super::warrant::{Keys, SignedMotion, Ticket, Warrant};
 use crate::change::Index;
 use crate::identity::{Key, PeerId};
 use crate::time::Wall;
-use driftline_text::StreamId;
+use driftline_text::{StreamId, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// How far beyond this ledger a row may be, and still be taken for one that has merely overtaken it.
 const MAX_ROW_LEAD: u64 = 8;
@@ -59,6 +60,13 @@ impl<T: Clone> Dated<T> {
     }
 }
 
+impl Dated<Arc<BTreeMap<PeerId, Decision>>> {
+    /// It replaces that peer's last one.
+    pub(super) fn remember(&mut self, peer: PeerId, decision: Decision) {
+        Arc::make_mut(self.change(decision.index.max(self.changed))).insert(peer, decision);
+    }
+}
+
 /// The parts that are small, and change so rarely that they travel together. A new one needs nothing in `update`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -91,7 +99,7 @@ pub struct Ledger {
     pub(super) newest: Checkpoint,
     pub(super) stable: Checkpoint,
     pub(super) table: AckTable,
-    pub(super) claims: Vec<Claimed>,
+    pub(super) claims: Arc<Vec<Claimed>>,
     /// See [`Trail`].
     pub(super) term_ends: Arc<Vec<Position>>,
     /// Those of the last entries, up to the newest.
@@ -99,7 +107,7 @@ pub struct Ledger {
     pub(super) voters: Dated<Vec<PeerId>>,
     pub(super) settings: Dated<Settings>,
     /// The answer to each peer's last batch.
-    pub(super) decisions: Dated<BTreeMap<PeerId, Decision>>,
+    pub(super) decisions: Dated<Arc<BTreeMap<PeerId, Decision>>>,
     /// Of this very state. See `signing`.
     pub(super) certificate: Option<Arc<Certificate>>,
     /// The least row of any member. Derived.
@@ -425,6 +433,17 @@ pub(super) fn may_honour(ledger: &Ledger, order: &SignedMotion) -> bool {
 pub(crate) fn is_used_up(ledger: &Ledger, proof: TicketProof) -> bool {
     let terms = warrants_of(&ledger.history).filter_map(|it| it.order.terms()).find(|it| it.ticket == proof.ticket);
     terms.is_some_and(|terms| terms.are_used_up(warrants_of(&ledger.history)))
+}
+
+/// The claims that name any of these ids, oldest first, each with where it stands.
+pub(crate) fn claims_naming<'a>(ledger: &'a Ledger, ids: &'a Version) -> impl Iterator<Item = (Index, Claim)> {
+    claims_on(&ledger.claims, ids).map(|(claimed, claim)| (claimed.index, claim))
+}
+
+/// How long before the newest entry the claim at `index` was granted.
+pub(crate) fn time_since_claim(ledger: &Ledger, index: Index) -> Duration {
+    let place = ledger.claims.binary_search_by_key(&index, |claimed| claimed.index);
+    place.map_or(Duration::ZERO, |place| ledger.age().since(ledger.claims[place].age))
 }
 
 /// A ticket is only as good as the operator who issued it.

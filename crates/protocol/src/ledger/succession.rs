@@ -149,7 +149,9 @@ impl Succession<'_> {
 
     /// Those before the new epoch at that place.
     fn restorations(&self, at: usize) -> impl Iterator<Item = &Epoch> {
-        self.ledger.history.iter().chain(&self.epochs[..at]).filter(|epoch| epoch.event == EpochKind::Restored)
+        let history = &self.ledger.history;
+        let up_to_the_last = &history[..history.partition_point(|epoch| epoch.index <= self.ledger.restored)];
+        up_to_the_last.iter().chain(&self.epochs[..at]).filter(|epoch| epoch.event == EpochKind::Restored)
     }
 
     fn admission_of(&self, peer: PeerId) -> Option<Index> {

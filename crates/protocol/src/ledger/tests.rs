@@ -558,7 +558,7 @@ fn nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_
         |it, _| it.roster.change(PeerId(7), AHEAD).profile.name = "forged".into(),
         |it, _| *it.voters.change(AHEAD) = vec![PeerId(8)],
         |it, _| it.settings.change(AHEAD).pinned = vec![PeerId(8)],
-        |it, _| _ = it.decisions.change(AHEAD).insert(PeerId(7), motion::Decision { index: AHEAD, results: vec![] }),
+        |it, _| it.decisions.remember(PeerId(7), motion::Decision { index: AHEAD, results: vec![] }),
     ];
     for (number, forge) in forgeries.into_iter().enumerate() {
         let (mut ship, heard, home) = doctored(forge);

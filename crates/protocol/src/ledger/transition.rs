@@ -9,6 +9,7 @@ use super::warrant::{SignedMotion, Warrant};
 use crate::change::Index;
 use crate::identity::{PeerId, Profile};
 use driftline_text::Version;
+use std::sync::Arc;
 
 /// A ledger on its way from one index to the next. Its position is already the new one.
 pub(super) struct Transition<'a> {
@@ -112,6 +113,7 @@ impl Transition<'_> {
 
     pub fn record_claim(&mut self, claim: Claim) {
         assert!(self.ledger.newest_claim() < self.ledger.index(), "an entry records at most one claim");
-        self.ledger.claims.push(Claimed::new(self.ledger.index(), self.ledger.age(), claim));
+        let claimed = Claimed::new(self.ledger.index(), self.ledger.age(), claim);
+        Arc::make_mut(&mut self.ledger.claims).push(claimed);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! An update is checked before any of it is taken. One from a ledger with another history is refused as a fork.
 
+use super::certificate::Certificate;
 use super::checkpoint::Checkpoint;
 use super::claim::Claimed;
 use super::epoch::{Epoch, EpochKind};
@@ -9,7 +10,7 @@ use super::marks::{MOST_KEPT, Mark, extended, last_marks, mark_at};
 use super::motion::Decision;
 use super::position::Position;
 use super::roster::{Member, Standing};
-use super::signing::{Unproven, proven};
+use super::signing::{Unproven, check_proof};
 use super::state::{Dated, Head, Ledger, Settings, is_council, may_honour, warrants_of};
 use super::succession::{Passage, Succession};
 use super::table::AckTable;
@@ -117,7 +118,7 @@ impl Ledger {
     /// The same for one that has a `passage` behind it, and so may be made up.
     pub(crate) fn hear(&mut self, update: &Update, passage: Option<Passage>) -> Result<bool, BadUpdate> {
         let (mut rest, end) = postcard::take_from_bytes::<Rest>(&update.rest).map_err(|_| BadUpdate::Malformed)?;
-        let (certificate, digest) = match end {
+        let (certificate, digest): (Option<Arc<Certificate>>, _) = match end {
             // As it was saved before folder format 11.
             [] => (None, end),
             _ => postcard::take_from_bytes(end).map_err(|_| BadUpdate::Malformed)?,
@@ -164,14 +165,21 @@ impl Ledger {
                 return Ok(true);
             }
         };
-        let mut state = self.clone();
+        // The history is lent to the clone, since a new epoch would have all the old ones copied if both shared it.
+        let (epochs, history) = (self.history.len(), std::mem::take(&mut self.history));
+        let mut state = Ledger { history, ..self.clone() };
         absorb(&mut state, update, rest);
-        *self = proven(self, state, certificate).map_err(|why| match why {
+        let Err(why) = check_proof(self, &state, certificate.as_deref()) else {
+            *self = Ledger { certificate, ..state };
+            return Ok(true);
+        };
+        self.history = state.history;
+        Arc::make_mut(&mut self.history).truncate(epochs);
+        Err(match why {
             Unproven::Forged => BadUpdate::Forged,
             Unproven::Unbacked(by) if self.roster.by_key(&sender).is_some_and(|it| it.id == by) => BadUpdate::Forged,
             Unproven::Unbacked(_) | Unproven::Unsigned => BadUpdate::Fork,
-        })?;
-        Ok(true)
+        })
     }
 }
 
@@ -365,7 +373,9 @@ fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
     (ledger.newest, ledger.stable) = (update.newest.clone(), update.stable.clone());
     rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| ledger.remember_epoch(epoch));
     rest.peers.into_iter().for_each(|peer| ledger.roster.put(peer));
-    ledger.claims.extend(rest.claims.into_iter().filter(|claimed| claimed.index > read));
+    for claimed in rest.claims.into_iter().filter(|claimed| claimed.index > read) {
+        Arc::make_mut(&mut ledger.claims).push(claimed);
+    }
     for &end in ends_from(&rest.term_ends, read) {
         Arc::make_mut(&mut ledger.term_ends).push(end);
     }
@@ -375,7 +385,7 @@ fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
     for (peer, decision) in rest.decisions {
         // An older one would make void signatures good again.
         if ledger.decisions.value.get(&peer).is_none_or(|last| last.index <= decision.index) {
-            ledger.decisions.change(decision.index.max(ledger.decisions.changed)).insert(peer, decision);
+            ledger.decisions.remember(peer, decision);
         }
     }
     ledger.derive();

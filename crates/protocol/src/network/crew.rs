@@ -18,6 +18,8 @@ const SHORTEST_GAP: Duration = Duration::from_secs(2);
 /// Solicitations at other sites cost money, and slow down to this while nothing comes of them.
 const LONGEST_GAP: Duration = Duration::from_secs(300);
 const LAST_RESORT_AFTER: Duration = Duration::from_secs(45);
+/// How long a laptop that was removed along with its gateway leaves it to that one to ask for both.
+const GATEWAY_ASKS_FOR: Duration = Duration::from_secs(10);
 
 /// Empty unless this peer is removed.
 #[derive(Default)]
@@ -30,6 +32,7 @@ pub struct Crew {
     /// The path of the peer at its other end.
     above: Vec<CrewRank>,
     search: Option<Search>,
+    stays_aboard_until: Time,
 }
 
 struct Mate {
@@ -62,6 +65,18 @@ impl Crew {
         self.me = Some(me.id);
         self.others = roster.iter().filter(is_removed).filter(|peer| peer.id != me.id).map(mate).collect();
         self.others.sort_by_key(|mate| mate.id);
+    }
+
+    /// The roster has ended the link to a parent at this site. If it has removed both, that one is asking a member to admit them.
+    pub fn note_parent_lost(&mut self, now: Time, parent: &Key) {
+        if self.has(parent) {
+            self.stays_aboard_until = now + GATEWAY_ASKS_FOR;
+        }
+    }
+
+    /// Whether to seek no parent at another site just yet. A second way out would fetch all that the gateway fetches, over the same dish.
+    pub fn stays_aboard(&self, now: Time) -> bool {
+        now < self.stays_aboard_until
     }
 
     /// Whether both this peer and that one are removed.

@@ -27,6 +27,7 @@ mod known_tables;
 mod listed;
 mod lookup;
 mod mail;
+mod muster;
 mod own_changes;
 mod own_tickets;
 mod parcels;
@@ -107,6 +108,7 @@ pub struct Peer {
     links: Replication,
     filling: Filling,
     departures: departures::Departures,
+    muster: Option<muster::Muster>,
     submissions: Submissions,
     own_changes: own_changes::OwnChanges,
     own_profile: OwnProfile,
@@ -186,7 +188,8 @@ impl Peer {
             [self.network.deadline(), self.council.deadline(), self.bans.deadline(), self.replica.deadline(), seals];
         let store = [self.env.store.scrub_deadline(), self.env.store.syncs.deadline()];
         let tickets = self.submissions.asking.deadline.into_iter().chain([self.own_tickets.deadline()]);
-        others.into_iter().chain(store).chain(tickets).chain(self.folders.ask_at).fold(self.links_deadline, Time::min)
+        let others = others.into_iter().chain(self.muster.as_ref().map(|it| it.ends_at));
+        others.chain(store).chain(tickets).chain(self.folders.ask_at).fold(self.links_deadline, Time::min)
     }
 
     /// For a driver that watches how full the volume is, or how far the syncs have got.

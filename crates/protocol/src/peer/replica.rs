@@ -18,7 +18,7 @@ use crate::names::Names;
 use crate::names::rescue::Rescuer;
 use crate::names::trash::Sweeper;
 use crate::naming::{FORKS, Identity, seals_of};
-use crate::recovery::{Recovery, read_renumberings};
+use crate::recovery::{Parent, Recovery, read_renumberings};
 use crate::repair::{self, Homecoming, Revoked, write_off};
 use crate::replication::DocAccess;
 use crate::reports::{DroppedList, Reports};
@@ -163,7 +163,7 @@ impl Replica {
         env: &mut Env,
         ledger: &Ledger,
         is_fresh: impl Fn(DocId) -> bool,
-        local_parent: Option<PeerId>,
+        parent: Option<Parent>,
     ) -> Option<Claim> {
         // Recovery must follow, to stop showing the old copy of a document that is mended.
         while let Some((doc, remnant)) = self.net_changes.remnants.next_new() {
@@ -182,7 +182,7 @@ impl Replica {
         }
         self.rescuer.put_aside(env, documents, &mut self.names);
         self.homecoming.follow_typing(env, documents);
-        let advance = recovery.advance(env, documents, ledger, is_fresh, local_parent);
+        let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
         // Putting back asks the reports what the changes that were just issued were meant to delete.
         reports.listen(env, documents);
         if std::mem::take(&mut reports.has_dropped) {

@@ -16,6 +16,8 @@ pub enum Purpose {
     Client(RequestId),
     /// A neighbour that is not a member cannot reach the council itself.
     Guest(LinkId),
+    /// Nor can this removed shipmate of that guest's.
+    Crewmate(LinkId, PeerId),
     /// Nor can a removed peer that has asked to return by parcel.
     Parcel(PeerId),
     Claim,
@@ -84,7 +86,11 @@ impl Submissions {
     }
 
     pub fn retract(&mut self, council: &mut Council, purpose: Purpose) {
-        for (number, _) in self.pending.extract_if(.., |_, pending| *pending == purpose) {
+        self.retract_if(council, |pending| pending == purpose);
+    }
+
+    fn retract_if(&mut self, council: &mut Council, is_moot: impl Fn(Purpose) -> bool) {
+        for (number, _) in self.pending.extract_if(.., |_, pending| is_moot(*pending)) {
             council.retract(MotionId(number));
         }
     }
@@ -102,7 +108,7 @@ impl Submissions {
     /// Its link has ended.
     pub fn forget_guest(&mut self, council: &mut Council, link: LinkId) {
         self.applicants.remove(&link);
-        self.retract(council, Purpose::Guest(link));
+        self.retract_if(council, |it| matches!(it, Purpose::Guest(by) | Purpose::Crewmate(by, _) if by == link));
     }
 
     pub fn is_pending(&self, purpose: Purpose) -> bool {
@@ -126,7 +132,7 @@ impl Submissions {
             {
                 Some(Work::Join)
             }
-            Purpose::Guest(_) | Purpose::Parcel(_) => Some(Work::Return),
+            Purpose::Guest(_) | Purpose::Crewmate(..) | Purpose::Parcel(_) => Some(Work::Return),
             Purpose::Claim | Purpose::Homecoming => None,
         };
         self.pending.iter().rev().filter_map(|(&number, purpose)| Some((work(purpose)?, number))).collect()

@@ -5,8 +5,9 @@ use super::submissions::{Applicant, Purpose, Question};
 use super::{Peer, inviting, vouching};
 use crate::api::{Output, RequestId};
 use crate::identity::{Instance, Key, PeerId};
-use crate::ledger::{Denial, Member, Motion};
+use crate::ledger::{Denial, Ledger, Member, Motion, Standing};
 use crate::network::LinkId;
+use crate::replication::{LinkContext, admission};
 use crate::time::Time;
 
 /// The transport has found that key to be at this site, whatever the roster says. So the peer is not silent to it.
@@ -161,6 +162,29 @@ impl Peer {
             }
         }
         any
+    }
+}
+
+/// Asks to return, for all who have answered, once the muster is over.
+pub(super) fn end_muster(Peer { muster, council, config, env, links, network, replica, .. }: &mut Peer) {
+    let Some((muster, ledger)) = muster.take_if(|it| it.is_over(env.now)).zip(council.ledger()) else { return };
+    let mut cx = LinkContext::new(replica.access(env), network);
+    links.iter_mut().for_each(|link| admission::ask_to_return(link, ledger, config, &muster.present, &mut cx));
+}
+
+/// Puts the return of a guest's shipmates to the council, in the same batch as its own. If that cannot be decided soon they are
+/// left to ask for themselves, since the guest's word that they are there would grow old.
+pub(super) fn sponsor_crew(peer: &mut Peer, link: LinkId, guest: Key, epoch: u64, crew: Vec<PeerId>) {
+    let can_ask = peer.me().is_some_and(Member::is_member) && peer.network.has_quorum();
+    let Some(roster) = peer.council.ledger().filter(|_| can_ask).map(Ledger::roster) else { return };
+    let Some(guest) = roster.by_key(&guest).filter(|it| !it.standing.is_final()) else { return };
+    let is_aboard = |mate: &Member| mate.standing == Standing::Removed && mate.profile.site == guest.profile.site;
+    for mate in Vec::from_iter(crew.into_iter().filter(|&mate| roster.get(mate).is_some_and(is_aboard))) {
+        let purpose = Purpose::Crewmate(link, mate);
+        if !peer.submissions.is_pending(purpose) {
+            peer.env.counts.bump("return asked by a shipmate");
+            peer.submissions.submit(peer.env.now, &mut peer.council, purpose, mate, Motion::Return { epoch });
+        }
     }
 }
 

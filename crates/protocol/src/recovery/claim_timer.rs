@@ -21,12 +21,24 @@ const OTHERS_WAIT_MILLIS: Range<u64> = 5_000..40_000;
 /// Long enough for a rival's versions to arrive.
 const RETRY_WAIT_MILLIS: Range<u64> = 5_000..20_000;
 
-/// Whether a shipmate may hold the same stranded changes as `me`. It does not if it has been a member ever since this peer
-/// was removed, because a peer withdraws its dead changes before it sends anything to a member.
-pub(super) fn may_hold_the_same(ledger: &Ledger, me: PeerId, mate: PeerId) -> bool {
-    let removal = ledger.history().iter().rfind(|it| it.event == EpochKind::Removed && it.peers.contains(&me));
-    let admission = ledger.epoch_of(mate).filter(|it| it.event != EpochKind::Removed);
-    removal.zip(admission).is_none_or(|(removal, admission)| admission.number > removal.number)
+/// Where this peer's parent is.
+#[derive(Clone, Copy)]
+pub enum Parent {
+    /// At this site.
+    Aboard(PeerId),
+    /// This peer is its site's gateway.
+    Elsewhere,
+}
+
+impl Parent {
+    /// Whether it is a shipmate that may hold the same stranded changes as `me`. It does not if it has been a member ever since
+    /// this peer was removed, because a peer withdraws its dead changes before it sends anything to a member.
+    pub(super) fn may_hold_the_same(self, ledger: &Ledger, me: PeerId) -> bool {
+        let Parent::Aboard(mate) = self else { return false };
+        let removal = ledger.history().iter().rfind(|it| it.event == EpochKind::Removed && it.peers.contains(&me));
+        let admission = ledger.epoch_of(mate).filter(|it| it.event != EpochKind::Removed);
+        removal.zip(admission).is_none_or(|(removal, admission)| admission.number > removal.number)
+    }
 }
 
 /// What could be claimed now.
@@ -75,6 +87,18 @@ impl ClaimTimer {
         self.claims_read = None;
     }
 
+    /// Nobody else is likely to claim the same just now, so the next claim need not wait its turn.
+    pub(super) fn hurry(&mut self, now: Time) {
+        if !self.is_submitted() {
+            self.stage = ClaimStage::Waiting { since: now, wait: Duration::ZERO };
+        }
+    }
+
+    /// The council will deny the submitted claim for a rival's sake. What that one has left need not wait for the denial.
+    pub(super) fn note_overtaken(&mut self) {
+        self.stage = ClaimStage::Idle;
+    }
+
     pub(super) fn note_submitted(&mut self) {
         self.stage = ClaimStage::Submitted;
     }
@@ -92,6 +116,9 @@ impl ClaimTimer {
     }
 
     pub(super) fn note_denied(&mut self, now: Time, denial: Denial, rng: &mut impl Rng) {
+        if !self.is_submitted() {
+            return;
+        }
         self.locked_out_until = match denial {
             Denial::LockedOut { wait } => now + wait + Duration::from_millis(RETRY_WAIT_MILLIS.end),
             _ => now,

@@ -21,6 +21,8 @@ pub(super) struct Claims {
     /// They tell the claims of this start from those of earlier ones.
     nonces: Vec<u64>,
     last_docs: Vec<DocId>,
+    /// Those of the last claim.
+    last_ids: Version,
     is_last_granted: bool,
 }
 
@@ -51,9 +53,14 @@ impl Claims {
         self.is_last_granted
     }
 
+    /// Whether a claim that this peer has only now read stands before its own last one, and names some of the same ids.
+    pub(super) fn is_overtaken_by(&self, rival: &Claim) -> bool {
+        !self.is_last_granted && rival.ids.overlaps(&self.last_ids)
+    }
+
     /// Nothing is stranded any longer.
     pub(super) fn forget_last(&mut self) {
-        self.last_docs = Vec::new();
+        (self.last_docs, self.last_ids) = Default::default();
     }
 
     /// For each claim in the ledger, in order.
@@ -88,7 +95,7 @@ impl Claims {
         }
         claim.renumber(to_renumber);
         self.nonces.push(claim.nonce);
-        self.is_last_granted = false;
+        (self.last_ids, self.is_last_granted) = (claim.ids.clone(), false);
         (!claim.ids.is_empty()).then_some(claim)
     }
 }

@@ -11,7 +11,7 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Provenance};
 use crate::documents::{Documents, Transition, journal, replace_visible};
 use crate::env::Env;
-use crate::ledger::{Ledger, Standing};
+use crate::ledger::{Ledger, Standing, claims_naming};
 use driftline_rules::Rule;
 use driftline_text::{Document, Edit, Span, Version};
 
@@ -55,7 +55,9 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
     // A change that the fleet has shown is placed differently when it is issued again. One that dies of a long absence
     // was shown only to its own crew, unless it has been issued again before.
     let was_away = read_in_full < ledger.stable().index;
-    let earlier = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= documents.progress.read());
+    let mut mortal = doomed.ids.clone();
+    documents.inventory.uncut().for_each(|(_, uncut)| mortal.merge(uncut));
+    let earlier = claims_naming(ledger, &mortal).take_while(|&(index, _)| index <= documents.progress.read());
     let uncut = earlier.map(|(_, claim)| claim.ids.without(&ledger.newest().cut));
     let reissued = Version::from(Vec::from_iter(uncut.flat_map(Vec::from)));
     let has_joined = documents.me().is_some();

@@ -6,23 +6,32 @@ use super::message::{Message, Wish};
 use super::trust::Trust;
 use crate::change::Index;
 use crate::config::Config;
+use crate::identity::PeerId;
 use crate::ledger::{Denial, Ledger, Standing, TicketProof};
 
 pub(super) const MOST_SHIPMATES: usize = 4;
+/// How many shipmates one request can bring back. They and their sponsor's other motions fit one batch.
+pub const MOST_OF_A_CREW: usize = 32;
 
-/// Works out the link's [`Trust`] from the roster, and asks to be let in if this peer is not a member.
+/// Works out the link's [`Trust`] from the roster, and asks to join if this peer is not in it.
 pub fn admit(link: &mut Link, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
-    let [ours, theirs] = review_trust(link, ledger, config, cx);
+    let ours = review_trust(link, ledger, config, cx);
     match (ours, config.invitation) {
-        _ if link.is_out_of_step && link.trust.is_believed() => {}
-        (None, Some(invitation)) if link.trust.is_believed() => {
+        (None, Some(invitation)) if link.trust.is_believed() && !link.is_out_of_step => {
             let proof = TicketProof::new(invitation, &config.profile.key);
             link.send(&Message::Join { profile: config.profile.clone(), proof, inviter: config.inviter }, cx);
         }
-        (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => {
-            link.send(&Message::Return(ledger.map_or(0, Ledger::epoch)), cx)
-        }
+        _ if link.trust == Trust::Crewmate && link.local => link.send(&Message::ReturnsToo, cx),
         _ => {}
+    }
+}
+
+/// If this peer is removed and the neighbour is a member, asks it to admit this peer and its `crew`. [`admit`] must have seen this roster.
+pub fn ask_to_return(link: &mut Link, ledger: &Ledger, config: &Config, crew: &[PeerId], cx: &mut LinkContext) {
+    let is_removed = ledger.roster().by_key(&config.profile.key).is_some_and(|me| me.standing == Standing::Removed);
+    if is_removed && link.trust == Trust::Returning {
+        link.intake.reset();
+        link.send(&Message::Return { epoch: ledger.epoch(), crew: crew.to_vec() }, cx);
     }
 }
 
@@ -37,13 +46,8 @@ pub fn set_vouched(link: &mut Link, is_vouched: bool, ledger: Option<&Ledger>, c
     }
 }
 
-/// Returns this peer's standing, and the neighbour's.
-fn review_trust(
-    link: &mut Link,
-    ledger: Option<&Ledger>,
-    config: &Config,
-    cx: &mut LinkContext,
-) -> [Option<Standing>; 2] {
+/// Returns this peer's standing.
+fn review_trust(link: &mut Link, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) -> Option<Standing> {
     let [me, them] = [&config.profile.key, &link.key].map(|key| ledger?.roster().by_key(key));
     let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
     (link.neighbour, link.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
@@ -63,7 +67,7 @@ fn review_trust(
         // What it said before was not decoded, and only a new link makes it say that again.
         link.trust = Trust::LedgerOnly;
         cx.network.drop_link(cx.now, link.id());
-        return [ours, theirs];
+        return ours;
     }
     let before = std::mem::replace(&mut link.trust, trust);
     link.roster_index = ledger.map(Ledger::roster_index).unwrap_or_default();
@@ -73,7 +77,7 @@ fn review_trust(
     if (ours.is_some() || trust == Trust::VouchingHost) && !std::mem::replace(&mut link.is_listed, true) {
         cx.docs.demand.wanted().for_each(|doc| link.note_wish(doc, Wish::Wanted));
     }
-    [ours, theirs]
+    ours
 }
 
 /// Tells a neighbour that has no ledger who else could send one, with no satellite in between.

@@ -81,6 +81,8 @@ pub struct Link {
     pub(super) echo_debt: EchoDebt,
     pub(super) long: LongMessages,
     pub(super) feed: Option<Feed>,
+    /// The neighbour has asked to return since it last subscribed. It would drop all that the feed brought.
+    pub(super) has_left_its_feed: bool,
     pub intake: Intake,
     pub(super) custody: Custody,
     /// Whether its subscription lacked a stable edit, or one of its own. None once it has those.
@@ -138,6 +140,7 @@ impl Link {
             echo_debt: EchoDebt::default(),
             long: LongMessages::open(id, key, cx),
             feed: None,
+            has_left_its_feed: false,
             their_question: None,
             intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),
@@ -178,7 +181,7 @@ impl Link {
     pub(super) fn may_feed(&self, cx: &LinkContext) -> bool {
         let read = cx.docs.progress.read();
         let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
-        (level || !Rule::LedgerFirst.holds()) && self.is_heard(cx.network)
+        (level || !Rule::LedgerFirst.holds()) && !self.has_left_its_feed && self.is_heard(cx.network)
     }
 
     /// Whether it leads to a parent that answers, and that has sent its old copy of this document.

@@ -2,7 +2,7 @@
 
 use crate::change::{Change, Index};
 use crate::identity::PeerId;
-use crate::ledger::{Epoch, EpochKind, Ledger, Standing};
+use crate::ledger::{Epoch, EpochKind, EpochsOfPeer, Ledger, Standing};
 use driftline_text::Version;
 use std::sync::Arc;
 
@@ -17,11 +17,12 @@ pub(super) struct Absence {
     /// Each of its removals, with the return that ended it.
     removals: Vec<(Epoch, Option<Index>)>,
     newest_cut: Arc<Version>,
+    epochs: EpochsOfPeer,
 }
 
 impl Absence {
     pub(super) fn read(&mut self, ledger: &Ledger, me: PeerId, admitted: Index) {
-        let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me));
+        let ours = self.epochs.find(ledger.history(), me).rev();
         self.removals.clear();
         let mut returned = None;
         for epoch in ours.clone() {

@@ -6,7 +6,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::Outcome;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Region};
-use driftline_protocol::wait::Cause;
+use driftline_protocol::wait::{Cause, Work};
 use driftline_rules::Rule;
 use driftline_text::Splice;
 use rand::rngs::SmallRng;
@@ -211,7 +211,13 @@ fn a_crew_that_is_cut_off_between_its_admission_and_its_claim_goes_on_syncing() 
     for (has_caught_up, is_removed_again) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut fleet, crew) = a_crew_on_its_way_back();
         if has_caught_up {
+            // From one voter, which can grant no claim.
+            fleet.isolate(&crew);
+            fleet.run_for(A_MOMENT);
+            fleet.isolate(&[2]);
+            fleet.connect(&[&crew[..], &[2]].concat());
             crew.into_iter().for_each(|peer| run_until_caught_up(&mut fleet, peer));
+            fleet.connect(&[0, 1, 2]);
         }
         fleet.isolate(&crew);
         if is_removed_again {
@@ -1284,9 +1290,10 @@ fn a_needless_claim_is_also_retracted_by_a_mate_that_has_typed_on_the_text() {
 
 fn retract_a_claim(typed: &str) {
     let (mut fleet, [base, ship, mate, camp]) = the_ship_has_issued_the_ice();
-    // It is denied for the ship's sake, and then claims again with no council in reach.
+    // It leaves the ice to the ship for a while, and then claims it with no council in reach.
     call_ashore(&mut fleet, mate);
-    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("claim denied"));
+    let is_locked_out = |fleet: &mut Fleet| fleet.waits(mate, Work::Delivery).contains(&(Cause::LockedOut, vec![ship]));
+    assert!(fleet.run_until(is_locked_out));
     fleet.isolate(&[mate]);
     if !typed.is_empty() {
         fleet.insert_after(mate, " Ic", typed);
@@ -1295,6 +1302,7 @@ fn retract_a_claim(typed: &str) {
     fleet.connect(&[ship, mate, camp]);
     fleet.settle();
     assert_eq!([mate, camp].map(|peer| stranded(&mut fleet, peer)), [0, 0]);
+    assert!(fleet.counts().contains_key("claim retracted"));
     fleet.insert_after(camp, &format!(" Ic{typed}e"), ", hail");
     fleet.heal();
     fleet.settle();

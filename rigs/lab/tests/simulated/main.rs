@@ -7,6 +7,7 @@ mod camps;
 mod catching_up;
 mod chains;
 mod checker;
+mod claims;
 mod conflicts;
 mod council;
 mod crews;

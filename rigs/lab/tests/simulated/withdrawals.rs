@@ -271,15 +271,17 @@ fn an_edit_is_moved_if_its_footing_goes_before_its_author_has_looked() {
 #[test]
 fn an_edit_is_exact_if_a_shipmate_had_deleted_the_text_before_its_passage() {
     let told = [false, true].map(|is_deleted_ashore| {
-        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+        let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
         let is_stranded = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.health().stranded) > Some(0);
         fleet.isolate(&[ship, mate]);
         fleet.append(ship, " Ice ahead.");
         remove_and_outrun(&mut fleet, &[ship, mate]);
         fleet.heal();
         fleet.run_to_the_moment(|fleet| is_stranded(fleet, ship) && is_stranded(fleet, mate));
-        fleet.isolate(&[ship, mate]);
+        // The crew catches up from the camp, and its claim reaches no voter.
+        fleet.isolate(&[ship, mate, camp]);
         fleet.settle();
+        fleet.isolate(&[ship, mate]);
         fleet.delete(mate, " Fog.");
         if is_deleted_ashore {
             fleet.delete(base, " Fog.");

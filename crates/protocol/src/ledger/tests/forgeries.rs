@@ -6,6 +6,7 @@ use super::super::motion::Decision;
 use super::super::transition::Transition;
 use super::super::warrant::{Ticket, Warrant};
 use super::*;
+use std::sync::Arc;
 
 const LIAR: u16 = 7;
 
@@ -158,7 +159,8 @@ fn a_withdrawn_order_is_void_once_its_operator_has_had_another_decided() {
     let mut ledger = home();
     let withdrawn = ledger.sign(0, 0, revoke(6));
     assert_eq!(ledger.ask(0, 0, invite(1)), Some(Ok(())));
-    let ledger = misled(&ledger, |it| it.decisions.value.get_mut(&PeerId(0)).unwrap().index = Index(1));
+    let ledger =
+        misled(&ledger, |it| Arc::make_mut(&mut it.decisions.value).get_mut(&PeerId(0)).unwrap().index = Index(1));
     assert_eq!(heard(&ledger, |it| expel(it, EpochKind::Revoked, 6, Some(withdrawn)))[0], Err(BadUpdate::Fork));
 }
 
@@ -440,7 +442,7 @@ fn whatever_a_peer_takes_of_a_ledger_that_is_dated_back_it_can_pass_on() {
         |it| it.roster.change(PeerId(9), Index(1)).profile.name = "other".into(),
         |it| *it.voters.change(Index(1)) = vec![PeerId(LIAR)],
         |it| it.settings.change(Index(1)).tickets.clear(),
-        |it| _ = it.decisions.change(Index(2)).insert(PeerId(5), Decision { index: Index(2), results: Vec::new() }),
+        |it| it.decisions.remember(PeerId(5), Decision { index: Index(2), results: Vec::new() }),
         |it| it.table = it.table.next(&[Index(0); 11], None, it.age()),
         |it| (it.newest.index, it.table) = (Index(2), it.table.next(&[Index(2); 11], None, it.age())),
         |it| it.newest.cut = Version::from_iter([Span::new(PeerId(LIAR).stream(0), 0..9)]).into(),

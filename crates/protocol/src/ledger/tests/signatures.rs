@@ -66,7 +66,7 @@ const FORGERIES: [fn(&mut Transition); 11] = [
     |it| it.record_claim(Claim::of_nothing(PeerId(0), 0, it.follows).closing("log", "other")),
     |it| {
         let index = it.ledger.index();
-        it.ledger.decisions.change(index).insert(PeerId(0), Decision { index, results: vec![(1, Ok(()))] });
+        it.ledger.decisions.remember(PeerId(0), Decision { index, results: vec![(1, Ok(()))] });
     },
     |it| it.ledger.head.age.seconds = u32::MAX,
     |it| _ = it.ledger.move_to(Position { term: 1 << 46, index: Index(1 << 31) }),

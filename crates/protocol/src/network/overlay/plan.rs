@@ -5,6 +5,7 @@
 //! a share carries the load, and then the largest share that so many layers allow.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 /// Beyond this, one processor is the limit rather than the link.
@@ -148,14 +149,20 @@ impl Plan {
     /// Each goes to the site in the layer above that leaves it the largest share.
     fn seat_children(&mut self) {
         for (above, layer) in self.layers.iter().zip(&self.layers[1..]) {
+            let mut open = BinaryHeap::from_iter(above.clone().filter_map(|seat| self.next_share(seat)));
             for child in layer.clone() {
-                let open = above.clone().filter(|&seat| self.seats[seat].children < self.capacity(seat, self.share));
-                let share = |&seat: &usize| Reverse(self.seats[seat].up / (self.seats[seat].children as u64 + 1));
-                let parent = open.min_by_key(share).expect("a layer has no more seats than the one above can feed");
+                let (_, Reverse(parent)) = open.pop().expect("a layer has no more seats than the one above can feed");
                 self.seats[parent].children += 1;
                 self.seats[child].parent = Some(parent);
+                open.extend(self.next_share(parent));
             }
         }
+    }
+
+    /// What a further child of that seat would get, if there is a place for one. Of equals, the first seat is the greater.
+    fn next_share(&self, seat: usize) -> Option<(u64, Reverse<usize>)> {
+        let Seat { up, children, .. } = self.seats[seat];
+        (children < self.capacity(seat, self.share)).then_some((up / (children as u64 + 1), Reverse(seat)))
     }
 
     pub fn is_hub(&self, site: usize) -> bool {

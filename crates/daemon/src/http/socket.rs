@@ -8,7 +8,7 @@ use super::server::Permit;
 use super::websocket::{Receiver, Upgrade};
 use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
-use driftline_node::engine::{Handle, Inbox, Messages, Outbox, SubscriberId};
+use driftline_node::engine::{Handle, Inbox, Messages, Outbox, Pipeline, SubscriberId};
 use driftline_node::live::{FromClient, FromPeer, LiveRequest};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Request;
@@ -132,10 +132,10 @@ async fn read(
     id: SubscriberId,
     first: Option<(Arc<str>, LiveRequest)>,
 ) {
-    let own = first.as_ref().map(|(doc, _)| doc.clone());
+    let (own, mut pipeline) = (first.as_ref().map(|(doc, _)| doc.clone()), Pipeline::new(engine, id));
     if let Some((doc, request)) = first {
         credits.asked(engine, &doc, &request).await;
-        engine.live_request(id, doc, request).await;
+        pipeline.send(doc, request).await;
     }
     loop {
         let mut message = Vec::new();
@@ -146,7 +146,7 @@ async fn read(
                 match (doc.or_else(|| own.clone()), caller.may(Role::for_live(&request))) {
                     (Some(doc), Ok(())) => {
                         credits.asked(engine, &doc, &request).await;
-                        engine.live_request(id, doc, request).await;
+                        pipeline.send(doc, request).await;
                         continue;
                     }
                     (Some(doc), Err(why)) => FromPeer::error(Some(doc), request.edit_id().map(Into::into), why),

@@ -20,12 +20,20 @@ pub struct Clients {
     motions: FxHashMap<RequestId, Answer<()>>,
     /// Those that would restore the council.
     restorations: Vec<RequestId>,
-    /// Unwatches that wait for their sockets' earlier edits, whose changes are still owed.
-    leaving: Vec<(SubscriberId, Arc<str>, Option<oneshot::Sender<()>>)>,
+    leaving: Vec<Leaving>,
     requests: u64,
     /// Whether the peer has been asked something since it was last polled.
     pub have_asked: bool,
     pub saved_edits: u64,
+}
+
+/// An unwatch that waits for its socket's earlier edits, whose changes are still owed.
+struct Leaving {
+    subscriber: SubscriberId,
+    doc: Arc<str>,
+    /// The last request that came before it.
+    after: RequestId,
+    _done: Option<oneshot::Sender<()>>,
 }
 
 pub enum Waiter {
@@ -117,7 +125,7 @@ impl Clients {
                 (Waiter::Watcher { subscriber, doc, options, lacks, _done: done }, watch)
             }
             LiveRequest::Unwatch => {
-                self.leaving.push((subscriber, doc, done));
+                self.leaving.push(Leaving { subscriber, doc, after: RequestId(self.requests), _done: done });
                 return self.let_leave(supervisor, now);
             }
             LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
@@ -198,12 +206,12 @@ impl Clients {
     }
 
     fn let_leave(&mut self, supervisor: &mut Supervisor, now: Time) {
-        for (leaver, doc, done) in std::mem::take(&mut self.leaving) {
-            if self.waiting.values().any(|it| matches!(it, Waiter::Editor { subscriber, .. } if *subscriber == leaver))
-            {
-                self.leaving.push((leaver, doc, done));
+        for leaving in std::mem::take(&mut self.leaving) {
+            let mut earlier = self.waiting.iter().filter(|(id, _)| **id <= leaving.after).map(|(_, waiter)| waiter);
+            if earlier.any(|it| matches!(it, Waiter::Editor { subscriber, .. } if *subscriber == leaving.subscriber)) {
+                self.leaving.push(leaving);
             } else {
-                let unwatch = self.subscribers.unwatch(leaver, doc);
+                let unwatch = self.subscribers.unwatch(leaving.subscriber, leaving.doc);
                 self.unwatch(supervisor, now, unwatch);
             }
         }

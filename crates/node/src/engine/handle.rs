@@ -2,6 +2,7 @@
 
 use super::NodeView;
 use super::outbox::Outbox;
+use super::pipeline::Pipeline;
 use super::subscribers::SubscriberId;
 use crate::bill::Order;
 use crate::ids::{Ids, RevisionTag};
@@ -33,7 +34,7 @@ pub enum Command {
     Submit(Motion, Answer<()>),
     Inspect(Inspection),
     Subscribe(Outbox, Answer<SubscriberId>),
-    /// The subscriber's next request is to wait until the last field is dropped.
+    /// The subscriber's next request about this document is to wait until the last field is dropped.
     Live(SubscriberId, Arc<str>, LiveRequest, Option<oneshot::Sender<()>>),
     Refuse(SubscriberId, FromPeer),
     RuleTheLink(Order, Answer<()>),
@@ -102,15 +103,11 @@ impl Handle {
         self.ask(|answer| Command::Subscribe(outbox, answer)).await
     }
 
-    /// Whatever comes of it goes to the subscriber's outbox.
+    /// Whatever comes of it goes to the subscriber's outbox. A watch or an unwatch has taken effect when this returns.
     pub async fn live_request(&self, subscriber: SubscriberId, doc: Arc<str>, request: LiveRequest) {
-        // A watch counts from its reply, and an unwatch from that of the last edit. Nothing may overtake either.
-        let (done, wait) =
-            matches!(request, LiveRequest::Watch { .. } | LiveRequest::Unwatch).then(oneshot::channel).unzip();
-        let _ = self.0.send(Command::Live(subscriber, doc, request, done)).await;
-        if let Some(wait) = wait {
-            let _ = wait.await;
-        }
+        let mut pipeline = Pipeline::new(self, subscriber);
+        pipeline.send(doc.clone(), request).await;
+        pipeline.settle(&doc).await;
     }
 
     /// Tells a subscriber why its message was not passed on.

@@ -15,6 +15,7 @@ mod handle;
 mod history;
 mod inviting;
 mod outbox;
+mod pipeline;
 mod rationing;
 mod respite;
 mod share;
@@ -29,6 +30,7 @@ pub use features::{BackgroundNews, Spending};
 pub use handle::Handle;
 pub use history::Sample;
 pub use outbox::{Inbox, Messages, Outbox, Progress, Share};
+pub use pipeline::Pipeline;
 pub use subscribers::SubscriberId;
 pub use wire::bind;
 

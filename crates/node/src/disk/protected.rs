@@ -186,7 +186,9 @@ impl Files {
 
     /// A page that cannot be mended is an error. The peer then starts again.
     fn read_into(&mut self, first: usize, pages: &mut [Page]) -> io::Result<()> {
-        let unreadable = self.pages.read(first, pages);
+        // redb reads back what it has just written. The file may have a hole there, which the kernel would fill its cache with.
+        let are_all_waiting = self.waiting.range(first..first + pages.len()).count() == pages.len();
+        let unreadable = if are_all_waiting { Vec::new() } else { self.pages.read(first, pages) };
         for (number, page) in (first..).zip(pages) {
             if let Some(waiting) = self.waiting.get(&number) {
                 *page = **waiting;
@@ -243,8 +245,11 @@ impl Files {
 
     fn unsettle(&mut self, number: usize) -> io::Result<()> {
         self.recent.forget(number);
-        let old = if self.parity.sum(number).is_some_and(|sum| sum != 0) { self.read(number, 1)?[0] } else { ZEROS };
-        self.parity.take_out(number, &old);
+        let mut old = [ZEROS];
+        if self.parity.sum(number).is_some_and(|sum| sum != 0) {
+            self.read_into(number, &mut old)?;
+        }
+        self.parity.take_out(number, &old[0]);
         Ok(())
     }
 

@@ -19,6 +19,7 @@ thread_local! {
     pub static READS_AHEAD: Cell<bool> = const { Cell::new(true) };
     /// The most that redb has asked for at once.
     pub static LONGEST_READ: Cell<usize> = const { Cell::new(0) };
+    pub static READS: Cell<usize> = const { Cell::new(0) };
 }
 
 static FAULTS: Mutex<Vec<(u64, Effect)>> = Mutex::new(Vec::new());
@@ -70,6 +71,7 @@ fn effects(file: &File) -> Vec<Effect> {
 }
 
 pub fn before_read(file: &File, offset: u64, len: usize) -> io::Result<()> {
+    READS.set(READS.get() + 1);
     let unit = if READS_AHEAD.get() { FOLIO_PAGES } else { 1 };
     let first = offset as usize / PAGE_BYTES / unit * unit;
     let end = (offset as usize + len).div_ceil(PAGE_BYTES).next_multiple_of(unit);

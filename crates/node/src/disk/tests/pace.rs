@@ -80,3 +80,15 @@ fn large_commits_write_no_zeros_ahead_and_small_ones_seldom_change_the_length() 
     assert!(lengths_after(30, 2_000) <= 2);
     assert_eq!(frames(&data)[0].frames.len(), 400 * pages::PAGE_BYTES + 61_000);
 }
+
+#[test]
+fn a_page_that_waits_for_its_round_is_not_read_from_the_file() {
+    use redb::StorageBackend;
+    let folder = tempfile::tempdir().unwrap();
+    let (table, written) = (table::create(&folder.path().join(BLOBS)).unwrap(), [7; 2 * pages::PAGE_BYTES]);
+    let (end, mut read) = (table.file.len().unwrap(), written.map(|_| 0));
+    table.file.write(end, &written).unwrap();
+    let before = drive::READS.get();
+    table.file.read(end, &mut read).unwrap();
+    assert_eq!((read == written, drive::READS.get() - before), (true, 0));
+}

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `record`, `stamp_rows`, `frames` | What is written, and how it is told from damage |
 //! | `stash`, `headroom` | Where copies wait for the thread, and whether there is memory for large work |
-//! | `progress` | What stays in memory about one document |
+//! | `progress`, `keys` | What stays in memory about one document |
 //! | `timeline` | A time that never goes back, and what the clock showed |
 //! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
 //! | `format_9` | What an earlier build wrote |
@@ -28,6 +28,7 @@ mod format_9;
 mod frames;
 mod headroom;
 mod intake;
+mod keys;
 #[cfg(test)]
 pub(crate) mod oracle;
 mod past;
@@ -111,6 +112,8 @@ struct Queue {
     /// Since when its files could not be opened or written.
     failing: Option<Instant>,
     wall_offset_seconds: i64,
+    /// The last reading of the clocks. A batch of changes is hundreds of notes within a millisecond.
+    reading: Option<Reading>,
 }
 
 impl Queue {
@@ -129,11 +132,16 @@ impl Queue {
         self.note_loss();
     }
 
-    fn oldest(&self) -> Reading {
-        self.jobs.first().map_or_else(|| self.now(), |(at, _)| *at)
+    fn oldest(&mut self) -> Reading {
+        self.jobs.first().map(|(at, _)| *at).unwrap_or_else(|| self.now())
     }
 
-    fn now(&self) -> Reading {
+    fn now(&mut self) -> Reading {
+        let recent = self.reading.filter(|it| it.uptime_ms == uptime().as_millis() as u64);
+        *self.reading.insert(recent.unwrap_or_else(|| self.read_the_clocks()))
+    }
+
+    fn read_the_clocks(&self) -> Reading {
         // A thread that is held up between the two clocks would seem to see one of them jump.
         let read = || (uptime(), since_1970(), uptime());
         let prompt = (0..3).map(|_| read()).find(|(before, _, after)| after.abs_diff(*before).as_millis() < 20);
@@ -272,7 +280,8 @@ impl Chronicle {
     }
 
     pub(crate) fn set_wall_offset(&self, seconds: i64) {
-        self.queue().wall_offset_seconds = seconds;
+        let mut queue = self.queue();
+        (queue.wall_offset_seconds, queue.reading) = (seconds, None);
     }
 
     /// Call it in the inspection that gave `recent`, so that no compaction comes between.
@@ -343,7 +352,7 @@ impl Chronicle {
             let (is_closed, has_dropped, now) = (queue.is_closed, std::mem::take(&mut queue.has_dropped), queue.now());
             drop(queue);
             let times = Vec::from_iter(jobs.iter().map(|(at, _)| recorder.time_of(*at)));
-            let (now_ms, is_idle) = (recorder.time_of(now), jobs.is_empty());
+            let (now_ms, count) = (recorder.time_of(now), jobs.len());
             if has_dropped {
                 recorder.note_loss(now_ms);
             }
@@ -373,12 +382,14 @@ impl Chronicle {
                     self.0.engine.notify_one();
                 }
             }
-            jobs.shrink_to(USUAL_JOBS);
+            if count < jobs.capacity() / 4 {
+                jobs.shrink_to(USUAL_JOBS);
+            }
             recorder.write(is_closed);
             if is_closed {
                 return;
             }
-            if !is_idle {
+            if count > 0 {
                 lingers_until = Instant::now() + LINGER;
             }
         }

@@ -3,6 +3,7 @@
 use super::dating::{Dated, Extent, Openings, date};
 use super::headroom::Headroom;
 use super::intake::{Intake, Records};
+use super::keys::Keys;
 use super::past::{Past, VersionId};
 use super::progress::Times;
 use super::record::{
@@ -63,6 +64,7 @@ pub struct Recorder {
     has_lost: bool,
     intake: Intake,
     shelves: Shelves,
+    keys: Keys,
     /// Boxed, since up to half of a table is empty.
     documents: FxHashMap<DocKey, Box<Progress>>,
     cap_bytes: u64,
@@ -120,6 +122,7 @@ impl Recorder {
             started_ms: intake.timeline.latest(),
             intake,
             shelves,
+            keys: Keys::default(),
             documents,
             cap_bytes,
             room_for_stamps: 0,
@@ -198,7 +201,10 @@ impl Recorder {
         }
         match note {
             Note::Opened { docs, may_be_old } => self.begin(now_ms, docs, may_be_old),
-            Note::Arrived(doc, arrival) => self.stamp(now_ms, key_of(&doc), arrival),
+            Note::Arrived(doc, arrival) => {
+                let key = self.keys.of(doc);
+                self.stamp(now_ms, key, arrival)
+            }
             Note::Shown(shown) => {
                 // Room may have come back since the last try, and this copy will not come again.
                 if self.is_blocked() && self.shelves.folder.has_room(self.intake.unwritten_bytes() as u64) {

@@ -58,20 +58,26 @@ pub fn key_of(stream: StreamId) -> u64 {
     stream.0 & ((1 << GROUP_SHIFT) - 1)
 }
 
-/// As `binary_search`. Streams are spread about evenly, so a guess by proportion saves most of the cache misses.
+/// As `binary_search`. Streams are spread about evenly, so a guess by proportion saves most of the cache misses. Among a
+/// thousand, the first guess is some twenty places off, and so a second goes on from there.
 #[inline]
 pub fn search(entries: &[Entry], key: u64) -> Result<usize, usize> {
-    const NEAR: usize = 4;
+    const NEAR: usize = 8;
+    let (mut start, mut near) = (0, entries);
     if let [first, .., last] = entries
         && entries.len() > 4 * NEAR
     {
-        let share = key.saturating_sub(first.key()) as f64 / (last.key() - first.key()) as f64;
-        let start = ((share * entries.len() as f64) as usize).clamp(NEAR, entries.len() - NEAR) - NEAR;
-        let near = &entries[start..start + 2 * NEAR];
-        if (near[0].key()..=near[2 * NEAR - 1].key()).contains(&key) {
-            let at = start + near.iter().filter(|other| other.key() < key).count();
-            return if entries[at].key() == key { Ok(at) } else { Err(at) };
+        // Keys have 48 bits, and signed numbers are quicker to convert.
+        let distance = |from: &Entry, to: u64| (to as i64 - from.key() as i64) as f64;
+        let density = entries.len() as f64 / distance(first, last.key());
+        let guess_from = |at: usize| {
+            let step = (distance(&entries[at], key) * density) as isize;
+            at.saturating_add_signed(step).clamp(NEAR, entries.len() - NEAR)
+        };
+        let guess = guess_from(guess_from(0));
+        if (entries[guess - NEAR].key()..=entries[guess + NEAR - 1].key()).contains(&key) {
+            (start, near) = (guess - NEAR, &entries[guess - NEAR..guess + NEAR]);
         }
     }
-    entries.binary_search_by_key(&key, |entry| entry.key())
+    near.binary_search_by_key(&key, |entry| entry.key()).map(|at| start + at).map_err(|at| start + at)
 }

@@ -57,17 +57,20 @@ impl Directory {
     pub fn addresses(&self) -> impl Iterator<Item = (Key, Listing)> {
         let everyone = self.roster.iter().chain(&self.contacts.peers);
         let is_one_network = everyone.clone().all(|it| it.address.is_none());
+        let [roster, reached, overridden] =
+            [&self.roster, &self.contacts.reached, &self.contacts.overridden].map(|it| by_key(it));
         everyone.map(move |it| {
             let is_mate = self.mates.contains(&it.key);
-            let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
+            let [roster, reached, formerly] =
+                [&roster, &reached, &overridden].map(|all| all.get(&it.key).into_iter().flatten().copied());
             let advertised = if is_mate { [&it.local_address, &it.address] } else { [&it.address, &it.local_address] };
             // After `join --find-again`, either of a contact and its entry in the roster may be the newer.
-            let rivals = self.roster.iter().filter(|other| other.key == it.key && *other != it);
+            let rivals = roster.filter(|other| *other != it);
             let others =
                 rivals.flat_map(|other| [&other.address, &other.local_address]).filter(|it| !advertised.contains(it));
             let known =
                 advertised.into_iter().chain(others).chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
-            let overridden = self.override_of(it);
+            let overridden = self.override_of(it, formerly);
             // An entry under a former name may be forgotten, and must not hide where the peer is now.
             let is_hidden = self.overrides.contains_key(&it.name);
             let known = known.filter(|_| !is_hidden);
@@ -79,15 +82,16 @@ impl Directory {
         })
     }
 
-    /// One under a former name holds until the peer advertises another address.
-    fn override_of(&self, peer: &Contact) -> Option<&String> {
-        let former = self.contacts.overridden.iter().find(|was| (was.key, &was.address) == (peer.key, &peer.address));
+    /// One under a name that the peer had `formerly` holds until it advertises another address.
+    fn override_of<'a>(&self, peer: &Contact, mut formerly: impl Iterator<Item = &'a Contact>) -> Option<&String> {
+        let former = formerly.find(|was| was.address == peer.address);
         self.overrides.get(&peer.name).or_else(|| self.overrides.get(&former?.name))
     }
 
     fn note_who_is_overridden(&mut self) {
         let known = self.roster.iter().chain(&self.contacts.overridden).chain(&self.contacts.peers);
-        let named = self.overrides.keys().filter_map(|name| known.clone().find(|it| it.name == *name));
+        let first_bearers: FxHashMap<_, _> = known.rev().map(|it| (&it.name, it)).collect();
+        let named = self.overrides.keys().filter_map(|name| first_bearers.get(name).copied());
         let overridden = Vec::from_iter(named.cloned());
         self.is_unsaved |= overridden != self.contacts.overridden;
         self.contacts.overridden = overridden;
@@ -138,16 +142,24 @@ impl Directory {
         std::mem::replace(&mut self.roster, mates.iter().map(Contact::from).collect()) != self.roster
     }
 
-    /// Says whether the roster had changed.
+    /// Says whether the roster has changed who is where.
+    ///
+    /// A removal or a return changes only whom it is best to ask first. That waits for the next change or start, or every peer of
+    /// the fleet would stop to write and sync two files at the same moment.
     pub fn read(&mut self, ledger: &Ledger, me: &Profile, folder: &Folder) -> bool {
-        if self.read.replace(ledger.roster_index()) == self.read {
+        let before = self.read.replace(ledger.roster_index());
+        if before == self.read {
             return false;
         }
         let roster = ledger.roster();
         self.names = roster.iter().map(|member| (member.id, member.profile.name.clone())).collect();
-        self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
+        let listed = Vec::from_iter(roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()));
         let mates = Mates::at(&me.site, roster.iter().map(|it| &it.profile));
-        self.mates = mates.keys(&me.site);
+        let are_contacts_current = before.is_some_and(|before| before.0 >= self.contacts.as_of);
+        if are_contacts_current && listed == self.roster && mates == self.contacts.mates {
+            return false;
+        }
+        (self.roster, self.mates) = (listed, mates.keys(&me.site));
         self.note_who_is_overridden();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
         let among = |standing| {
@@ -161,7 +173,7 @@ impl Directory {
             && as_of >= contacts.as_of
         {
             (contacts.peers, contacts.mates, contacts.invitation, contacts.as_of) = (peers, mates, invitation, as_of);
-            contacts.reached.retain(|earlier| self.roster.iter().any(|known| known.key == earlier.key));
+            contacts.reached.retain(|earlier| roster.by_key(&earlier.key).is_some_and(|it| !it.standing.is_final()));
             self.is_unsaved = true;
         }
         self.is_unsaved |= contacts.fleet.replace(ledger.fleet()) != contacts.fleet;
@@ -170,9 +182,19 @@ impl Directory {
     }
 }
 
+fn by_key(contacts: &[Contact]) -> FxHashMap<Key, Vec<&Contact>> {
+    let mut by_key = FxHashMap::<_, Vec<_>>::default();
+    contacts.iter().for_each(|it| by_key.entry(it.key).or_default().push(it));
+    by_key
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use driftline_protocol::identity::Secret;
+    use driftline_protocol::ledger::{Founder, LedgerPast, PastEvent};
+    use driftline_protocol::selection::Selection;
+    use driftline_protocol::{Founding, Past};
 
     #[test]
     fn contacts_that_could_not_be_saved_are_saved_later() {
@@ -184,6 +206,30 @@ mod tests {
         folder.create(&crate::Settings::new("ada", "base")).unwrap();
         directory.save(&folder, now + PAUSE_AFTER_FAILURE);
         assert_eq!(folder.contacts().unwrap().as_of, 7);
+    }
+
+    #[test]
+    fn a_removal_and_a_return_renew_no_address_and_a_new_shipmate_does() {
+        let home = tempfile::tempdir().unwrap();
+        let profiles = [1, 2, 3].map(|number| {
+            let settings = crate::Settings::new(format!("peer{number}"), "base");
+            settings.profile(Secret([number; 32]).key(), ([10, 0, 0, number], 7701).into())
+        });
+        let (folder, me) = (Folder::new(&home.path().join("peer")), &profiles[0]);
+        folder.create(&crate::Settings::new("peer1", "base")).unwrap();
+        let ledger_after = |events: &[PastEvent]| {
+            let members =
+                Vec::from_iter(profiles[..2].iter().map(|it| Founder { profile: it.clone(), operator: true }));
+            let ledger = LedgerPast { days: 0, events: events.into(), secret: Secret([1; 32]) };
+            let past = Some(Past { cut: Default::default(), text_ids: Vec::new(), ledger });
+            let (policy, documents, wall, folders) =
+                (Default::default(), Vec::new(), Default::default(), Selection::ALL);
+            Founding { fleet: 1, members, policy, documents, folders, wall, storage_id: 0, past }.ledger()
+        };
+        let events = [PastEvent::Return(PeerId(1), Default::default()), PastEvent::Retirement(profiles[2].clone())];
+        let mut directory = Directory::new(Contacts::default(), BTreeMap::new(), "base");
+        let renewed = [0, 1, 2].map(|count| directory.read(&ledger_after(&events[..count]), me, &folder));
+        assert_eq!(renewed, [true, false, true]);
     }
 
     #[test]

@@ -80,7 +80,8 @@ impl AddressBook {
         let has_moved =
             |key: &Key| before.get(key).zip(self.listings.get(key)).is_some_and(|(was, is)| was.is_mate != is.is_mate);
         self.said_here.retain(|key, _| !has_moved(key));
-        self.lookups.retain(|name, _| self.listings.values().any(|listing| listing.addresses.contains(name)));
+        let listed: HashSet<_> = self.listings.values().flat_map(|listing| &listing.addresses).collect();
+        self.lookups.retain(|name, _| listed.contains(name));
     }
 
     pub fn get(&self, key: &Key) -> Option<&Listing> {

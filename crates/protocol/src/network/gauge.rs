@@ -136,14 +136,14 @@ fn other_sites(topology: &Topology, contact: &PeerSet, is_best_first: bool) -> V
     others.iter().map(|it| it.key).collect()
 }
 
-/// A run of trains. It ends with the first that bears the roster out.
+/// A run of trains. It ends with the first that bears the roster out, unless the one before did not.
 struct Check {
     belief: Belief,
     train: Option<Train>,
     fillers: usize,
     trains: u8,
     unanswered: u8,
-    /// The latest rates in a row that contradict the roster.
+    /// The latest rates in a row that agree.
     rates: Vec<u32>,
 }
 
@@ -164,10 +164,12 @@ impl Check {
             self.fillers = MOST_FILLERS.min(USUAL_FILLERS * self.fillers);
             return None;
         }
+        let contradicts = |kbit: u32| self.belief.correction(kbit).is_some();
+        let is_in_doubt = contradicts(kbit) || self.rates.last().copied().is_some_and(contradicts);
         // Jitter and a busy processor give any figure, but not the same one again.
         self.rates.retain(|earlier| earlier.abs_diff(kbit) <= kbit / 2);
         self.rates.push(kbit);
-        (self.rates.len() == AGREEING_TRAINS || self.belief.correction(kbit).is_none()).then_some(kbit)
+        (self.rates.len() == AGREEING_TRAINS || !is_in_doubt).then_some(kbit)
     }
 }
 

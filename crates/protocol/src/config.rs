@@ -77,6 +77,8 @@ pub struct Thresholds {
     pub replay_changes: usize,
     /// A replay takes about this much out of a journal at a time.
     pub replay_bytes: usize,
+    /// The deltas that are kept for other neighbours take no more than this.
+    pub shared_bytes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
     /// More markers than this take megabytes. A view sheds them, and coding them is a job.
@@ -162,6 +164,7 @@ impl Thresholds {
         long_journal_bytes: 8 << 20,
         replay_changes: 150,
         replay_bytes: 4 << 20,
+        shared_bytes: 4 << 20,
         preview_markers: 3_000,
         many_markers: 250_000,
         segment_markers: 64_000,
@@ -190,6 +193,7 @@ impl Thresholds {
         long_journal_bytes: 8 << 20,
         replay_changes: 3,
         replay_bytes: 150,
+        shared_bytes: 1_500,
         preview_markers: 0,
         many_markers: 8,
         segment_markers: 100,

@@ -3,6 +3,7 @@
 use crate::change::{DocId, Index};
 use crate::config::Thresholds;
 use crate::documents::Documents;
+use crate::documents::journal::Replay;
 
 const MARKERS_PER_REPLAYED: u64 = 256;
 const HEAVY_REPLAY_BYTES: u64 = 1 << 20;
@@ -49,4 +50,9 @@ pub fn most_replayed(documents: &Documents, doc: DocId, thresholds: &Thresholds)
 /// Whether settled changes of so many bytes are likely to be pastes that have since been deleted, however few they are.
 pub fn is_dead_weight(documents: &Documents, doc: DocId, bytes: u64) -> bool {
     bytes > HEAVY_REPLAY_BYTES && documents.catalog[doc].journal.deleted > bytes / 2
+}
+
+/// What the settled changes of a replay take between sites. Keystrokes, pastes and seals all shrink to about two fifths.
+pub fn coded_bytes(replay: &Replay) -> usize {
+    replay.settled_edit_bytes * 2 / 5
 }

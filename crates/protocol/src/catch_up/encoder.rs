@@ -5,6 +5,7 @@
 
 use super::net_change::{Form, NetChange, Priority, Recipient};
 use super::segments::Step;
+use super::shared::{Shared, SharedDeltas};
 use super::thin::{thin_out, thin_out_segments};
 use crate::change::{DocId, Index};
 use crate::documents::{Condition, Documents, Presence, needs_segments, preview};
@@ -35,6 +36,7 @@ pub struct Encoder {
     /// The images that are being sent, by document, checkpoint and purge. A gateway sends each to its whole site at once.
     images: BTreeMap<(DocId, Index, Index), Weak<Vec<u8>>>,
     deltas: Vec<LargeDelta>,
+    pub(super) shared: SharedDeltas,
 }
 
 impl Encoder {
@@ -76,6 +78,12 @@ impl Encoder {
             let LargeDelta { change, bytes, .. } = self.deltas[at].done.map(|_| self.deltas.swap_remove(at))?;
             return Some(NetChange { bytes: bytes.result().into(), ..change });
         }
+        let is_for_any = had.is_none_or(Version::is_empty);
+        let made = self.shared.get(documents, doc, level.index).filter(|_| is_for_any).cloned();
+        if let Some(Shared { change, .. }) = made.clone().filter(|it| priority <= it.serves) {
+            env.counts.bump("delta shared");
+            return Some(change);
+        }
         let must_wait = documents.is_large(doc, &env.thresholds) && self.is_busy();
         if must_wait && priority == Priority::Low {
             return None;
@@ -86,8 +94,10 @@ impl Encoder {
         let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
         let since = if purged.index > level.index || passes_write_off { Checkpoint::default() } else { level.clone() };
         let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
-        if let Some(preview) = thin_out(env, doc, &base, &change, have, priority) {
-            return Some(preview);
+        let preview = thin_out(env, doc, &base, &change, have, priority);
+        let is_large = documents.is_large(doc, &env.thresholds);
+        if preview.is_some() && (priority == Priority::High || is_large) {
+            return preview;
         }
         if had.is_some() && !passes_write_off {
             env.counts.bump("delta past a purge");
@@ -96,15 +106,54 @@ impl Encoder {
         let had = had.cloned().unwrap_or_default();
         let [since, at, stable] = [&change.since, &change.at, &change.purged].map(|it| it.cut.clone());
         let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable, &had));
-        if !documents.is_large(doc, &env.thresholds) {
-            change.bytes = code().into();
-            return Some(change);
+        if !is_large {
+            env.counts.bump(if made.is_some() { "delta shared" } else { "delta coded" });
+            let change = made.map_or_else(|| NetChange { bytes: code().into(), ..change }, |it| it.change);
+            // The delta follows the preview, and nobody is waiting.
+            let saves_half = |it: &NetChange| 2 * it.bytes.len() <= change.bytes.len();
+            let preview = preview.filter(|it| saves_half(it) || env.thresholds.preview_markers == 0);
+            let serves = if preview.is_some() { Priority::Low } else { priority };
+            if is_for_any {
+                self.shared.put(env, doc, level.index, Shared { change: change.clone(), serves });
+            }
+            return preview.or(Some(change));
         }
         if !must_wait {
             self.deltas.push(LargeDelta { asked, change, bytes: env.effects.queue_job(markers, code), done: None });
             env.counts.bump("delta coded as a job");
         }
         None
+    }
+
+    /// What the delta for a copy at `level` takes. None if finding out would be dear, or a plain delta would not do.
+    ///
+    /// The journal stays as it is, so its changes can still go instead.
+    pub fn delta_bytes(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        level: &Checkpoint,
+    ) -> Option<usize> {
+        let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
+        let is_plain = documents.previews.get(doc).is_none()
+            && !documents.is_large(doc, &env.thresholds)
+            && !needs_segments(env, documents, doc)
+            && (purged.index..at.index).contains(&level.index)
+            && documents.progress.write_offs(level.index, at.index).is_empty();
+        if !is_plain {
+            return None;
+        }
+        if let Some(Shared { change, .. }) = self.shared.get(documents, doc, level.index) {
+            return Some(change.bytes.len());
+        }
+        let mut copy = documents.copy_at(env, doc, &at)?;
+        copy.purge(&purged.cut);
+        env.counts.bump("delta coded");
+        let bytes = Arc::new(copy.into_delta(&level.cut, &at.cut, &purged.cut, &Version::default()));
+        let change = NetChange { since: level.clone(), at, purged, form: Form::Delta, bytes: bytes.clone() };
+        self.shared.put(env, doc, level.index, Shared { change, serves: Priority::Low });
+        Some(bytes.len())
     }
 
     /// Whether a job is coding a delta. Then a large base is in memory already, and whatever can wait loads no other.
@@ -116,11 +165,13 @@ impl Encoder {
     pub(super) fn forget(&mut self, env: &mut Env, doc: DocId) {
         self.images.retain(|&(of, ..), _| of != doc);
         self.deltas.retain(|delta| delta.asked.0 != doc);
+        self.shared.forget(doc);
         // Feeds may be waiting for one of those jobs to end.
         env.effects.raise(DocEvent::DeltaReady);
     }
 
     pub(super) fn review(&mut self, env: &mut Env) {
+        self.shared.trim(env);
         for delta in self.deltas.iter_mut().filter(|delta| delta.done.is_none() && delta.bytes.is_done()) {
             delta.done = Some(env.now);
             env.effects.raise(DocEvent::DeltaReady);

@@ -19,6 +19,7 @@ mod parts;
 mod remnant;
 mod resume;
 mod segments;
+mod shared;
 mod thin;
 
 pub use chunks::{ChunkName, Chunks, MOST_CHUNKS, cut_into_chunks, name_chunk};
@@ -68,6 +69,11 @@ impl NetChanges {
         self.kept.delete_if(&mut env.store, |kept| kept.doc == name);
         self.parts.delete_if(&mut env.store, |label| label.doc == name);
         self.remnants.take(doc);
+    }
+
+    /// A neighbour's base has taken the place of this document's, and may differ from it at the same checkpoint.
+    pub fn note_replaced(&mut self, doc: DocId) {
+        self.encoder.shared.forget(doc);
     }
 
     /// Forgets the transfers that the ledger shows will never go on.

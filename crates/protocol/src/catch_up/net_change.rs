@@ -85,7 +85,7 @@ impl Form {
 }
 
 /// How much it is worth sending some text twice, first as a preview, for a document to show sooner.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// Nothing: the link is fast, or only the whole base will do.
     Low,

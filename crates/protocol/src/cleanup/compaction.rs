@@ -101,8 +101,15 @@ impl Compactor {
 
     /// Lists the work and evicts idle views, if that is due. Returns whether it was.
     ///
-    /// A peer that is not a member compacts nothing: its reports will be made from its journals.
-    pub fn review(&mut self, env: &mut Env, documents: &mut Documents, standing: Option<Standing>) -> bool {
+    /// A peer that is not a member compacts nothing: its reports will be made from its journals. A document `is_owed` while a
+    /// neighbour on a thin link is waiting its turn for it.
+    pub fn review(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        standing: Option<Standing>,
+        is_owed: impl Fn(DocId) -> bool,
+    ) -> bool {
         if self.review_at.min(documents.views.review_at()) > env.now {
             return false;
         }
@@ -115,6 +122,12 @@ impl Compactor {
         };
         self.to_compact =
             documents.catalog.docs_where(|meta| standing == Some(Standing::Member) && is_due(meta)).collect();
+        // The neighbour would need a net change, even if it has nearly all that the journal has.
+        let may_wait = !is_quiet && env.store.room != Room::Spent;
+        let is_short = |doc: DocId| documents.catalog[doc].journal.bytes < env.thresholds.replay_bytes as u64;
+        if self.to_compact.extract_if(.., |&mut doc| may_wait && is_short(doc) && is_owed(doc)).count() > 0 {
+            self.review_later(env.now);
+        }
         self.fruitless.retain(|&doc, then| !is_quiet && levels(documents, doc) == *then);
         self.to_compact.retain(|doc| !self.fruitless.contains_key(doc));
         self.flush_after |= is_quiet && !self.to_compact.is_empty();

@@ -72,6 +72,11 @@ impl<'a> EncodedChange<'a> {
         out.extend_from_slice(self.edits);
     }
 
+    /// What its edits take.
+    pub fn edit_bytes(&self) -> usize {
+        self.edits.len()
+    }
+
     /// About what `write` takes.
     pub fn weight(&self) -> u64 {
         USUAL_HEADER_BYTES + self.edits.len() as u64

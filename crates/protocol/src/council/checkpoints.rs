@@ -75,19 +75,25 @@ impl Poll {
         if newest.index != self.after || !self.admits(turn.cx.read) {
             return newest.index > self.after;
         }
-        let mut have = turn.cx.have.clone();
-        have.merge(&newest.cut);
-        let new_holes = have.holes().saturating_sub(newest.cut.holes());
-        let is_ragged =
-            new_holes > MOST_NEW_HOLES || turn.time_to_spread(new_holes * BYTES_PER_HOLE) > LONGEST_TIME_FOR_HOLES;
-        if is_ragged && turn.cx.awaits_backlog && turn.age.since(turn.ledger.age()) < LONGEST_INTERVAL {
-            turn.counts.bump("ragged vote held back");
-            have = Version::clone(&newest.cut);
-        }
-        let vote = Vote { poll: self, read: turn.cx.read, have: encode_version(&have, &newest.cut) };
+        let (cut, have) = (newest.cut.clone(), ids_to_vote_for(turn));
+        let vote = Vote { poll: self, read: turn.cx.read, have: encode_version(&have, &cut) };
         turn.send(leader, Message::Vote(vote));
         true
     }
+}
+
+/// All that this voter holds, or only the newest cut while the rest is [ragged](MOST_NEW_HOLES).
+fn ids_to_vote_for(turn: &mut Turn) -> Version {
+    let (cut, mut have) = (&turn.ledger.newest().cut, turn.cx.have.clone());
+    have.merge(cut);
+    let new_holes = have.holes().saturating_sub(cut.holes());
+    let is_ragged =
+        new_holes > MOST_NEW_HOLES || turn.time_to_spread(new_holes * BYTES_PER_HOLE) > LONGEST_TIME_FOR_HOLES;
+    if is_ragged && turn.cx.awaits_backlog && turn.age.since(turn.ledger.age()) < LONGEST_INTERVAL {
+        turn.counts.bump("ragged vote held back");
+        return Version::clone(cut);
+    }
+    have
 }
 
 struct PollRound {
@@ -247,7 +253,7 @@ impl Checkpoints {
         }
         let mut cut = Version::clone(&turn.ledger.newest().cut);
         if leader_votes {
-            round.votes.insert(turn.me, (turn.cx.read, turn.cx.have.without(&cut)));
+            round.votes.insert(turn.me, (turn.cx.read, ids_to_vote_for(turn).without(&cut)));
         }
         assert!(round.votes.len() >= turn.majority(), "a cut needs the votes of a majority");
         cut.extend(held_by(turn.majority(), round.votes.values().map(|vote| &vote.1)));

@@ -16,6 +16,9 @@ use std::borrow::Cow;
 /// A change may name far more characters than any document has. The count stops here, so that sums of it cannot overflow.
 const MOST_DELETED: u64 = 1 << 40;
 
+/// A journal is read so many times at most for one replay, unless it is longer than so many of the longest parts.
+const REPLAY_PARTS: usize = 8;
+
 /// What stays in memory about a journal.
 #[derive(Default)]
 pub struct Journal {
@@ -75,7 +78,9 @@ impl Journal {
         self.tips.push(tip);
     }
 
-    /// Its changes that are not `known`, or about the first `most_bytes` of them. Those inside `cut` count as settled.
+    /// Sums up its changes that are not `known`, or about the first `most_bytes` of them. Those inside `cut` count as settled.
+    ///
+    /// A hub has a replay under way for each child, so one keeps only a part of those, and the journal is read again for the next.
     pub fn replay(
         &self,
         store: &mut Store,
@@ -86,44 +91,47 @@ impl Journal {
     ) -> Replay {
         // Usually only the last few streams have any, and this spares looking up the rest.
         let streams: FxHashSet<_> = self.tips.iter().filter(|&&tip| !known(tip)).map(|tip| tip.stream).collect();
-        let mut replay = Replay { records: Vec::new(), taken: 0, settled: 0, settled_bytes: 0, is_complete: true };
+        let kept_bytes = (self.bytes as usize / REPLAY_PARTS).clamp(most_bytes / REPLAY_PARTS.pow(2), most_bytes);
+        let mut replay = Replay { is_complete: true, ..Replay::default() };
         scan_while(store, doc, |record| {
             let span = record.span;
             if streams.contains(&span.start.stream) && !known(span.start) {
-                replay.is_complete = replay.records.len() < most_bytes;
+                replay.is_complete = replay.records.len() <= kept_bytes;
                 if replay.is_complete {
-                    let before = replay.records.len();
                     record.write(&mut replay.records);
-                    if cut.covers(span) {
-                        replay.settled += 1;
-                        replay.settled_bytes += (replay.records.len() - before) as u64;
-                    }
+                }
+                replay.bytes += record.weight() as usize;
+                if cut.covers(span) {
+                    replay.settled += 1;
+                    replay.settled_bytes += record.weight();
+                    replay.settled_edit_bytes += record.edit_bytes();
                 }
             }
-            replay.is_complete
+            replay.is_complete || replay.bytes < most_bytes
         });
+        replay.records.shrink_to_fit();
         replay
     }
 }
 
 /// Changes on their way to a neighbour. They stay encoded until their turn, which takes a fraction of the room.
+#[derive(Default)]
 pub struct Replay {
     records: Vec<u8>,
     taken: usize,
+    /// What all that it has summed up take as records.
+    pub bytes: usize,
     /// How many of them the document's checkpoint covers, so that a net change could stand for them.
     pub settled: usize,
     /// What those take.
     pub settled_bytes: u64,
-    /// Whether the journal had no more.
+    /// The same without their ids and bases, which take next to nothing on a link.
+    pub settled_edit_bytes: usize,
+    /// Whether the journal had no more than it keeps.
     pub is_complete: bool,
 }
 
 impl Replay {
-    /// What its changes take as records.
-    pub fn bytes(&self) -> usize {
-        self.records.len()
-    }
-
     /// Whether every change has been taken.
     pub fn is_done(&self) -> bool {
         self.taken == self.records.len()

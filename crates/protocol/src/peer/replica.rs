@@ -299,6 +299,7 @@ impl Replica {
                 self.homecoming.keep_differing(env, documents, new.doc, &new.base.document, &new.at.cut);
             }
         }
+        self.net_changes.note_replaced(new.doc);
         let installed = new.install(env, documents)?;
         self.note_installed(env, installed);
         Ok(())
@@ -312,7 +313,7 @@ impl Replica {
     }
 
     /// The background work of one poll.
-    pub(super) fn maintain(&mut self, env: &mut Env, standing: Option<Standing>) {
+    pub(super) fn maintain(&mut self, env: &mut Env, standing: Option<Standing>, is_owed: impl Fn(DocId) -> bool) {
         env.store.is_typed_on = self.documents.streams.last_used().is_some_and(|at| env.now < at + TYPING_PAUSE);
         self.mend_scrubbed(env);
         let Replica { documents, reports, recovery, cleanup, net_changes, .. } = self;
@@ -322,7 +323,7 @@ impl Replica {
             recovery.finish_deletes(env, documents, due);
             reports.listen(env, documents);
         }
-        if cleanup.compactor.review(env, documents, standing) {
+        if cleanup.compactor.review(env, documents, standing, is_owed) {
             reports.receipts.put_away();
             if is_member {
                 reports.expire_receipts(env, documents);

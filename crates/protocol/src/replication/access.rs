@@ -224,6 +224,13 @@ impl DocAccess<'_> {
     }
 }
 
+/// What a neighbour could be sent.
+impl DocAccess<'_> {
+    pub(super) fn delta_bytes(&mut self, doc: DocId, level: &Checkpoint) -> Option<usize> {
+        self.net_changes.encoder.delta_bytes(self.env, self.documents, doc, level)
+    }
+}
+
 /// Transfers that outlast a link.
 impl DocAccess<'_> {
     pub(super) fn archive(&mut self) -> &Version {

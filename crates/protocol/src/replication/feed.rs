@@ -9,8 +9,9 @@ use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
 use super::freshness::{Flow, Freshness};
 use super::low_priority::Place;
-use super::message::{Message, TransferLane};
+use super::message::Message;
 use super::old_copies::OldCopiesSent;
+use super::order::{is_among, wanted_as};
 use super::overlap::Overlap;
 use super::their_parts::BasesInFlight;
 use super::withheld::Withholding;
@@ -21,7 +22,7 @@ use crate::documents::Documents;
 use crate::documents::journal::Replay;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger};
-use crate::naming::is_hidden;
+use crate::naming::{is_hidden, sealed_by};
 use crate::selection::Selection;
 use crate::time::Time;
 use driftline_text::{Id, Span, Version};
@@ -114,8 +115,8 @@ pub struct Feed {
     pub(super) owed: FxHashMap<DocId, Checkpoint>,
     pub(super) wanted_queue: Vec<DocId>,
     pub(super) queue: VecDeque<DocId>,
-    /// The last document that has let its seals go first. It does so once, or busy seals could hold it up for ever.
-    pub(super) behind_its_seals: Option<DocId>,
+    /// For each lane, the document whose seals it has just taken.
+    pub(super) behind_its_seals: [Option<DocId>; 2],
     /// Taken from the `queue` to pass a long transfer, and found to be long themselves.
     pub(super) long_queue: VecDeque<DocId>,
     /// Previewed documents, whose markers come when nothing else is owed.
@@ -157,6 +158,10 @@ impl FeedContext<'_, '_> {
         !self.upward && self.wanted.contains(&doc)
     }
 
+    pub fn is_wanted(&self, doc: DocId) -> bool {
+        is_among(self.wanted, &self.cx.docs, doc)
+    }
+
     pub fn send(&mut self, message: &Message) {
         self.batcher.send(self.cx.now, self.cx.network, message);
     }
@@ -185,11 +190,17 @@ impl Feed {
         // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
         docs.sort_by_cached_key(|doc| {
             let ahead = feed.theirs.ahead.get(doc).map(|at| at.index);
-            (ahead.filter(|&at| cost::needs_base(documents, *doc, at)), !is_hidden(documents.identity(*doc)))
+            let (identity, second_base) =
+                (documents.identity(*doc), |&at: &Index| cost::needs_base(documents, *doc, at));
+            (
+                ahead.filter(second_base),
+                !is_hidden(identity) || sealed_by(identity).is_some(),
+                wanted_as(documents, *doc),
+            )
         });
         for doc in docs {
             if feed.lacks_any_of(doc, documents) {
-                feed.owe(doc, &nothing, wanted);
+                feed.owe(doc, &nothing, is_among(wanted, documents, doc));
             }
         }
         feed
@@ -266,28 +277,11 @@ impl Feed {
     }
 
     /// The neighbour lacks something of this document, but shows `level` of it.
-    pub fn owe(&mut self, doc: DocId, level: &Checkpoint, wanted: &BTreeSet<DocId>) {
+    pub fn owe(&mut self, doc: DocId, level: &Checkpoint, is_wanted: bool) {
         if let Entry::Vacant(debt) = self.owed.entry(doc) {
             debt.insert(level.clone());
-            if wanted.contains(&doc) { self.wanted_queue.push(doc) } else { self.queue.push_back(doc) }
+            if is_wanted { self.wanted_queue.push(doc) } else { self.queue.push_back(doc) }
         }
-    }
-
-    pub fn promote(&mut self, doc: DocId) {
-        for queue in [&mut self.queue, &mut self.long_queue] {
-            if let Some(at) = self.owed.get(&doc).and_then(|_| queue.iter().position(|&queued| queued == doc)) {
-                self.wanted_queue.extend(queue.remove(at));
-            }
-        }
-        let is_its_replay =
-            |transfer: &mut Transfer| transfer.doc == doc && matches!(transfer.payload, Payload::Changes(_));
-        if self.transfers[TransferLane::Ordinary as usize].take_if(is_its_replay).is_some() {
-            self.wanted_queue.push(doc);
-        }
-    }
-
-    pub fn demote(&mut self, doc: DocId) {
-        self.queue.extend(self.wanted_queue.extract_if(.., |queued| *queued == doc));
     }
 
     /// Changes read from a journal may have died since, and a base that turned out damaged leaves only the journal.
@@ -313,7 +307,7 @@ impl Feed {
             let relayed = self.relays.get(&doc).map(|relay| relay.extent);
             if let Some(extent) = others.get(doc).map(Remnant::extent).filter(|&extent| Some(extent) > relayed) {
                 self.relays.insert(doc, Relay { extent, is_due: true });
-                self.owe(doc, &Checkpoint::default(), wanted);
+                self.owe(doc, &Checkpoint::default(), is_among(wanted, documents, doc));
                 self.unpark();
             }
             let (level, have) = (documents.level(doc).index, documents.have());
@@ -325,7 +319,7 @@ impl Feed {
             if is_due {
                 let lacking = documents.progress.newest().cut.without(have);
                 self.remnants.insert(doc, Offer { level, lacking, was_damaged: false, is_due });
-                self.owe(doc, &Checkpoint::default(), wanted);
+                self.owe(doc, &Checkpoint::default(), is_among(wanted, documents, doc));
                 self.unpark();
             }
         }

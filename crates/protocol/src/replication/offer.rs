@@ -66,8 +66,8 @@ fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), c
         batched < full || batched < link.batcher.live_capacity(cx.network) + if is_wanted { full } else { 0 }
     };
     let Some(feed) = &mut link.feed else { return };
-    if !has_room || !may_feed {
-        return feed.owe(doc, cx.docs.shown(doc), &link.wanted);
+    if !has_room || !may_feed || is_wanted && feed.awaits_its_turn(change.wanted_as(&cx.docs)) {
+        return feed.owe(doc, cx.docs.shown(doc), is_wanted);
     }
     if !feed.follows {
         feed.note_change(change.span);

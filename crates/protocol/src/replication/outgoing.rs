@@ -1,9 +1,9 @@
 //! A change on its way to the neighbours, with what every link asks about it. A hub works that out once for all of them.
 
 use super::access::DocAccess;
+use super::order::wanted_as;
 use crate::change::{Change, DocId, EDIT_BYTES, MAX_NAME_BYTES};
 use crate::codec::Uncoded;
-use crate::naming::sealed_by;
 use crate::stub::RequestHash;
 use driftline_text::Span;
 use std::cell::OnceCell;
@@ -47,8 +47,7 @@ impl<'a> Outgoing<'a> {
 
     /// Whoever wants this document wants the change. Seals count as the document that they seal.
     pub fn wanted_as(&self, docs: &DocAccess) -> DocId {
-        let sealed = || sealed_by(docs.identity(self.doc)).and_then(|identity| docs.catalog.find(identity));
-        *self.wanted_as.get_or_init(|| sealed().unwrap_or(self.doc))
+        *self.wanted_as.get_or_init(|| wanted_as(docs, self.doc))
     }
 
     /// Roughly what it takes between sites.

@@ -95,7 +95,7 @@ mod tests {
     }
 
     fn owe(feed: &mut Feed) {
-        feed.owe(DocId(0), &Checkpoint::default(), &Default::default());
+        feed.owe(DocId(0), &Checkpoint::default(), false);
     }
 
     #[test]

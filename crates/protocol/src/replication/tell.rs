@@ -30,7 +30,7 @@ impl Feed {
         if self.told.looked < turn.cx.docs.progress.held().index {
             self.unpark();
             for doc in Vec::from_iter(self.remnants.keys().copied().filter(|doc| self.theirs.lost.contains_key(doc))) {
-                self.owe(doc, &Checkpoint::default(), turn.wanted);
+                self.owe(doc, &Checkpoint::default(), turn.is_wanted(doc));
             }
         }
     }

@@ -35,6 +35,7 @@ mod mending;
 mod merged_orders;
 mod metered;
 mod names;
+mod net_changes;
 mod newcomers;
 mod old_copies;
 mod old_disks;

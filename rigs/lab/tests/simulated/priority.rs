@@ -64,6 +64,23 @@ fn an_edit_to_a_document_that_a_ship_has_open_passes_an_import() {
 }
 
 #[test]
+fn a_document_that_was_closed_during_an_outage_comes_before_those_that_never_were_open() {
+    let mut fleet = fleet();
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.run_for(Duration::from_secs(3));
+    fleet.isolate(&[SHIP]);
+    fleet.run_for(Duration::from_secs(60));
+    import(&mut fleet, SHORE, 100, 8_000);
+    fleet.append(SHORE, " Man overboard.");
+    fleet.toggle_watch(SHIP, Fleet::LOG, false);
+    fleet.run_for(Duration::from_secs(10));
+    fleet.heal();
+    fleet.run_for(Duration::from_secs(8));
+    assert!(fleet.text(SHIP).contains("Man overboard"));
+    assert!(fleet.read(SHIP, "99").is_none_or(|it| it.text.is_empty()), "the import was over too soon");
+}
+
+#[test]
 fn typing_on_a_ship_passes_its_own_import() {
     typing_passes_an_import(500, 4000, [SHIP, SHORE]);
 }

@@ -578,7 +578,7 @@ fn a_view_that_shed_its_markers_is_kept_until_it_would_have_to_be_built_again() 
     shelf.replica.documents.shed_views(&mut shelf.env);
 
     shelf.env.now = shelf.env.now + Duration::from_secs(3600);
-    shelf.replica.maintain(&mut shelf.env, None);
+    shelf.replica.maintain(&mut shelf.env, None, |_| false);
     let id = Id { stream: OTHER.stream(0), counter: 0 };
     shelf.receive(id, Some(0), "!");
     assert!(shelf.replica.documents.views.has_shed(LOG));

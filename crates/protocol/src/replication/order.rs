@@ -1,0 +1,107 @@
+//! Which owed document goes next.
+//!
+//! A document and its seals go as a pair, the seals first, so that no garbled passage shows without its mark. Seals go ahead of
+//! no other text. The other hidden documents say how to read all the rest, and go before any.
+
+use super::feed::{Feed, FeedContext, Payload, Transfer};
+use super::message::TransferLane;
+use crate::catch_up::cost;
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::naming::{is_hidden, sealed_by, seals_of};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+/// The document that these seals are about. Any other document stands for itself.
+pub fn wanted_as(documents: &Documents, doc: DocId) -> DocId {
+    sealed_by(documents.identity(doc)).and_then(|identity| documents.catalog.find(identity)).unwrap_or(doc)
+}
+
+/// Whether it is among the `wanted`, or has the seals of one of those.
+pub fn is_among(wanted: &BTreeSet<DocId>, documents: &Documents, doc: DocId) -> bool {
+    wanted.contains(&wanted_as(documents, doc))
+}
+
+impl Feed {
+    pub(super) fn next_doc(&mut self, lane: TransferLane, turn: &FeedContext) -> Option<DocId> {
+        let wanted = (lane == TransferLane::Wanted).then(|| self.next_wanted(turn)).flatten();
+        wanted
+            .or_else(|| self.next_ordinary(turn))
+            .or_else(|| self.long_queue.pop_front())
+            .or_else(|| self.marker_queue.pop_front())
+    }
+
+    /// The one that shows the most edits for its bytes, and then the cheapest. Seals whose text is not owed come last.
+    fn next_wanted(&mut self, turn: &FeedContext) -> Option<DocId> {
+        let docs = &turn.cx.docs;
+        let rank = |doc| {
+            let level = self.level(doc).index;
+            let turnover = if level < docs.shown(doc).index { cost::turnover(docs, doc) } else { 0 };
+            let is_seals = wanted_as(docs, doc) != doc;
+            (is_seals, Reverse(heat(doc, turn)), Reverse(turnover), cost::bytes_from(docs, doc, level))
+        };
+        let is_free = |doc: &DocId| !turn.batcher.low_priority.is_in_transit(*doc);
+        let free = || self.wanted_queue.iter().copied().filter(is_free);
+        let begun = self.behind_its_seals[TransferLane::Wanted as usize];
+        let doc = free().find(|&doc| Some(doc) == begun).or_else(|| free().min_by_key(|&doc| rank(doc)))?;
+        let seals = self.owed_seals(doc, docs).filter(is_free).and_then(|seals| self.take(seals));
+        self.behind_its_seals[TransferLane::Wanted as usize] = seals.and(Some(doc));
+        seals.or_else(|| self.take(doc))
+    }
+
+    /// A document lets its seals go first only once, or busy seals could hold it up for ever.
+    fn next_ordinary(&mut self, turn: &FeedContext) -> Option<DocId> {
+        let busiest = || self.queue.iter().min_by_key(|&&doc| Reverse(heat(doc, turn)));
+        let doc = *if turn.upward { busiest() } else { self.queue.front() }?;
+        let has_waited = self.behind_its_seals[TransferLane::Ordinary as usize] == Some(doc);
+        let seals = self.owed_seals(doc, &turn.cx.docs).filter(|_| !has_waited).and_then(|seals| self.take(seals));
+        self.behind_its_seals[TransferLane::Ordinary as usize] = seals.and(Some(doc));
+        seals.or_else(|| self.take(doc))
+    }
+
+    /// Whether this wanted document has yet to get its turn. Its new seals wait with it, and so hold up no other's text.
+    pub fn awaits_its_turn(&self, doc: DocId) -> bool {
+        self.wanted_queue.contains(&doc) && self.behind_its_seals[TransferLane::Wanted as usize] != Some(doc)
+    }
+
+    fn owed_seals(&self, doc: DocId, documents: &Documents) -> Option<DocId> {
+        documents.catalog.find(&seals_of(documents.identity(doc))).filter(|seals| self.owed.contains_key(seals))
+    }
+
+    /// None if it is in neither of the first two queues.
+    fn take(&mut self, doc: DocId) -> Option<DocId> {
+        match self.wanted_queue.iter().position(|&queued| queued == doc) {
+            Some(at) => Some(self.wanted_queue.swap_remove(at)),
+            None => self.queue.remove(self.queue.iter().position(|&queued| queued == doc)?),
+        }
+    }
+
+    pub fn promote(&mut self, doc: DocId) {
+        for queue in [&mut self.queue, &mut self.long_queue] {
+            if let Some(at) = self.owed.get(&doc).and_then(|_| queue.iter().position(|&queued| queued == doc)) {
+                self.wanted_queue.extend(queue.remove(at));
+            }
+        }
+        let is_its_replay =
+            |transfer: &mut Transfer| transfer.doc == doc && matches!(transfer.payload, Payload::Changes(_));
+        if self.transfers[TransferLane::Ordinary as usize].take_if(is_its_replay).is_some() {
+            self.wanted_queue.push(doc);
+        }
+    }
+
+    /// Of all that nobody has open, a document that was open when it fell behind is the likeliest to be opened again.
+    pub fn demote(&mut self, doc: DocId) {
+        self.wanted_queue.extract_if(.., |queued| *queued == doc).for_each(|doc| self.queue.push_front(doc));
+    }
+}
+
+/// A parent never says which documents it wants. So towards the root the busiest go first, as most people have those open.
+fn heat(doc: DocId, turn: &FeedContext) -> u32 {
+    let docs = &turn.cx.docs;
+    let text = wanted_as(docs, doc);
+    match is_hidden(docs.identity(text)) {
+        true => u32::MAX,
+        false if turn.upward => docs.demand.heat(text),
+        false => 0,
+    }
+}

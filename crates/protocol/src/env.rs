@@ -39,6 +39,9 @@ pub struct Env {
     pub wall: Wall,
     /// How much later than in a sound fleet this peer or a neighbour runs, as of the last poll.
     pub lag: Duration,
+    /// The fleet's links are [strained](crate::network::is_strained), as of the last poll. A journal can give a neighbour just the
+    /// changes that it lacks, where a base would repeat all since its last checkpoint.
+    pub keeps_journals: bool,
     /// Seeded by the driver, so the order of draws is part of what a seed replays.
     pub rng: SmallRng,
     /// From the configuration.
@@ -63,6 +66,7 @@ impl Env {
             now,
             wall,
             lag: Duration::ZERO,
+            keeps_journals: false,
             rng,
             thresholds,
             counts: Counts::default(),

@@ -94,7 +94,9 @@ impl Encoder {
         let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
         let since = if purged.index > level.index || passes_write_off { Checkpoint::default() } else { level.clone() };
         let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
-        let preview = thin_out(env, doc, &base, &change, have, priority);
+        let meta = &documents.catalog[doc];
+        let piece_bytes = meta.base.bytes.saturating_sub(meta.base.live_bytes) + meta.journal.deleted_pieces;
+        let preview = thin_out(env, doc, (&base, piece_bytes), &change, have, priority);
         let is_large = documents.is_large(doc, &env.thresholds);
         if preview.is_some() && (priority == Priority::High || is_large) {
             return preview;
@@ -249,7 +251,9 @@ fn settled_copy(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<
     if meta.condition() == Condition::Incomplete {
         return None;
     }
-    if !documents.is_large(doc, &env.thresholds) || meta.base.purged < documents.purge_level(doc).index {
+    if !(documents.is_large(doc, &env.thresholds) || env.keeps_journals)
+        || meta.base.purged < documents.purge_level(doc).index
+    {
         return documents.compact(env, doc).and_then(|()| documents.load_base(env, doc));
     }
     documents.copy_at(env, doc, &documents.level(doc).clone())

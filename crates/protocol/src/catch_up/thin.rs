@@ -7,11 +7,12 @@ use crate::env::Env;
 use crate::ledger::Checkpoint;
 use driftline_text::{Document, Edit, Version};
 
-/// `base` as a preview for a neighbour that has `have`, if that is enough smaller than the net change.
+/// `base` as a preview for a neighbour that has `have`, if that is enough smaller than the net change. All but its text takes
+/// `piece_bytes` at most.
 pub(super) fn thin_out(
     env: &mut Env,
     doc: DocId,
-    base: &Document,
+    (base, piece_bytes): (&Document, u64),
     NetChange { since, at, purged, .. }: &NetChange,
     have: &Version,
     priority: Priority,
@@ -40,8 +41,8 @@ pub(super) fn thin_out(
         let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut, &none).into();
         NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes }
     };
-    // A marker costs about a byte for each character that it stands for.
-    is_worthwhile(env, &preview, priority, unseen).then_some(preview)
+    // A marker of typing costs about a byte for each character, but that of a paste next to nothing.
+    is_worthwhile(env, &preview, priority, unseen.min(piece_bytes)).then_some(preview)
 }
 
 /// The same for a base that has segments, of which the neighbour lacks so many bytes. It is made from their summaries.

@@ -261,7 +261,8 @@ fn has_many_markers(meta: &Metadata) -> bool {
 fn pays(env: &Env, documents: &Documents, meta: &Metadata, started: Time) -> bool {
     let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
     let share = if meta.has_segments { env.thresholds.segment_bytes } else { base.bytes / REPLAY_COST };
-    let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(share);
+    let least = if env.keeps_journals { env.thresholds.long_journal_bytes } else { env.thresholds.journal_bytes };
+    let has_outgrown = journal.bytes > least.max(share);
     let is_cheap = base.bytes < SMALL_BASE_BYTES || meta.has_segments;
     let frees_room = env.store.room == Room::Spent && journal.bytes > 0 && is_cheap;
     ((has_outgrown || frees_room) && base.at < progress.held().index)

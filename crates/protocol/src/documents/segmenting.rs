@@ -264,7 +264,8 @@ const TEXT_PER_MARKER: u64 = 4;
 
 /// In a snapshot, roughly.
 const BYTES_PER_PIECE: u64 = 8;
-const LARGE_TEXT_BYTES: u64 = 1 << 20;
+/// Less text than this cannot pass for so many pieces that they need segments.
+const LARGE_TEXT_BYTES: u64 = 64 << 10;
 
 fn most_markers(env: &Env, live_bytes: u64) -> u64 {
     env.thresholds.segment_markers.max(live_bytes / TEXT_PER_MARKER)

@@ -172,6 +172,9 @@ pub struct Links {
     pub share_bytes_per_second: u64,
     /// The same for a trunk, which goes first.
     trunk_share_bytes_per_second: u64,
+    /// The fleet's links are full. Then bulk towards the root ranks as live: all the other branches need it, and nobody says which of
+    /// it they have open.
+    pub is_strained: bool,
     /// Where the next round of sending starts for each rank, so that a busy uplink is shared fairly.
     first: [usize; 4],
     /// When the sessions are next told how many of them wait in queues.
@@ -190,6 +193,7 @@ impl Links {
             share_bytes_per_second,
             trunk_share_bytes_per_second: share_bytes_per_second,
             first: [0; 4],
+            is_strained: false,
             counts_queueing_at: Time::default(),
         }
     }
@@ -249,6 +253,10 @@ impl Links {
     /// The links that may have a timer to run.
     pub fn due(&mut self, now: Time) -> impl Iterator<Item = &mut Link> {
         self.slots.iter_mut().filter(move |slot| now >= slot.due_at).map(|slot| &mut *slot.link)
+    }
+
+    pub fn uplink_bytes_per_second(&self) -> u64 {
+        self.uplink.bytes_per_second()
     }
 
     pub fn due_at(&self) -> Time {
@@ -342,6 +350,8 @@ impl Links {
     fn goes_with_bulk(&self, at: usize) -> bool {
         let is_live = |link: &Link| !link.session.is_local() && link.session.ready_channel() == Some(Channel::Live);
         let session = &self.slots[at].link.session;
-        session.ready_channel() == Some(Channel::Bulk) || (session.is_stalled() && !self.iter().any(is_live))
+        let is_awaited = self.is_strained && self.slots[at].link.upward && session.has_text_backlog();
+        session.ready_channel() == Some(Channel::Bulk) && !is_awaited
+            || (session.is_stalled() && !self.iter().any(is_live))
     }
 }

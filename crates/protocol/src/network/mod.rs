@@ -611,6 +611,16 @@ pub fn is_side_link(network: &Network, link: LinkId) -> bool {
     network.neighbours.links.get(link).is_some_and(|link| link.side.is_some())
 }
 
+/// Whether the load has outrun every tree that branches, or the fleet is still catching up from that.
+pub fn is_strained(network: &Network) -> bool {
+    network.neighbours.topology.survey().is_strained
+}
+
+/// The members that are behind, by their rows. Call it whenever the ledger changes.
+pub(crate) fn set_laggards(network: &mut Network, laggards: PeerSet) {
+    network.watch.laggards = laggards;
+}
+
 /// Whether either end's site is metered.
 pub fn is_metered_link(network: &Network, link: LinkId) -> bool {
     network.neighbours.links.get(link).is_some_and(|link| link.session.is_metered())

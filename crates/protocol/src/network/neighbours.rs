@@ -170,6 +170,7 @@ impl Neighbours {
     pub fn follow_survey(&mut self, survey: &Survey) {
         if survey != self.topology.survey() {
             self.topology.set_survey(survey.clone());
+            self.links.is_strained = survey.is_strained;
             self.note_reshaped();
         }
     }

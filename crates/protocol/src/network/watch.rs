@@ -7,31 +7,40 @@
 use super::event::LinkId;
 use super::links::Links;
 use super::neighbours::Neighbours;
-use super::overlay::Surveyor;
+use super::overlay::{Sample, Surveyor};
+use crate::identity::PeerSet;
 use crate::time::Time;
 use std::collections::BTreeMap;
 
-/// It is kept only while this peer is the root of a tree of several sites.
 #[derive(Default)]
-pub struct Watch(Option<(LoadMeter, Surveyor)>);
+pub struct Watch {
+    /// Only while this peer is the root of a tree of several sites.
+    kept: Option<(LoadMeter, Surveyor)>,
+    /// The members that are behind, by the ledger.
+    pub laggards: PeerSet,
+}
 
 impl Watch {
     /// Call it in every poll. It needs no timer, since a root that hears nothing has nobody to tell.
     pub fn keep(&mut self, now: Time, neighbours: &mut Neighbours) {
         if neighbours.branch.has_ancestors() || !neighbours.branch.spans_sites() || neighbours.topology.me().is_none() {
             // The link to a parent outlasts any outage, and what the parent has said once it does not say again.
-            if let Some(advice) = self.0.take().and(neighbours.advice()).cloned() {
+            if let Some(advice) = self.kept.take().and(neighbours.advice()).cloned() {
                 neighbours.follow_survey(&advice.survey);
             }
             return;
         }
         let begin = || (LoadMeter::default(), Surveyor::new(now, neighbours.topology.survey()));
-        let (meter, surveyor) = self.0.get_or_insert_with(begin);
+        let (meter, surveyor) = self.kept.get_or_insert_with(begin);
         if surveyor.is_due(now) {
-            let bytes = meter.take_bytes(&neighbours.links);
-            let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);
+            let has_laggards = self.laggards.iter().any(|peer| neighbours.branch.contact().contains(peer));
+            let sample = meter.take_sample(now, &neighbours.links, has_laggards);
+            let survey = surveyor.sample(now, sample, &neighbours.topology, &neighbours.branch);
             if survey.away != neighbours.topology.survey().away {
                 neighbours.counts.bump("relays chosen again");
+            }
+            if survey.is_strained && !neighbours.topology.survey().is_strained {
+                neighbours.counts.bump("chains allowed");
             }
             neighbours.follow_survey(&survey);
         }
@@ -39,25 +48,26 @@ impl Watch {
 
     /// One of replication's messages has come from a member at another site.
     pub fn count_received(&mut self, bytes: usize) {
-        self.0.iter_mut().for_each(|(meter, _)| meter.received_bytes += bytes as u64);
+        self.kept.iter_mut().for_each(|(meter, _)| meter.received_bytes += bytes as u64);
     }
 
     /// For messages that say nothing of the load, and have just been queued on a link to another site, or have come on it.
     pub fn leave_out(&mut self, link: LinkId, sent_bytes: usize, received_bytes: usize) {
-        if let Some((meter, _)) = &mut self.0 {
+        if let Some((meter, _)) = &mut self.kept {
             *meter.left_out.entry(link).or_default() += sent_bytes as u64;
             meter.received_bytes = meter.received_bytes.saturating_sub(received_bytes as u64);
         }
     }
 
     pub fn check_invariants(&self, neighbours: &Neighbours) {
-        let advice = neighbours.advice().filter(|_| self.0.is_none());
+        let advice = neighbours.advice().filter(|_| self.kept.is_none());
         assert!(advice.is_none_or(|it| it.survey == *neighbours.topology.survey()), "only a root has its own survey");
     }
 }
 
 #[derive(Default)]
 struct LoadMeter {
+    sampled_at: Time,
     received_bytes: u64,
     sent_bytes: BTreeMap<LinkId, u64>,
     /// What is still to be taken off each link's bytes. One message may take many samples to cross.
@@ -66,7 +76,7 @@ struct LoadMeter {
 
 impl LoadMeter {
     /// Since the last call. Headers and parities are included.
-    fn take_bytes(&mut self, links: &Links) -> u64 {
+    fn take_sample(&mut self, now: Time, links: &Links, has_laggards: bool) -> Sample {
         let children = links.iter().filter(|link| link.is_remote_branch());
         let before = std::mem::replace(
             &mut self.sent_bytes,
@@ -84,6 +94,13 @@ impl LoadMeter {
         // A full uplink shows only that the load is greater.
         let waiting = links.iter().filter(|link| link.is_remote_branch() && link.session.has_text_backlog()).count();
         let typical = if 2 * waiting > sent.len() { typical * 3 / 2 } else { typical };
-        typical.max(std::mem::take(&mut self.received_bytes) * 3 / 2)
+        // That may be only how the links stand just now. It is sure if each child has had its full share since the last call.
+        let took = now - std::mem::replace(&mut self.sampled_at, now);
+        let share =
+            links.uplink_bytes_per_second().saturating_mul(took.as_millis() as u64) / 1000 / sent.len().max(1) as u64;
+        let least = sent.first().map_or(0, |&least| if least > share / 8 * 7 { 2 * least } else { least });
+        // Small packets and their parities add half, and the headers of full ones an eighth.
+        let received = std::mem::take(&mut self.received_bytes);
+        Sample { bytes: typical.max(received * 3 / 2), least_bytes: least.max(received * 9 / 8), has_laggards }
     }
 }

@@ -215,3 +215,16 @@ fn the_lowest_cap_holds() {
     let bits_a_second = 8 * (fleet.fabric.site_traffic(1).sent_bytes - before) / took.as_secs();
     assert!(bits_a_second <= 1020, "{bits_a_second} in {took:?}");
 }
+
+/// A full packet takes longer than a small one over each thin link. That passed for a queue, and each stray loss for its overflow.
+#[test]
+fn a_lossy_link_between_two_thin_sites_is_filled() {
+    const KBIT: u32 = 150;
+    for seed in 1..=3 {
+        let mut fleet = Fleet::formed(seed, &[Site::new(KBIT, 700, 0.015).of(1); 2], Load::Idle);
+        fleet.set_load(Load::Backlog);
+        fleet.run(secs(180));
+        let kbit = fleet.node(1).received_bytes as f64 / 125.0 / 180.0;
+        assert!(kbit > 0.82 * f64::from(KBIT), "{kbit} kbit/s on seed {seed}");
+    }
+}

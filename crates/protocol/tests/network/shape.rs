@@ -4,10 +4,13 @@ use crate::figures::{PEAK, failover, quantile};
 use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, ms, secs};
 use crate::node::Load;
 use crate::tree::children_of;
+use driftline_protocol::network::is_strained;
 
 const LIGHT: Load = Load::Stream(150);
 /// A fifth of a station's uplink, with its headers and parities.
 const HEAVY: Load = Load::Stream(1400);
+/// Three quarters of it.
+const CRUSHING: Load = Load::Stream(5800);
 
 /// The fleet must have one peer a site.
 fn depth(fleet: &Fleet) -> usize {
@@ -60,6 +63,32 @@ fn the_tree_narrows_under_a_heavy_load_and_widens_afterwards() {
     assert_eq!(fleet.parents_taken(), moves);
     fleet.set_load(LIGHT);
     fleet.run_until(secs(90), |fleet| fleet.is_one_tree() && depth(fleet) == 2);
+}
+
+#[test]
+fn a_load_that_no_branching_tree_can_carry_makes_chains_for_as_long_as_it_lasts() {
+    let mut fleet = settled(&[STATION.of(1); 13], LIGHT);
+    fleet.set_load(CRUSHING);
+    fleet.run_until(secs(120), |fleet| fleet.is_one_tree() && depth(fleet) == 6);
+    fleet.run(secs(30));
+    let moves = fleet.parents_taken();
+    let before = Vec::from_iter((0..13).map(|site| fleet.node(site).received_bytes));
+    fleet.run(secs(120));
+    assert_eq!(fleet.parents_taken(), moves);
+    // This stand-in for replication sends the root's own load to both of its children.
+    for site in (1..13).filter(|&site| fleet.parent(site) != Some(0)) {
+        assert!(fleet.node(site).received_bytes - before[site] > 120 * 25_000, "site {site}");
+    }
+    fleet.set_load(LIGHT);
+    fleet.run_until(secs(180), |fleet| fleet.is_one_tree() && depth(fleet) <= 2);
+}
+
+#[test]
+fn a_large_fleet_rides_out_a_short_overload_without_chains() {
+    let mut fleet = settled(&[STATION.of(1); 100], LIGHT);
+    fleet.set_load(CRUSHING);
+    fleet.run(secs(90));
+    assert!(!is_strained(&fleet.node(0).network));
 }
 
 #[test]

@@ -16,6 +16,8 @@ pub const LONG_TEXT_BYTES: usize = 32 << 10;
 const GUESS_BITS: u32 = 15;
 const CLASSES: usize = 32;
 const DEEPEST: usize = 5;
+/// Each depth in a word, and each count of bytes that a code point still lacks.
+const PLACES: usize = DEEPEST + 4;
 const SURE: u16 = 3;
 
 /// An author's last bytes, the newest lowest.
@@ -40,9 +42,9 @@ impl Typed {
 pub struct Letters {
     /// A byte (8 bits), how sure it is (2), and more of its context's hash (6).
     guesses: Sparse<u16, { 1 << GUESS_BITS }>,
-    /// By how sure each guess is, whether the two agree, and how far into a word it is.
-    long_is_right: [[[[Odds; DEEPEST + 1]; 2]; 5]; 5],
-    short_is_right: [[[Odds; DEEPEST + 1]; 2]; 5],
+    /// By how sure each guess is, whether the two agree, and its [`place`].
+    long_is_right: [[[[Odds; PLACES]; 2]; 5]; 5],
+    short_is_right: [[[Odds; PLACES]; 2]; 5],
     spelling: Spelling,
 }
 
@@ -107,9 +109,9 @@ impl Letters {
     fn byte(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: u8) -> u8 {
         let [long, short] = contexts(*typed);
         let (long, short) = (self.guess(long), self.guess(short));
-        let (agree, in_word) = (long.trust > 0 && long.byte == short.byte, word_depth(typed.0));
-        let long_odds = &mut self.long_is_right[long.trust][short.trust][usize::from(agree)][in_word];
-        let short_odds = &mut self.short_is_right[short.trust][usize::from(long.trust > 0)][in_word];
+        let (agree, place) = (long.trust > 0 && long.byte == short.byte, place(typed.0));
+        let long_odds = &mut self.long_is_right[long.trust][short.trust][usize::from(agree)][place];
+        let short_odds = &mut self.short_is_right[short.trust][usize::from(long.trust > 0)][place];
         let byte = if long.trust > 0 && coder.flag(long_odds, known == long.byte) {
             long.byte
         } else if short.trust > 0 && !agree && coder.flag(short_odds, known == short.byte) {
@@ -159,10 +161,14 @@ fn slot_of(context: u64) -> (usize, u16) {
     ((hash >> (64 - GUESS_BITS)) as usize, (hash >> 40) as u16 & 63)
 }
 
-/// How many of the last bytes look like Latin letters.
+/// How many of the last bytes look like Latin letters. A guess within a longer code point has other odds: in Chinese, the first
+/// byte is nearly always right, and the last hardly ever.
 #[inline(always)]
-fn word_depth(typed: u64) -> usize {
-    ((!typed & 0x4040_4040_4040_4040).trailing_zeros() as usize / 8).min(DEEPEST)
+fn place(typed: u64) -> usize {
+    match if typed & 0x80 == 0 { 0 } else { class(typed).saturating_sub(28) } {
+        0 => ((!typed & 0x4040_4040_4040_4040).trailing_zeros() as usize / 8).min(DEEPEST),
+        missing => DEEPEST + missing,
+    }
 }
 
 /// Which odds spell the next byte: a set for each Latin letter before it, and for each place in a longer code point.

@@ -6,6 +6,7 @@
 //! A peer only ever moves to a better [`Tree`](super::offer::Tree), or to a better place in its own. Every member of a tree that lacks a
 //! majority keeps asking absent members. So two trees that can reach each other at any point become one.
 
+mod arrears;
 mod branch;
 mod discovery;
 mod offers;
@@ -20,5 +21,5 @@ pub use discovery::Discovery;
 pub use offers::Offers;
 pub use place::{Parent, Place};
 pub use survey::Survey;
-pub use surveyor::Surveyor;
+pub use surveyor::{Sample, Surveyor};
 pub use topology::Topology;

@@ -123,6 +123,9 @@ impl Offers {
         let Some(parent) = place.parent.filter(|parent| !parent.session.is_stalled() && !parent.is_crowded) else {
             return false;
         };
+        if place.is_misplaced() {
+            return false;
+        }
         let is_member = place.topology.me().is_some();
         // Whatever tree we left such a parent for, its roster could draw us back, and would have to be sent again.
         let owes_us_a_roster = is_member && self.parent_epoch > place.topology.epoch() && !self.has_waited(now);
@@ -203,7 +206,8 @@ impl Offers {
             }
             _ => Duration::ZERO,
         };
-        let in_all = wait.max(grace) + place.parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
+        let parent = place.parent.filter(|_| !place.is_misplaced());
+        let in_all = wait.max(grace) + parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
         let since = heard.first_at.max(self.orphaned_since.unwrap_or_default());
         Some((heard, (since + wait).max(now + in_all.saturating_sub(self.stood.max(now - since)))))
     }
@@ -316,5 +320,6 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
         topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && topology.is_at_top(member);
     let is_ready =
         if parent.is_crowded { place.is_behind || !offer.is_behind } else { offer.is_settled && !offer.is_behind };
-    (is_ready || is_too_thin) && !offer.is_full && is_better
+    let is_needed = place.is_misplaced() && topology.is_planned_parent(member);
+    (is_ready || is_too_thin || is_needed) && !offer.is_full && is_better
 }

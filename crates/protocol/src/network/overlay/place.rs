@@ -44,6 +44,13 @@ impl Place<'_> {
         !self.branch.contact().contains(peer) || self.parent.is_some_and(is_silent_parent)
     }
 
+    /// Whether the fleet needs all its uplinks, and this peer is not where the plan has it. Then every link is in a transfer and
+    /// every parent is behind, so neither is a reason to stay.
+    pub fn is_misplaced(&self) -> bool {
+        let parent = self.parent.filter(|_| self.is_gateway()).and_then(|it| self.topology.member(&it.key));
+        self.topology.survey().is_strained && parent.is_some_and(|it| !self.topology.is_planned_parent(it))
+    }
+
     /// The peer speaks for its site: its parent, if any, is elsewhere.
     pub fn is_gateway(&self) -> bool {
         self.parent.is_none_or(|parent| !parent.session.is_local())

@@ -4,6 +4,7 @@
 //! takes a **share** of its parent's uplink, and more layers allow larger shares. The plan has the fewest layers at which
 //! a share carries the load, and then the largest share that so many layers allow.
 
+use crate::network::offer::MAX_DEPTH;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
@@ -14,9 +15,6 @@ const MAX_CHILDREN: u64 = 256;
 const CHILDREN_IN_MEMORY: u64 = 80;
 /// However light the load, an ordinary site has no more children than this: they catch up from it, and it may rise.
 const WIDEST_FAN_OUT: u64 = 14;
-/// However heavy the load, it has this many. A chain would carry more, but take a hop for each site.
-const NARROWEST_FAN_OUT: u64 = 2;
-const MOST_LAYERS: usize = 12;
 /// A root with more children than this can spare one as its deputy.
 const CHILDREN_WITHOUT_DEPUTY: usize = 4;
 /// There are this many hubs if there are so many fast sites, and more once each would feed more than `SITES_PER_HUB`.
@@ -35,6 +33,26 @@ pub struct Site {
     pub is_metered: bool,
     pub up: u64,
     pub down: u64,
+}
+
+/// What the plan has to carry.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// What each child must be sent, in bits a second.
+    pub rate: u64,
+    /// Whether an ordinary relay may have only one child. Such chains use nearly every uplink, but take a hop for each site.
+    pub allows_chains: bool,
+}
+
+impl Load {
+    fn with_margin(self) -> u64 {
+        self.rate + self.rate / 4
+    }
+
+    /// The fewest children of an ordinary relay, and the most layers. A path may pass two peers at each site.
+    fn narrowest(self) -> (u64, usize) {
+        if self.allows_chains { (1, MAX_DEPTH / 2 - 1) } else { (2, 12) }
+    }
 }
 
 /// A site's place in the plan. Seats are numbered layer by layer.
@@ -63,21 +81,22 @@ pub struct Plan {
 
 impl Plan {
     /// Metered sites relay only if the others cannot carry the load.
-    pub fn sparing_the_metered(sites: &[Site], root: Option<usize>, load: u64) -> Plan {
+    pub fn sparing_the_metered(sites: &[Site], root: Option<usize>, load: Load) -> Plan {
         let spared = Vec::from_iter(sites.iter().map(|&it| Site { can_relay: it.can_relay && !it.is_metered, ..it }));
         let is_worth_trying = sites.iter().any(|site| site.is_metered) && spared.iter().any(|site| site.can_relay);
         let plan = is_worth_trying.then(|| Plan::new(&spared, root, load));
-        plan.filter(|plan| plan.share >= plan.need.min(load + load / 4)).unwrap_or_else(|| Plan::new(sites, root, load))
+        plan.filter(|plan| plan.share >= plan.need.min(load.with_margin()))
+            .unwrap_or_else(|| Plan::new(sites, root, load))
     }
 
-    /// There must be a site. `root` comes first of those as fast as itself, and `load` is what each child must be sent.
-    pub fn new(sites: &[Site], root: Option<usize>, load: u64) -> Plan {
+    /// There must be a site. `root` comes first of those as fast as itself.
+    pub fn new(sites: &[Site], root: Option<usize>, load: Load) -> Plan {
         let plan = Plan::no_wider_than(CHILDREN_IN_MEMORY, sites, root, load);
-        let will_do = sites.len() as u64 <= CHILDREN_IN_MEMORY || plan.share >= plan.need.max(load + load / 4);
+        let will_do = sites.len() as u64 <= CHILDREN_IN_MEMORY || plan.share >= plan.need.max(load.with_margin());
         if will_do { plan } else { Plan::no_wider_than(MAX_CHILDREN, sites, root, load) }
     }
 
-    fn no_wider_than(widest: u64, sites: &[Site], root: Option<usize>, load: u64) -> Plan {
+    fn no_wider_than(widest: u64, sites: &[Site], root: Option<usize>, load: Load) -> Plan {
         let up = |site: usize| if sites[site].can_relay { sites[site].up.max(1) } else { 0 };
         let mut seats =
             Vec::from_iter((0..sites.len()).map(|site| Seat { site, up: up(site), parent: None, children: 0 }));
@@ -94,11 +113,12 @@ impl Plan {
         // Where uplinks differ, the faster ones can carry a load that the median one could not pass on.
         let upper_quartile = seats.get(hubs + seats[hubs..].iter().filter(|seat| seat.up > 0).count() / 4);
         let faster_uplink = upper_quartile.map_or(uplink, |seat| seat.up.max(uplink));
-        let largest_share = downlink.min(faster_uplink / NARROWEST_FAN_OUT).max(1);
-        let need = (load + load / 4).max(downlink.min(uplink) / WIDEST_FAN_OUT).clamp(1, largest_share);
+        let (fan_out, most_layers) = load.narrowest();
+        let largest_share = downlink.min(faster_uplink / fan_out).max(1);
+        let need = load.with_margin().max(downlink.min(uplink) / WIDEST_FAN_OUT).clamp(1, largest_share);
 
         let mut plan = Plan { seats, seat_of, layers: Vec::new(), hubs, share: 0, need, widest };
-        for layers in 2..=MOST_LAYERS {
+        for layers in 2..=most_layers {
             let share = plan.largest_share(layers, largest_share);
             if is_much_more(share, plan.share) {
                 plan.share = share;
@@ -165,6 +185,20 @@ impl Plan {
         (children < self.capacity(seat, self.share)).then_some((up / (children as u64 + 1), Reverse(seat)))
     }
 
+    /// What each child can be sent, in bits a second.
+    pub fn share(&self) -> u64 {
+        self.share
+    }
+
+    /// Between the two sites that are furthest apart, at most.
+    pub fn hops(&self) -> usize {
+        2 * (self.layers.len() - 1)
+    }
+
+    pub fn has_hubs(&self) -> bool {
+        self.hubs > 0
+    }
+
     pub fn is_hub(&self, site: usize) -> bool {
         self.seat_of[site] < self.hubs
     }
@@ -211,9 +245,9 @@ impl Plan {
             || is_far_faster(other.seats[0].up, self.seats[0].up)
     }
 
-    /// Whether the other plan is worth moving everyone for.
-    pub fn is_far_worse_than(&self, other: &Plan) -> bool {
-        (other.layers.len() < self.layers.len() && other.share >= other.need)
+    /// Whether the other plan is worth moving everyone for. A fleet that `is_strained` does not move to save a hop.
+    pub fn is_far_worse_than(&self, other: &Plan, is_strained: bool) -> bool {
+        (!is_strained && other.layers.len() < self.layers.len() && other.share >= other.need)
             || (self.share < self.need && is_much_more(other.share, self.share))
     }
 
@@ -309,7 +343,7 @@ mod tests {
         let base = Site { can_relay: true, is_metered: false, up: 10_000_000, down: 10_000_000 };
         let widest = |can_relay, is_metered| {
             let sites = [vec![base; 4], vec![Site { can_relay, is_metered, up: 352_000, down: 352_000 }; 696]].concat();
-            let plan = Plan::sparing_the_metered(&sites, None, 5000);
+            let plan = Plan::sparing_the_metered(&sites, None, Load { rate: 5000, allows_chains: false });
             (0..sites.len()).map(|site| plan.planned_children(site)).max().unwrap()
         };
         assert!(widest(true, false) <= 80);

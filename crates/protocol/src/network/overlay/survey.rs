@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct Survey {
     /// What it takes to keep one child up to date.
     pub load_kbit: u32,
+    /// The load has outrun every tree that branches, or the fleet is still catching up from that.
+    /// So the plan may have [chains](super::plan::Load::allows_chains).
+    pub is_strained: bool,
     /// Sites that are to be given no children.
     pub away: PeerSet,
     /// The site that stays the root, unless another is faster.

@@ -3,6 +3,7 @@
 //! Every edit passes the root, and it knows who is in contact, so it alone makes the [`Survey`]. A new one may have everyone
 //! move, so the root changes it only for what has lasted.
 
+use super::arrears::Arrears;
 use super::{Branch, Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
 use crate::time::Time;
@@ -24,12 +25,24 @@ const MANY_AWAY_AFTER: Duration = Duration::from_secs(15);
 /// By then a site that is back has settled, and will be taken as a parent.
 const BACK_AFTER: Duration = Duration::from_secs(60);
 
+/// The bytes that keeping one child up to date has needed.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    /// It errs on the high side, since a tree that is a little too deep costs little.
+    pub bytes: u64,
+    /// It errs on the low side.
+    pub least_bytes: u64,
+    /// Some member in contact is behind.
+    pub has_laggards: bool,
+}
+
 pub struct Surveyor {
     sampled_at: Time,
     /// In kbit/s, newest first.
     samples: VecDeque<u32>,
     /// What the samples have made the load, newest first.
     loads: VecDeque<u32>,
+    arrears: Arrears,
     absent_since: BTreeMap<PeerId, Time>,
     /// Since when sites that are back would have made a better plan.
     tempted_since: Option<Time>,
@@ -41,6 +54,7 @@ impl Surveyor {
             sampled_at: now,
             samples: VecDeque::from([survey.load_kbit; SAMPLES]),
             loads: VecDeque::new(),
+            arrears: Arrears::new(survey),
             absent_since: BTreeMap::new(),
             tempted_since: None,
         }
@@ -50,20 +64,24 @@ impl Surveyor {
         now - self.sampled_at >= SAMPLE_EVERY
     }
 
-    /// Takes the bytes that keeping one child up to date has needed since the last call. Returns what to announce.
-    pub fn sample(&mut self, now: Time, bytes: u64, topology: &Topology, branch: &Branch) -> Survey {
+    /// Takes what was measured since the last call. Returns what to announce.
+    pub fn sample(&mut self, now: Time, sample: Sample, topology: &Topology, branch: &Branch) -> Survey {
         let took = now - std::mem::replace(&mut self.sampled_at, now);
-        let kbit = (bytes * 8 / took.as_millis().max(1) as u64).try_into().unwrap_or(u32::MAX);
+        let kbit = (sample.bytes * 8 / took.as_millis().max(1) as u64).try_into().unwrap_or(u32::MAX);
         (0..(took.as_secs() / SAMPLE_EVERY.as_secs()).min(SAMPLES as u64)).for_each(|_| self.note(kbit));
         let old = topology.survey();
-        let kept = Survey { load_kbit: self.load_kbit(old.load_kbit), ..old.clone() };
+        let mut kept = Survey { load_kbit: self.load_kbit(old.load_kbit), ..old.clone() };
+        kept.is_strained = self.arrears.call_for_chains(sample, took, &kept, topology);
+        if kept.is_strained {
+            kept.load_kbit = kept.load_kbit.max(old.load_kbit);
+        }
         let fresh = Survey { away: self.away(now, topology, branch), root: Some(topology.site_name()), ..kept };
         let tempted_since = self.tempted_since.take().unwrap_or(now);
         if fresh.away == kept.away {
             return kept;
         }
         let [plan, other] = [&kept, &fresh].map(|survey| topology.plan_for(survey));
-        self.tempted_since = plan.is_far_worse_than(&other).then_some(tempted_since);
+        self.tempted_since = plan.is_far_worse_than(&other, kept.is_strained).then_some(tempted_since);
         let has_lasted = self.tempted_since.is_some_and(|since| now - since >= BACK_AFTER);
         if has_lasted || plan.must_yield_to(&other) { fresh } else { kept }
     }
@@ -93,7 +111,9 @@ impl Surveyor {
         let since = |site| self.absent_since.get(&site).copied().unwrap_or(now);
         self.absent_since = absent.iter().map(|&(site, _)| (site, since(site))).collect();
         let orphans: usize = absent.iter().map(|&(_, children)| children).sum();
-        let patience = if 3 * orphans > topology.site_count() { MANY_AWAY_AFTER } else { AWAY_AFTER };
+        // In a chain, one child is a whole branch.
+        let are_many = 3 * orphans > topology.site_count() || topology.survey().is_strained && orphans > 1;
+        let patience = if are_many { MANY_AWAY_AFTER } else { AWAY_AFTER };
         let is_away = |site, since| now - since >= patience || topology.survey().away.contains(site);
         self.absent_since.iter().filter(|&(&site, &since)| is_away(site, since)).map(|(&site, _)| site).collect()
     }

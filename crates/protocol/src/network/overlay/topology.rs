@@ -4,7 +4,7 @@
 //! would have it attach to.
 
 use super::Survey;
-use super::plan::{Plan, Site, is_far_faster};
+use super::plan::{Load, Plan, Site, is_far_faster};
 use crate::config::Config;
 use crate::identity::{Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing, TicketProof};
@@ -223,11 +223,8 @@ impl Topology {
         let present =
             |&(name, site): &(PeerId, Site)| Site { can_relay: site.can_relay && !survey.away.contains(name), ..site };
         let root = self.sites.iter().position(|&(name, _)| Some(name) == survey.root);
-        Plan::sparing_the_metered(
-            &Vec::from_iter(self.sites.iter().map(present)),
-            root,
-            u64::from(survey.load_kbit) * 1000,
-        )
+        let load = Load { rate: u64::from(survey.load_kbit) * 1000, allows_chains: survey.is_strained };
+        Plan::sparing_the_metered(&Vec::from_iter(self.sites.iter().map(present)), root, load)
     }
 
     /// The plan's own candidates come first. Then come those for when all the fast sites have failed, and those for when the
@@ -236,7 +233,7 @@ impl Topology {
         let fast = self.plan.fast_sites().map(|site| self.sites[site].0);
         let away = fast.chain(self.survey.away.iter()).collect();
         let without_fast = self.plan_for(&Survey { away, ..self.survey.clone() });
-        let with_all = self.plan_for(&Survey { load_kbit: self.survey.load_kbit, ..Survey::default() });
+        let with_all = self.plan_for(&Survey { away: PeerSet::default(), root: None, ..self.survey.clone() });
         // A fast site that is back is about to be at the top again, so its place as a leaf is not worth a move.
         let is_back = self.survey.away.contains(self.site_name()) && with_all.fast_sites().any(|it| it == self.site);
         let mut all = if is_back { Vec::new() } else { self.plan.candidates(self.site) };
@@ -360,6 +357,10 @@ impl Topology {
 
     pub fn members(&self) -> &[RankedMember] {
         &self.members
+    }
+
+    pub fn has_hubs(&self) -> bool {
+        self.plan.has_hubs()
     }
 
     pub fn is_hub(&self, member: &RankedMember) -> bool {

@@ -280,7 +280,9 @@ impl Congestion {
         if let Some(first) = self.queued_since.filter(is_lasting) {
             return Some((Signal::Queue(queue), first.sent_at, sample.rate_since(&first)));
         }
-        let is_full = queue > self.noise() && queue + self.path.others_queue() > self.slight_queue();
+        // Between two thin sites a full packet is slow onto both their links, and that is no queue.
+        let is_queued = queue > self.noise() + self.pacer.time_for(FULL_PACKET_BYTES);
+        let is_full = is_queued && queue + self.path.others_queue() > self.slight_queue();
         let is_overflow = feedback.lost_packets > 0 && is_full && self.queued_since.is_none();
         if is_overflow && self.was_backlogged_at(self.last_round.sent_from) {
             return Some((Signal::Overflow, self.last_round.sent_from, self.last_round.delivery_rate));

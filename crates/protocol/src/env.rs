@@ -146,6 +146,8 @@ pub struct Effects {
     pub leaves_out_growth: bool,
     /// Spares the checker an [`Observation::Grew`] for each of many changes in a row to one document.
     last_grown: Option<DocId>,
+    /// For each document, how often it has grown. The count wraps.
+    growths: Vec<u16>,
 }
 
 impl Effects {
@@ -161,8 +163,15 @@ impl Effects {
         }
     }
 
-    /// Tells the checker that this document may show more than it did.
+    pub fn growths(&self, doc: DocId) -> u16 {
+        self.growths.get(doc.0 as usize).copied().unwrap_or(0)
+    }
+
+    /// Notes, and tells the checker, that this document may show more than it did.
     pub fn observe_growth(&mut self, doc: DocId, identity: &Identity) {
+        let at = doc.0 as usize;
+        self.growths.resize(self.growths.len().max(at + 1), 0);
+        self.growths[at] = self.growths[at].wrapping_add(1);
         if self.is_observed && !self.leaves_out_growth && self.last_grown.replace(doc) != Some(doc) {
             self.observe(|| Observation::Grew { doc: identity.text() });
         }

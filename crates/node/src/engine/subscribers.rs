@@ -1,15 +1,15 @@
 //! Who follows what over a live socket. A subscriber gets every change of what it watches, in order, or is cut off.
 
-use super::awaits::Awaits;
+use super::awaits::{Among, Awaits};
 use super::outbox::{self, Outbox};
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use bytes::Bytes;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{Reach, Request};
 use driftline_protocol::naming::{MAX_IDENTITY_BYTES, unpinned};
 use driftline_protocol::store::Mark;
+use driftline_protocol::{Growth, Inspector};
 use driftline_text::Span;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -20,8 +20,9 @@ const MAX_AWAITS: usize = 100_000;
 const STATE_PERIOD: Duration = Duration::from_millis(500);
 /// Going through the awaited edits may take one part in this many of the time.
 const AWAITS_SHARE: u32 = 20;
-/// How often those are looked for too that the peer does not hold, since a base or a preview may show them.
-const ALL_AWAITS_PERIOD: Duration = Duration::from_millis(100);
+/// How often those are looked for too whose document has not grown, since it may have been renamed or have arrived.
+const ALL_AWAITS_PERIOD: Duration = Duration::from_secs(1);
+const ALL_AWAITS_SHARE: u32 = 500;
 /// That waits so long for a turn that comes anyway, since a turn of its own costs far more than the look.
 const ALL_AWAITS_SLACK: Duration = Duration::from_millis(150);
 
@@ -35,7 +36,7 @@ struct Subscriber {
     watches: HashMap<Arc<str>, Watch>,
     /// By the identity as the peer's outputs have it: each watch's key there, and whether it wants runs.
     by_identity: BTreeMap<Arc<str>, Vec<(Arc<str>, bool)>>,
-    awaits: Awaits,
+    awaits: Awaits<Growth>,
     /// What the last look has found for it, and what earlier ones found, in order, that waits for the disk.
     found: Vec<News>,
     held: VecDeque<(Mark, News)>,
@@ -281,13 +282,13 @@ impl Subscribers {
         }
         if self.awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
-            self.find_shown(peer, |doc, ids| peer.have().covers(ids) && peer.shows(doc, ids));
+            self.find_shown(peer, Among::Grown);
             self.awaits = Job { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
         }
         if self.all_awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
-            self.find_shown(peer, |doc, ids| peer.shows(doc, ids));
-            let pause = ALL_AWAITS_PERIOD.max(started.elapsed() * AWAITS_SHARE);
+            self.find_shown(peer, Among::All);
+            let pause = (started.elapsed() * ALL_AWAITS_SHARE).clamp(ALL_AWAITS_PERIOD, 10 * ALL_AWAITS_PERIOD);
             self.all_awaits = Job { wanted: false, not_before: Some(now + pause) };
         }
     }
@@ -303,9 +304,9 @@ impl Subscribers {
         }
     }
 
-    fn find_shown(&mut self, peer: &Inspector, shows: impl Fn(&str, Span) -> bool) {
+    fn find_shown(&mut self, peer: &Inspector, among: Among) {
         for Subscriber { found, awaits, .. } in self.all.values_mut() {
-            found.extend(awaits.take_shown(|stream| peer.may_show_up_to(stream), &shows).map(News::Shown));
+            found.extend(awaits.take_shown(peer, among).map(News::Shown));
         }
     }
 }

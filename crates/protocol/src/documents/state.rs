@@ -171,7 +171,7 @@ impl Parts {
         ids
     }
 
-    /// Tells the checker that this document may show more than it did.
+    /// Notes, and tells the checker, that this document may show more than it did.
     pub fn observe_growth(&self, env: &mut Env, doc: DocId) {
         env.effects.observe_growth(doc, self.identity(doc));
     }

@@ -8,6 +8,7 @@ use super::replica::Replica;
 use crate::api::{
     Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Reordering, Report, Revision, RunId, State,
 };
+use crate::change::DocId;
 use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
@@ -22,6 +23,10 @@ use crate::store::DiskError;
 use driftline_text::{Document, Span, StreamId, Version};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// See [`Inspector::growth`].
+#[derive(Clone, Copy)]
+pub struct Growth(DocId, u16);
 
 /// A loan of the peer, to be looked at.
 pub struct Inspector<'a>(pub(super) &'a mut Peer, pub(super) Lookup);
@@ -282,6 +287,16 @@ impl Inspector<'_> {
         self.1
             .find(self.0, doc)
             .is_some_and(|doc| documents.presence(doc).has_come() && read::shows(documents, doc, First(ids)))
+    }
+
+    /// How far a document has grown, if this name is known.
+    pub fn growth(&self, doc: &str) -> Option<Growth> {
+        self.1.find(self.0, doc).map(|doc| Growth(doc, self.0.env.effects.growths(doc)))
+    }
+
+    /// A cheap hint that it [shows](Inspector::shows) more. It misses a rename, a folder's arrival and a new numbering.
+    pub fn has_grown(&self, since: Growth) -> bool {
+        self.0.env.effects.growths(since.0) != since.1
     }
 
     /// It [shows](Inspector::shows) no edit of this stream that ends beyond this counter, in any document.

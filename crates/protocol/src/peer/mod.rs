@@ -60,7 +60,7 @@ pub use gate::Gate;
 pub use healing::{known_as, take_capture};
 pub use history::{Recent, keep_history};
 pub use holders::SoleCopy;
-pub use inspector::Inspector;
+pub use inspector::{Growth, Inspector};
 pub use listed::{ListCursor, Listed};
 pub use parcels::{are_seals_due, awaited_by, correspondence};
 pub use protection::protections;

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-842 mended, 54 partly mended, 96 open, and 11 that no program can mend.
+843 mended, 54 partly mended, 96 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -795,6 +795,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
 | [Three assumptions about Windows and macOS were wrong](assumptions-about-windows-and-macos.md) | promise | mended | see its file |
+| [A peer that was cut off worked harder than one that heard the whole fleet](awaited-edits-cost-every-turn.md) | promise | mended | `only_the_documents_that_have_grown_are_looked_at` |
 | [A peer that was cut off worked harder and harder](awaited-edits-cost-more-in-an-outage.md) | promise | mended | `only_the_edits_that_may_have_come_are_looked_for` |
 | [`bring-home` was refused on the only voter while all others were away](bring-home-refused-a-lone-voter.md) | promise | mended | `the_only_voter_brings_a_folder_home_while_all_others_are_away` |
 | [A camp is not told that its rename has lost](camp-is-not-told-of-a-lost-rename.md) | promise | mended | `a_camp_is_told_that_its_rename_has_lost_to_a_move_out_of_its_folders` |

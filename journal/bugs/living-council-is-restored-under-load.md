@@ -1,9 +1,9 @@
 # On a starved machine, a council that was alive was restored
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: the check from outside, seed 923911695 with folders, at 799f2bb8. Seed 647466721 did the same at b400a554.
-- Test: `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` in `rigs/lab/tests/simulated/proof.rs`
+- Test: `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` and `voters_whose_disks_are_so_slow_that_their_links_fail_are_not_given_up` in `rigs/lab/tests/simulated/proof.rs`
 
 **How it showed.** As `M3/removal-explicit`, and it breaks M7. With the fleet at rest, an operator gave a needless `restore-council`, which must be refused. It was carried out.
 All nine peers logged the new epoch within 35 ms, so nothing forked, and no edit was lost.
@@ -22,4 +22,15 @@ It waited a flat 90 s for that, in a fleet whose own waits had grown with its la
 **Tried.** In 168 simulated fleets, a member asked again and again for a needless restoration, under sudden delays, pauses or slow syncs of 3 to 44 s. Within 15 minutes only syncs of 22 s or more on every disk got one, in 11 fleets.
 In the two that we read, the voters kept dropping out of the operator's contact. We guessed that late answers to early questions were counting as rounds, and numbered the questions. Nine of the 11 were restored all the same, so that is not kept.
 
-**Left.** A member that cannot reach the voters for 90 s cannot tell starved ones from lost ones. The first two sightings left no record, so they may have been of either kind.
+**Traced again.** We drew 216 simulated fleets of three to nine peers, with syncs of 3 to 70 s on every disk, on the voters', or on all but the operator's. **108 were restored.** There were three causes.
+
+- Only a removed peer's rounds grew with the lag. A member's silence counted in rounds of 10 s as soon as it had no quorum in contact.
+- A lag counted only for links that work, and those are the first thing that a starved fleet loses. A peer with none forgot even its own.
+- A peer that waits for its disk sends nothing, and two or three syncs in a row can take over 90 s.
+
+**Mended.** A peer now remembers the most that anyone has lately been late (`network/slowness.rs`), also by answers that came too late to be of use. Every round is three times that much longer. That left 16 of the 108.
+And a peer whose packets have waited 2 s for its disk tells its neighbours and its callers so, in a packet that promises nothing. **None of the 216 is restored now.**
+
+**Cost.** If the voters are really lost just after they were slow, the restoration waits up to nine minutes longer. While most voters' disks hang it takes an hour, unless those peers are stopped.
+
+**What no peer can tell.** Voters that send nothing at all for 90 s, with no sign of slowness before, look the same as lost ones. So do voters behind a link that is down. The manual says so.

@@ -3,6 +3,7 @@
 //! A ledger that stands still is not enough, since an update can take minutes to cross a thin link. So the voters are
 //! asked whether they have read further, by messages that do not wait for it. A council that works then decides something.
 //! Those messages can be slow too, so the silence of voters that are in contact counts for nothing.
+//! Voters that are starved drop out of contact too. So among peers that have lately been slow, each round is that much longer.
 
 use super::message::Message;
 use super::turn::Turn;
@@ -23,7 +24,8 @@ const ROUNDS: u32 = 9;
 #[derive(Default)]
 pub(super) struct QuorumProbe {
     rounds: u32,
-    round_ends: Time,
+    round_began: Time,
+    asks_at: Time,
     had_quorum: bool,
     /// Who has answered since the last round that counted, and in how many rounds a majority of the voters has.
     heard: PeerSet,
@@ -46,13 +48,18 @@ impl QuorumProbe {
 
     pub fn is_over(&mut self, turn: &mut Turn) -> bool {
         let gains_quorum = !std::mem::replace(&mut self.had_quorum, turn.has_quorum()) && self.had_quorum;
-        if is_sleep(turn.now - self.round_ends, turn.cx.lag) {
+        if is_sleep(turn.now - self.asks_at, turn.cx.lag) {
             self.begin_again();
         } else if gains_quorum {
             // It gets its full time, but only once: it may come and go for ever without deciding anything.
             self.rounds = self.answered_rounds;
         }
-        if !turn.is_due(self.round_ends) {
+        if !turn.is_due(self.asks_at) {
+            return false;
+        }
+        self.asks_at = turn.now + ROUND;
+        turn.wake(self.asks_at);
+        if self.rounds > 0 && turn.now < self.round_began + turn.patience_for_a_sign(ROUND) {
             return false;
         } else if self.rounds == ROUNDS {
             return true;
@@ -60,13 +67,9 @@ impl QuorumProbe {
         let answers = turn.ledger.voters().iter().filter(|&&voter| voter == turn.me || self.heard.contains(voter));
         let is_answered = answers.count() >= turn.majority();
         if is_answered || !turn.has_quorum() {
-            (self.rounds, self.heard) = (self.rounds + 1, PeerSet::default());
+            (self.rounds, self.round_began, self.heard) = (self.rounds + 1, turn.now, PeerSet::default());
         }
         self.answered_rounds += u32::from(is_answered);
-        // A removed peer can ask no voter. Its only sign of life is its own admission, which waits for the slowest of them.
-        let is_removed = !turn.ledger.roster().is_member(turn.me);
-        self.round_ends = turn.now + if is_removed { turn.patience(ROUND) } else { ROUND };
-        turn.wake(self.round_ends);
         // The voters may have changed in what this peer has not read.
         for peer in BTreeSet::from_iter(turn.other_voters().into_iter().chain(turn.cx.parent)) {
             turn.send(peer, Message::Listening(turn.ledger.index()));

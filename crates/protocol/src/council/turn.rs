@@ -64,6 +64,8 @@ pub struct Context<'a> {
     pub contact: &'a PeerSet,
     /// How much later than usual a neighbour's answer may come, because peers are overloaded or far apart.
     pub lag: Duration,
+    /// The same, also of peers that have lately dropped out of contact.
+    pub slowness: Duration,
     /// The least that any of this peer's links has been found to carry. It stands for a rate that nobody has set.
     pub thinnest_kbit: u32,
     /// From the last change to anything but seals, to the last change to those.
@@ -122,6 +124,11 @@ impl Turn<'_, '_> {
     /// an overloaded fleet would hold elections instead of making checkpoints.
     pub fn patience(&self, usual: Duration) -> Duration {
         usual + HOPS * self.cx.lag + self.detour()
+    }
+
+    /// The same for a sign of life from voters whose links may have to form again.
+    pub fn patience_for_a_sign(&self, usual: Duration) -> Duration {
+        usual + HOPS * self.cx.slowness
     }
 
     /// How much longer than usual the way to the farthest voter and back may take, as along a chain.

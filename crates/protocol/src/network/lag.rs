@@ -28,6 +28,7 @@ pub struct Lag {
     woke_at: Option<Time>,
     recovers_at: Time,
     calm: Duration,
+    excused_at: Time,
 }
 
 impl Lag {
@@ -40,12 +41,22 @@ impl Lag {
             woke_at: None,
             recovers_at: now,
             calm: FIRST_CALM,
+            excused_at: now,
         }
     }
 
     /// There has been something to do since then.
     pub fn note_due(&mut self, at: Time) {
         self.due_at = self.due_at.min(at);
+    }
+
+    /// How long the turn that is under way has taken, if it is a stall and the neighbours should hear of that now.
+    pub fn excuse(&mut self, now: Time) -> Option<Duration> {
+        let late = now - self.due_at;
+        (now - self.due_at.max(self.excused_at) > STALL.max(late / 4)).then(|| {
+            self.excused_at = now;
+            late
+        })
     }
 
     /// Returns how long it took, with the wait for it to begin.

@@ -15,7 +15,7 @@ use crate::time::Time;
 use std::time::Duration;
 
 /// Between two ships, each with its own satellite hop.
-const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
+pub const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// A link of this rate is fast, and any other between sites is thin.
 pub const FAST_LINK_KBIT: u32 = 5_000;

@@ -31,6 +31,7 @@ mod routing;
 mod session;
 mod shipmates;
 mod side_links;
+mod slowness;
 mod traffic;
 mod twins;
 mod unanswered;
@@ -499,6 +500,11 @@ impl Network {
         self.neighbours.worst_lag()
     }
 
+    /// The most that this peer or any that it hears has lately been late, also if their link has failed since.
+    pub fn slowness(&self, now: Time) -> Duration {
+        self.neighbours.slowness.at(now).max(self.lag())
+    }
+
     /// Sends a message to any member by way of the tree. It is dropped if the way is blocked.
     pub fn route(&mut self, to: PeerId, bytes: Vec<u8>) {
         routing::send(&mut self.neighbours, to, bytes);
@@ -508,6 +514,7 @@ impl Network {
     pub fn transmit(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
         self.turn.observe(self.lag.end_turn(now));
         self.neighbours.set_own_lag(self.lag.allowance(), self.lag.has_recovered(now));
+        self.neighbours.slowness.note(now, self.lag());
         if !self.neighbours.controls.is_empty() {
             self.neighbours.controls.drain(..).for_each(|(key, packet)| out(key, packet));
         }
@@ -515,6 +522,15 @@ impl Network {
             self.neighbours.links.transmit(now, self.turn, &mut self.neighbours.traffic, &mut out);
         }
         self.lag.note_due(self.deadline().max(now));
+    }
+
+    /// For a turn whose packets must wait. If that lasts, it says so to the members that are waiting for one.
+    pub fn tell_late(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
+        let Some(late) = self.lag.excuse(now) else { return };
+        let Neighbours { links, controls, topology, .. } = &self.neighbours;
+        let waiting = BTreeSet::from_iter(links.iter().map(|link| link.key).chain(controls.iter().map(|it| it.0)));
+        let members = waiting.into_iter().filter(|key| topology.member(key).is_some());
+        members.for_each(|key| out(key, Control::Late(late).encode()));
     }
 
     /// When to call again if no input comes.

@@ -8,6 +8,7 @@ use super::links::{Link, Links, SideLink};
 use super::overlay::{Advice, Branch, NewsHeard, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
+use super::slowness::Slowness;
 use super::traffic::Traffic;
 use super::unanswered::Unanswered;
 use super::wire::{Control, OVERHEAD_BYTES};
@@ -79,6 +80,7 @@ pub struct Neighbours {
     pub has_recovered: bool,
     /// The greatest [`Link::lateness`].
     worst_lag: Duration,
+    pub slowness: Slowness,
     /// Until when what is sent just now may wait on a metered link. Zero, except within [`Network::unhurried`](super::Network::unhurried).
     pub may_wait_until: Time,
     pub events: VecDeque<Event>,
@@ -110,6 +112,7 @@ impl Neighbours {
             own_lag: Duration::ZERO,
             has_recovered: false,
             worst_lag: Duration::ZERO,
+            slowness: Slowness::default(),
             may_wait_until: Time::default(),
             events: VecDeque::new(),
             controls: Vec::new(),
@@ -350,7 +353,7 @@ impl Neighbours {
     /// Tells this peer's lag to each neighbour that has not heard it.
     pub fn spread_lag(&mut self) {
         self.links.iter_mut().for_each(|link| link.allow_for_lag(self.own_lag, self.has_recovered, &mut self.traffic));
-        self.worst_lag = self.links.iter().map(Link::lateness).max().unwrap_or_default();
+        self.worst_lag = self.links.iter().map(Link::lateness).fold(self.own_lag, Duration::max);
     }
 
     /// A round trip can grow with nothing else changing.

@@ -266,6 +266,8 @@ pub enum Control {
         offset: usize,
         bytes: Vec<u8>,
     },
+    /// The sender is running, and all its other packets have waited this long for its disk.
+    Late(Duration),
 }
 
 /// Asks for a session.

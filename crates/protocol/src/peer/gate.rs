@@ -5,6 +5,8 @@
 //! | Whatever a client hears | All earlier writes, so nothing is shown that a crash could take back. |
 //! | Packets, and observations | All earlier promises, but for [changes made here](super::own_changes) that no link has been given. So another's change is passed on before it is durable here. |
 //!
+//! Only the word that packets are waiting passes meanwhile, since it says nothing of what this peer holds.
+//!
 //! A crash loses only the end of the log, and ends every link. To the fleet, a change that was lost so went round this peer.
 
 use crate::api::{Observation, Output, Reply};

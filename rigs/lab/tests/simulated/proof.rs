@@ -1,6 +1,6 @@
 //! What a peer must have before it calls its text current, and what it may use meanwhile.
 
-use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::Folders;
 use driftline_protocol::api::State;
@@ -232,4 +232,43 @@ fn slow_voters_that_wait_for_a_paused_leader_are_not_given_up() {
     let epochs = fleet.inspect(operator, |it| it.ledger().unwrap().history().to_vec()).unwrap();
     assert!(epochs.iter().all(|epoch| epoch.event != EpochKind::Restored));
     assert!(matches!(waits[..], [(Cause::Listening { .. }, _)]), "{waits:?}");
+}
+
+/// An operator whose own disk is sound asks for a needless restoration, just as every other peer's syncs turn slow.
+fn is_restored_with_syncs_of(seconds: u64, sites: &[usize]) -> bool {
+    let mut fleet = Fleet::new(Plan::new(sites, "wind"));
+    fleet.run_for(10 * MINUTE);
+    let operator = sites.len() - 1;
+    (0..operator).for_each(|peer| fleet.set_sync_time(peer, Duration::from_secs(seconds)));
+    fleet.order(operator, Order::RestoreCouncil);
+    for peer in fleet.peers().cycle().take(90) {
+        fleet.send_append(peer, "x");
+        fleet.run_for(MINUTE / 6);
+    }
+    let epochs = fleet.inspect(operator, |it| it.ledger().unwrap().history().to_vec()).unwrap();
+    epochs.iter().any(|epoch| epoch.event == EpochKind::Restored)
+}
+
+#[test]
+fn voters_whose_disks_are_so_slow_that_their_links_fail_are_not_given_up() {
+    for sites in [&[0, 1, 2][..], &[0, 1, 2, 3, 4, 5], &[0, 0, 1, 1, 2, 2, 3, 3, 4]] {
+        for seconds in [22, 44, 70] {
+            assert!(!is_restored_with_syncs_of(seconds, sites), "with syncs of {seconds} s at {sites:?}");
+        }
+    }
+}
+
+#[test]
+fn voters_that_were_slow_and_are_now_lost_are_given_up_within_minutes() {
+    let (mut fleet, [slow @ .., operator]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.run_for(10 * MINUTE);
+    for peer in slow {
+        fleet.set_sync_time(peer, MINUTE);
+        fleet.send_append(peer, "x");
+    }
+    fleet.run_for(5 * MINUTE);
+    slow.into_iter().for_each(|peer| fleet.crash(peer, Crash::Kill));
+    fleet.order(operator, Order::RestoreCouncil);
+    fleet.run_for(11 * MINUTE);
+    assert_eq!(fleet.voters(operator), Some(vec![operator]));
 }

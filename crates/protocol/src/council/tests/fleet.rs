@@ -344,6 +344,7 @@ impl Fleet {
                 lag,
                 thinnest_kbit: 352,
                 root: None,
+                slowness: Default::default(),
                 only_seals: self.only_seals.clone(),
             },
         );

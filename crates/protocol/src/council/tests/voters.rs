@@ -237,6 +237,7 @@ fn garbage_never_panics_a_voter() {
                     lag: Default::default(),
                     thinnest_kbit: 352,
                     root: None,
+                    slowness: Default::default(),
                     only_seals: Default::default(),
                 },
             );

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-843 mended, 54 partly mended, 96 open, and 11 that no program can mend.
+844 mended, 53 partly mended, 96 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -115,7 +115,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | wrong | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
-| [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | wrong | partly mended | `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | wrong | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
@@ -502,6 +501,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A line between two added lines was a conflict](line-between-two-added-lines.md) | wrong | mended | `a_line_may_come_between_two_that_were_added_one_after_the_other` |
 | [A section that two people added in different places stood twice, unmarked](lines-added-in-two-places-were-unmarked.md) | wrong | mended | `a_step_that_both_add_in_different_places_is_a_conflict_and_a_tick_is_none` |
 | [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | mended | `an_edit_that_the_carrier_lacked_is_moved_with_its_passage` |
+| [On a starved machine, a council that was alive was restored](living-council-is-restored-under-load.md) | wrong | mended | `an_operator_that_is_removed_from_a_slow_fleet_waits_for_its_admission` |
 | [A line of a log vanished from the preview](log-line-vanished-as-a-link-definition.md) | wrong | mended | `nor is %j, which nothing links to, left out` |
 | [An edit is `moved` because another part of its anchor's edit has moved](move-spread-through-an-edit-of-several-patches.md) | wrong | mended | `an_edit_does_not_follow_a_move_that_another_part_of_its_anchors_edit_has_made` |
 | [An edit was called `moved` though its anchor had moved before it was typed](moved-after-the-move.md) | wrong | mended | `an_edit_is_exact_though_text_came_and_went_before_its_passage` |

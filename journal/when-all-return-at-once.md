@@ -37,3 +37,43 @@ It now goes first among those that nobody has open, since it is also the likelie
 | The leader holds back its own ragged vote, as other voters do | Seen once, with a leader on a thin link | A cut of 108 kB, live on every link, and again on each bulk channel | Not run again |
 
 **Wrong guess:** that a net change is the smaller. Where thirty sites have typed apart, it takes 2.9 to 3.3 bytes an edit, and the link's coder 2.6. It also repeats whatever has come already.
+
+## Recordings
+
+On real hubs, 64% of the first half minute went on coding the same changes for each child: 30% as they came, and 34% from the journals. A hub's uplink carries what two cores can code.
+No checkpoint has those changes for 20 s or more, so there is no net change to share.
+
+| Option | |
+|---|---|
+| Wait for a checkpoint, and share its delta | Not built. The wait is longer than the whole return should be, and the delta is no smaller. |
+| One bulk stream that all children follow in step | Not built. Each child would get its open documents twice, a tenth to a quarter of all. |
+| A [lead](markers-not-yet-merged.md) | It has two standing faults. |
+| **Code a stretch of one journal with a coder of its own, and send those bytes to every child that lacks nearly all of it** | Chosen. |
+
+A recording names the last id of each stream before it, so whether it may go does not rest on the journal's order. It holds only changes, which the receiver takes like any others.
+It costs about 6% more bytes than the link's coder, and repeats what the child typed itself. So it goes only while the children that are behind can take 2.5 Mbit/s together.
+Meanwhile a flood of changes makes its documents owed at once, since what goes live or into a child's queue is coded for that child alone.
+
+The quick fleet with one hub for 29 sites, at half a core, until 40 s after the return:
+
+| | Median | 97% | 99% | kB that were coded for one child alone, of open documents |
+|---|--:|--:|--:|--:|
+| No recordings | 11.8 s | 19.9 s | 20.6 s | 241 |
+| Recordings | 10.4 | 17.4 | 18.6 | 74 |
+| … and the longest open document first (kept) | 9.7 | 16.7 | 17.8 | 63 |
+| … or a tenth of the queue of deferred changes (kept, for its memory) | 10.4 | 17.3 | 18.8 | 73 |
+| … or recordings from 8 kB, not 32 (7% more bytes in bulk; not kept) | 10.4 | 17.5 | 19.2 | 77 |
+| … or the text ahead of its seals (not kept) | 8.3 | 13.1 | 14.2 | 62 |
+
+In those 40 s a site received 1,200 kB with recordings, and 860 without. The simulator charges less than half of what coding took on the real hubs.
+
+## The text ahead of its seals
+
+It would gain four seconds. But a word that nobody wrote would then show unmarked for as long, or until the next contact if the link failed just then, and whoever edited there would break seals that they had not seen.
+That is the same price for which [it was taken out before](seals-in-a-long-return.md#seals-that-let-the-text-pass). [`text-before-seals.patch`](text-before-seals.patch) has it.
+
+## What stands in the way
+
+- For its first six seconds the hub sends next to nothing. It takes in all that its children bring, open or not, in turns of up to 2.5 s.
+- Seals are half of the bytes of the open documents, and go first.
+- A document that only one or two children have open is coded for each, which is a fifth of those bytes.

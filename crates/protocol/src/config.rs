@@ -77,8 +77,12 @@ pub struct Thresholds {
     pub replay_changes: usize,
     /// A replay takes about this much out of a journal at a time.
     pub replay_bytes: usize,
-    /// The deltas that are kept for other neighbours take no more than this.
+    /// The deltas that are kept for other neighbours take no more than this, and nor do the recordings.
     pub shared_bytes: usize,
+    /// Fewer bytes of a journal than this would lose too much by a coder of their own, and make no recording.
+    pub recording_bytes: usize,
+    /// Recordings are sent while the children that are behind can together take so many kbit/s. To code that takes over half a core.
+    pub recording_kbit: u32,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
     /// More markers than this take megabytes. A view sheds them, and coding them is a job.
@@ -165,6 +169,8 @@ impl Thresholds {
         replay_changes: 150,
         replay_bytes: 4 << 20,
         shared_bytes: 4 << 20,
+        recording_bytes: 32 << 10,
+        recording_kbit: 2_500,
         preview_markers: 3_000,
         many_markers: 250_000,
         segment_markers: 64_000,
@@ -194,6 +200,8 @@ impl Thresholds {
         replay_changes: 3,
         replay_bytes: 150,
         shared_bytes: 1_500,
+        recording_bytes: 30,
+        recording_kbit: 0,
         preview_markers: 0,
         many_markers: 8,
         segment_markers: 100,

@@ -16,6 +16,7 @@ mod kept;
 mod neighbours;
 mod net_change;
 mod parts;
+mod recordings;
 mod remnant;
 mod resume;
 mod segments;
@@ -28,6 +29,7 @@ pub use install::{Installed, Installing, Unfit, install_base};
 pub use kept::What;
 pub use net_change::{Form, NetChange, Priority, Recipient, Shipment};
 pub use parts::{Brings, Label, NamedPart, PartId};
+pub use recordings::{Recording, Recordings};
 pub use remnant::{Remnant, Remnants};
 pub use resume::{Fingerprint, Prefix};
 
@@ -49,6 +51,8 @@ pub struct NetChanges {
     pub parts: Parts,
     /// Those that were too old to mend their documents.
     pub remnants: Remnants,
+    /// What goes in their place while no checkpoint has the changes.
+    pub recordings: Recordings,
 }
 
 impl NetChanges {
@@ -60,6 +64,7 @@ impl NetChanges {
             kept: KeptBases::load(&mut env.store),
             parts: Parts::load(&mut env.store),
             remnants: Remnants::default(),
+            recordings: Recordings::default(),
         }
     }
 
@@ -89,6 +94,10 @@ impl NetChanges {
     /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.
     pub fn review(&mut self, env: &mut Env, documents: &Documents) {
         self.encoder.review(env);
+        self.recordings.trim(env);
+        if !documents.holding.selection().is_all() {
+            self.recordings = Recordings::default();
+        }
         self.remnants.forget_mended(documents);
         self.parts.delete_if(&mut env.store, |label| label.is_overtaken(documents));
     }

@@ -132,6 +132,22 @@ pub struct Replay {
 }
 
 impl Replay {
+    /// The first id of the next change.
+    pub fn next_id(&self) -> Option<Id> {
+        EncodedChange::skim(&mut &self.records[self.taken..]).ok().map(|record| record.span.start)
+    }
+
+    /// Leaves out the first change at which it `ends`, and all after that.
+    pub fn end_before(&mut self, ends: impl Fn(Id) -> bool) {
+        let mut rest = &self.records[self.taken..];
+        while let (left, Ok(record)) = (rest.len(), EncodedChange::skim(&mut rest)) {
+            if ends(record.span.start) {
+                self.is_complete = false;
+                return self.records.truncate(self.records.len() - left);
+            }
+        }
+    }
+
     /// Whether every change has been taken.
     pub fn is_done(&self) -> bool {
         self.taken == self.records.len()
@@ -144,6 +160,41 @@ impl Replay {
         self.taken = self.records.len() - if change.is_some() { rest.len() } else { 0 };
         change
     }
+}
+
+/// Changes that follow one another in a journal.
+pub struct Stretch {
+    /// The last id of each stream before them.
+    pub follows: Vec<Id>,
+    /// Theirs.
+    pub ids: Version,
+    /// In order.
+    pub changes: Replay,
+}
+
+/// From the change at `first`, up to one that `ends` it, or about so many bytes.
+pub fn stretch(
+    store: &mut Store,
+    doc: DocId,
+    first: Id,
+    ends: impl Fn(&EncodedChange) -> bool,
+    most_bytes: usize,
+) -> Stretch {
+    let (mut tips, mut ids, mut changes) = (FxHashMap::default(), Vec::new(), Replay::default());
+    scan_while(store, doc, |record| {
+        let span = record.span;
+        if ids.is_empty() && span.start != first {
+            tips.insert(span.start.stream, span.start.plus(span.len - 1));
+        } else if ends(&record) {
+            return false;
+        } else {
+            ids.push(span);
+            record.write(&mut changes.records);
+            changes.bytes += record.weight() as usize;
+        }
+        changes.bytes < most_bytes
+    });
+    Stretch { follows: tips.into_values().collect(), ids: ids.into(), changes }
 }
 
 /// All of a journal's changes. Decoded, they take five times the room.

@@ -4,10 +4,11 @@
 //! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
+use super::quota::Quota;
 use crate::archive;
 use crate::catch_up::{
     Brings, Chunks, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
-    Remnant, Shipment, Unfit, What, delta_at_once, of_segments,
+    Recording, Recordings, Remnant, Shipment, Unfit, What, delta_at_once, of_segments,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -26,6 +27,7 @@ use crate::stub::Stub;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
 use std::ops::Deref;
+use std::sync::Arc;
 
 /// A loan of the documents to one link, for one call.
 pub struct DocAccess<'a> {
@@ -226,6 +228,36 @@ impl DocAccess<'_> {
 
 /// What a neighbour could be sent.
 impl DocAccess<'_> {
+    /// The one that has the first change of this replay, if it suits a neighbour that has what is `known`. Otherwise the replay
+    /// is made to end where the next one begins.
+    pub(super) fn recording(
+        &mut self,
+        doc: DocId,
+        replay: &mut Replay,
+        known: [&Version; 2],
+        quota: &mut Quota,
+    ) -> Option<Arc<Recording>> {
+        let (recordings, first) = (&mut self.net_changes.recordings, replay.next_id()?);
+        let is_long = replay.bytes >= self.env.thresholds.recording_bytes;
+        let made = recordings.of(doc).find(|it| it.ids.contains(first)).cloned();
+        let recording = match made {
+            Some(recording) => recording.suits(known).then_some(recording),
+            None if is_long => recordings
+                .make(self.env, self.documents, (doc, first), known)
+                .inspect(|it| quota.spend(it.takes.iter().map(|take| take.bytes.len()).sum())),
+            None => None,
+        };
+        let later = Vec::from_iter(recordings.of(doc).filter(|it| !it.ids.contains(first)));
+        if recording.is_none() && !later.is_empty() {
+            replay.end_before(|id| later.iter().any(|it| it.ids.contains(id)));
+        }
+        recording
+    }
+
+    pub(super) fn forget_recordings(&mut self) {
+        self.net_changes.recordings = Recordings::default();
+    }
+
     pub(super) fn delta_bytes(&mut self, doc: DocId, level: &Checkpoint) -> Option<usize> {
         self.net_changes.encoder.delta_bytes(self.env, self.documents, doc, level)
     }

@@ -92,6 +92,8 @@ pub struct Batcher {
     bulk_through: Place,
     /// Even a long queue goes live, as the link has room, unless it has a large change or the bulk channel is open already.
     pub spares_bulk: bool,
+    /// So many children are behind that long replays go as [recordings](crate::catch_up::Recording).
+    pub takes_recordings: bool,
     /// The last to be taken from that queue, until all of it has been handed to the link.
     large: Option<LargeChange>,
     pub their_parts: TheirParts,
@@ -123,6 +125,7 @@ impl Batcher {
             low_priority: LowPriorityQueue::default(),
             bulk_through: Place::default(),
             spares_bulk: false,
+            takes_recordings: false,
             large: None,
             their_parts: TheirParts::default(),
             long_bytes: usize::MAX,
@@ -234,8 +237,9 @@ impl Batcher {
     }
 
     /// The same for the live batch, which all that follows has to wait for. A relay's children share its uplink.
+    /// While it takes recordings, a flood is better owed, and then coded once for all of them.
     pub fn live_capacity(&self, network: &Network) -> usize {
-        self.capacity_at(network.share_kbit(self.link))
+        if self.takes_recordings { 0 } else { self.capacity_at(network.share_kbit(self.link)) }
     }
 
     fn capacity_at(&self, rate_kbit: u32) -> usize {
@@ -433,7 +437,8 @@ impl Batcher {
     }
 
     pub fn has_room_in_low_priority(&self, network: &Network) -> bool {
-        self.low_priority.bytes() < LOW_PRIORITY_CAPACITIES * self.capacity(network)
+        let capacities = if self.takes_recordings { 1 } else { LOW_PRIORITY_CAPACITIES };
+        self.low_priority.bytes() < capacities * self.capacity(network)
     }
 
     /// Roughly what the queue will take on the link.

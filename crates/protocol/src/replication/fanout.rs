@@ -51,6 +51,7 @@ impl Fanout {
             let DocEvent::Change(doc, change) = event else {
                 self.pass_run(links, &mut run, cx);
                 if let DocEvent::Retracted = event {
+                    cx.docs.forget_recordings();
                     self.passed.retract(cx.docs.have(), links.iter_mut().flat_map(|link| &mut link.feed));
                 }
                 links.iter_mut().for_each(|link| link.pass_on(event, cx));

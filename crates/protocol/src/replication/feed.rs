@@ -16,7 +16,7 @@ use super::overlap::Overlap;
 use super::their_parts::BasesInFlight;
 use super::withheld::Withholding;
 use super::witness::Witness;
-use crate::catch_up::{Form, NetChange, Remnant, Remnants, cost};
+use crate::catch_up::{Form, NetChange, Recording, Remnant, Remnants, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::journal::Replay;
@@ -29,6 +29,7 @@ use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 /// What a neighbour holds, or will once all that was sent has arrived.
 #[derive(Default)]
@@ -55,6 +56,7 @@ pub struct TheirPreview {
 pub enum Payload {
     Base { change: Box<NetChange>, sent: usize, began: Time },
     Changes(Replay),
+    Recording { recording: Arc<Recording>, sent: usize },
 }
 
 /// One owed document on its way.
@@ -288,7 +290,7 @@ impl Feed {
     pub fn reread(&mut self) {
         self.unpark();
         for lane in &mut self.transfers {
-            let stale = lane.take_if(|transfer| matches!(transfer.payload, Payload::Changes(_)));
+            let stale = lane.take_if(|transfer| !matches!(transfer.payload, Payload::Base { .. }));
             self.wanted_queue.extend(stale.map(|transfer| transfer.doc));
         }
     }

@@ -11,6 +11,7 @@ use super::old_streams::Fetch;
 use super::placement::Placement;
 use crate::catch_up::{Installing, NetChange, PartId, Unfit};
 use crate::change::DocId;
+use crate::codec::ChangeDecoder;
 use crate::network::Channel;
 use crate::stub::RequestHash;
 use crate::time::Time;
@@ -81,6 +82,8 @@ pub struct Intake {
     /// By lane, each with its bytes of stubs; and by channel.
     pub(super) bases: [Option<Arriving<(NetChange, usize)>>; 2],
     pub(super) changes: [Option<ArrivingChange>; 2],
+    /// By lane, for the recordings that are arriving.
+    pub(super) decoders: [Option<Box<ChangeDecoder>>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
     /// Its part stays until then, since a large one takes seconds.
@@ -99,6 +102,7 @@ impl Intake {
 
     pub fn reset(&mut self) {
         (self.stage, self.bases, self.changes, self.installing, self.part_of_installing) = Default::default();
+        self.decoders = Default::default();
         self.freshness.forget();
     }
 

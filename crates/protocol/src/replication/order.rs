@@ -38,7 +38,10 @@ impl Feed {
             let level = self.level(doc).index;
             let turnover = if level < docs.shown(doc).index { cost::turnover(docs, doc) } else { 0 };
             let is_seals = wanted_as(docs, doc) != doc;
-            (is_seals, Reverse(heat(doc, turn)), Reverse(turnover), cost::bytes_from(docs, doc, level))
+            let bytes = cost::bytes_from(docs, doc, level);
+            // A long one is likely to be recorded already, so the link is full while the hub codes for the others.
+            let size = if turn.batcher.takes_recordings { u64::MAX - bytes } else { bytes };
+            (is_seals, Reverse(heat(doc, turn)), Reverse(turnover), size)
         };
         let is_free = |doc: &DocId| !turn.batcher.low_priority.is_in_transit(*doc);
         let free = || self.wanted_queue.iter().copied().filter(is_free);
@@ -83,7 +86,7 @@ impl Feed {
             }
         }
         let is_its_replay =
-            |transfer: &mut Transfer| transfer.doc == doc && matches!(transfer.payload, Payload::Changes(_));
+            |transfer: &mut Transfer| transfer.doc == doc && !matches!(transfer.payload, Payload::Base { .. });
         if self.transfers[TransferLane::Ordinary as usize].take_if(is_its_replay).is_some() {
             self.wanted_queue.push(doc);
         }

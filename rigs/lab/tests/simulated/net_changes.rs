@@ -48,3 +48,21 @@ fn a_checkpoint_in_mid_return_has_nothing_sent_twice() {
     assert_eq!(count(&report, "base by net change"), 0);
     assert!(report.figures.all_p99 < Some(75.0), "{report}");
 }
+
+/// No checkpoint has what they typed.
+#[test]
+fn a_hub_codes_once_what_ten_ships_bring_back_together() {
+    let report = run(r#"
+        duration = "130s"
+        settle = "4m"
+        events = [{ at = "5s", do = "outage", who = ["ship"], for = "2m" }]
+        sites = [
+            { name = "base", peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms", speed = 0.1 },
+            { name = "ship", count = 10, peers = 1 },
+        ]
+        documents = { count = 2, median = 50000 }
+        load = { rate = 240, doc_cap = 120, open = 2 }
+    "#);
+    let [made, sent] = ["recording made", "recording sent"].map(|name| count(&report, name));
+    assert!(sent >= 3 * made && made > 0, "{made} made, {sent} sent");
+}

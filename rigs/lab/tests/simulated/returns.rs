@@ -122,8 +122,14 @@ fn a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers() {
         let mut fleet = after_a_voyage(author, Fleet::LOG);
         fleet.stop(CAMP);
         let draft = noise(1, 40_000);
+        let start = fleet.text(BASE).chars().count();
         fleet.append(BASE, &draft);
-        fleet.delete(BASE, &draft);
+        // In scraps, since the markers of one long delete take too little to be worth a preview.
+        let scrap =
+            |number: usize| Splice { position: start + number * number % 30_011, deleted: 1, inserted: "".into() };
+        let now = fleet.read(BASE, Fleet::LOG).unwrap();
+        fleet.edit(BASE, &now, (0..4_000).map(scrap).collect());
+        fleet.splice(BASE, start..start + 36_000, "");
         fleet.settle();
         // Another checkpoint has the draft compacted, so that no replay can stand in for a preview.
         write(&mut fleet, BASE, "soundings", ".");

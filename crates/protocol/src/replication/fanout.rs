@@ -14,6 +14,7 @@ use super::offer::{Picks, can_keep_step, keep_step, offer_all};
 use super::outgoing::Outgoing;
 use super::passed::Passed;
 use super::quota::Quota;
+use super::stretch::Stretch;
 use crate::codec::ChangeEncoder;
 use crate::env::DocEvent;
 use crate::time::Time;
@@ -64,8 +65,9 @@ impl Fanout {
             }
             if is_large {
                 let alone = [change];
-                for (link, serves) in self.share_out(links, &alone, cx) {
-                    offer_all(link, &alone, serves, &self.passed, cx);
+                let stretches = Vec::from_iter(Stretch::all_in(&alone));
+                for (link, serves) in self.share_out(links, &stretches, cx) {
+                    offer_all(link, &stretches, serves, &self.passed, cx);
                 }
                 self.note_passed(links, &alone);
             } else {
@@ -82,23 +84,20 @@ impl Fanout {
         std::mem::take(&mut self.handled_bytes)
     }
 
-    /// The links that serve any of these changes, each with those.
+    /// The links that serve any of these stretches, each with those.
     fn share_out<'a>(
         &mut self,
         links: &'a mut [Link],
-        run: &[Outgoing],
+        run: &[Stretch],
         cx: &LinkContext,
     ) -> impl Iterator<Item = (&'a mut Link, Picks)> + use<'a> {
-        let (mut serves, mut first) = (vec![0; links.len()], 0);
-        for stretch in run.chunk_by(|one, next| one.doc == next.doc) {
-            let picks = Picks::MAX >> (RUN_CHANGES - stretch.len()) << first;
-            let bytes: usize = stretch.iter().map(Outgoing::coded_bytes).sum();
-            self.handled_bytes += bytes;
-            for at in self.audience.of_document(cx.docs.identity(stretch[0].doc)) {
-                serves[at] |= picks;
-                self.handled_bytes += bytes;
+        let mut serves = vec![0; links.len()];
+        for (number, stretch) in run.iter().enumerate() {
+            self.handled_bytes += stretch.coded_bytes;
+            for at in self.audience.of_document(cx.docs.identity(stretch.changes[0].doc)) {
+                serves[at] |= 1 << number;
+                self.handled_bytes += stretch.coded_bytes;
             }
-            first += stretch.len();
         }
         links.iter_mut().zip(serves).filter(|(_, serves)| *serves != 0)
     }
@@ -113,17 +112,18 @@ impl Fanout {
             self.review(links, cx);
         }
         let (bytes, mut sharing) = (run.iter().map(Outgoing::coded_bytes).sum(), Vec::new());
-        for (link, serves) in self.share_out(links, run, cx) {
+        let stretches = Vec::from_iter(Stretch::all_in(run));
+        for (link, serves) in self.share_out(links, &stretches, cx) {
             if link.batcher.encoder().is_shared() && can_keep_step(link, bytes, cx) {
                 sharing.push(link);
             } else {
-                offer_all(link, run, serves, &self.passed, cx);
+                offer_all(link, &stretches, serves, &self.passed, cx);
             }
         }
         for mut group in by_coder(sharing) {
             if HYSTERESIS * self.codings_saved(&group) < cx.docs.thresholds().shared_codings {
-                let all = Picks::MAX >> (RUN_CHANGES - run.len());
-                group.into_iter().for_each(|link| offer_all(link, run, all, &self.passed, cx));
+                let all = Picks::MAX >> (RUN_CHANGES - stretches.len());
+                group.into_iter().for_each(|link| offer_all(link, &stretches, all, &self.passed, cx));
                 continue;
             }
             let changes = run.iter().map(|it| (it.doc, &**cx.docs.identity(it.doc), it.change));
@@ -132,6 +132,7 @@ impl Fanout {
             group.into_iter().for_each(|link| keep_step(link, run, &predictions, cx));
         }
         self.note_passed(links, run);
+        drop(stretches);
         run.clear();
     }
 

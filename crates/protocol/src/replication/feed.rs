@@ -231,6 +231,13 @@ impl Feed {
         self.theirs.have.insert(span);
     }
 
+    /// The same for a change that has just come, and is offered to all links.
+    pub fn note_sent(&mut self, span: Span) {
+        if !self.follows {
+            self.note_change(span);
+        }
+    }
+
     /// The same for the ids of many changes to live documents, if the neighbour has none of them.
     pub fn note_if_all_new(&mut self, ids: Span) -> bool {
         let is_all_new = self.theirs.ahead.is_empty() && !self.theirs.have.touches(ids);

@@ -7,8 +7,7 @@
 use super::access::DocAccess;
 use super::outgoing::Outgoing;
 use crate::change::{Change, DocId};
-use crate::codec::{EncodedChange, JournalReader, JournalWriter, Uncoded};
-use driftline_text::Edit;
+use crate::codec::{EncodedChange, JournalReader, JournalWriter};
 use driftline_text::coding::{put_varint, take_varint};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -18,21 +17,32 @@ use std::sync::Arc;
 const BLOCK_BYTES: usize = 8 << 10;
 /// An entry takes no more than this beside its edits.
 const MOST_HEADER_BYTES: usize = 40;
-/// A change that inserts so much for each of its edits is kept once for all the queues. A keystroke takes hardly more than a pointer to it would.
-const SHARED_TEXT_BYTES: usize = 32;
 
 /// A place in the queue: how many entries there have been up to it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u64);
 
+/// Changes to one document, as they stand in a queue's block. They refer to no entry before them, so any queue can take them.
+pub struct SharedEntries(Arc<[u8]>);
+
+impl SharedEntries {
+    pub fn of(changes: &[Outgoing]) -> SharedEntries {
+        let (mut writer, mut edits, mut entries) = Default::default();
+        for change in changes {
+            write_entry(&mut entries, &mut writer, change.doc, &EncodedChange::of(change.change, &mut edits));
+        }
+        SharedEntries(entries.into())
+    }
+}
+
 #[derive(Default)]
 pub struct LowPriorityQueue {
     /// Each change after its document's number plus one, and all within one block. A zero stands for the next of the `shared`.
     blocks: VecDeque<Vec<u8>>,
-    /// Each with what it would have taken in a block.
-    shared: VecDeque<(Arc<Uncoded>, usize)>,
-    /// Of the first block.
+    shared: VecDeque<Arc<[u8]>>,
+    /// Of the first block, and of the first of the `shared`.
     taken_bytes: usize,
+    taken_shared_bytes: usize,
     waiting_bytes: usize,
     writer: JournalWriter,
     reader: JournalReader,
@@ -51,10 +61,17 @@ pub struct LowPriorityQueue {
 
 impl LowPriorityQueue {
     pub fn defer(&mut self, change: &Outgoing, docs: &DocAccess) {
-        match Self::is_worth_sharing(change.change).then(|| change.uncoded(docs)).flatten() {
-            Some(shared) => self.push_shared(shared),
-            None => self.push(change.doc, change.change),
-        }
+        self.push(change.doc, change.change);
+        self.note_if_large(change, docs);
+    }
+
+    /// A hub defers the same changes for many children, and keeps them once.
+    pub fn defer_all(&mut self, changes: &[Outgoing], entries: &SharedEntries, docs: &DocAccess) {
+        self.push_shared(changes, entries);
+        self.note_if_large(&changes[0], docs);
+    }
+
+    fn note_if_large(&mut self, change: &Outgoing, docs: &DocAccess) {
         if change.unpacked_bytes > docs.thresholds().limits.small_change_bytes {
             self.last_large = self.end;
         }
@@ -69,62 +86,55 @@ impl LowPriorityQueue {
         let record = EncodedChange::of(change, &mut self.edits);
         let block = block_for(&mut self.blocks, record.weight() as usize + MOST_HEADER_BYTES);
         let before = block.len();
-        put_varint(block, u64::from(doc.0) + 1);
-        self.writer.write(block, &record);
+        write_entry(block, &mut self.writer, doc, &record);
         self.waiting_bytes += block.len() - before;
-        self.enter(doc);
+        self.enter(doc, 1);
     }
 
-    fn is_worth_sharing(change: &Change) -> bool {
-        let text_bytes = |edit: &Edit| if let Edit::Insert { text, .. } = edit { text.len() } else { 0 };
-        change.edits.iter().map(text_bytes).sum::<usize>() >= SHARED_TEXT_BYTES * change.edits.len()
-    }
-
-    fn push_shared(&mut self, uncoded: &Arc<Uncoded>) {
+    fn push_shared(&mut self, changes: &[Outgoing], SharedEntries(entries): &SharedEntries) {
         block_for(&mut self.blocks, 1).push(0);
-        let bytes = EncodedChange::of(&uncoded.change, &mut self.edits).weight() as usize;
-        self.shared.push_back((uncoded.clone(), bytes));
-        self.waiting_bytes += bytes;
-        self.enter(uncoded.doc);
+        self.shared.push_back(entries.clone());
+        // They displace what the reader remembers of the entries before them.
+        self.writer = JournalWriter::default();
+        self.waiting_bytes += entries.len();
+        self.enter(changes[0].doc, changes.len());
     }
 
     /// Counts a base as an entry. It goes straight on as bulk, so the queue must be empty.
     pub fn pass_base(&mut self, doc: DocId) {
         assert!(self.taken == self.end, "a base overtakes no change");
-        self.enter(doc);
+        self.enter(doc, 1);
         self.taken = self.end;
     }
 
-    fn enter(&mut self, doc: DocId) {
-        self.end.0 += 1;
+    fn enter(&mut self, doc: DocId, entries: usize) {
+        self.end.0 += entries as u64;
         self.in_transit.insert(doc, self.end);
     }
 
     /// The oldest change. None if there is none, or if a member has sent garbage that cannot be read back.
     pub fn take(&mut self) -> Option<(DocId, Change)> {
         let block = &self.blocks.front()?[self.taken_bytes..];
-        let mut rest = block;
-        let (doc, change) = match take_varint(&mut rest)?.checked_sub(1) {
-            Some(doc) => {
-                let record = self.reader.take(&mut rest).ok().flatten();
-                self.waiting_bytes = if record.is_some() { self.waiting_bytes - (block.len() - rest.len()) } else { 0 };
-                (DocId(doc as u32), record.and_then(|record| record.read().ok()))
+        let is_shared = block[0] == 0;
+        let entries = if is_shared { &self.shared[0][self.taken_shared_bytes..] } else { block };
+        let mut rest = entries;
+        let doc = DocId((take_varint(&mut rest)? - 1) as u32);
+        let record = self.reader.take(&mut rest).ok().flatten();
+        let (change, len) = (record.and_then(|record| record.read().ok()), entries.len() - rest.len());
+        self.waiting_bytes = if record.is_some() { self.waiting_bytes - len } else { 0 };
+        match (is_shared, rest.is_empty()) {
+            (false, _) => self.taken_bytes += len,
+            (true, false) => self.taken_shared_bytes += len,
+            (true, true) => {
+                self.shared.pop_front();
+                (self.taken_bytes, self.taken_shared_bytes) = (self.taken_bytes + 1, 0);
             }
-            None => {
-                let (uncoded, bytes) = self.shared.pop_front().expect("each zero has one");
-                let Uncoded { doc, change, .. } = Arc::unwrap_or_clone(uncoded);
-                self.waiting_bytes -= bytes;
-                (doc, Some(change))
-            }
-        };
-        let len = block.len() - rest.len();
+        }
         if self.waiting_bytes == 0 {
-            (self.blocks, self.shared, self.taken_bytes, self.edits) = Default::default();
-        } else if rest.is_empty() {
+            (self.blocks, self.shared, self.taken_bytes, self.taken_shared_bytes, self.edits) = Default::default();
+        } else if self.taken_bytes == self.blocks[0].len() {
             self.blocks.pop_front();
             (self.taken_bytes, self.edits) = Default::default();
-        } else {
-            self.taken_bytes += len;
         }
         self.taken = if self.waiting_bytes == 0 { self.end } else { Place(self.taken.0 + 1) };
         Some((doc, change?))
@@ -189,6 +199,11 @@ impl LowPriorityQueue {
     }
 }
 
+fn write_entry(out: &mut Vec<u8>, writer: &mut JournalWriter, doc: DocId, record: &EncodedChange) {
+    put_varint(out, u64::from(doc.0) + 1);
+    writer.write(out, record);
+}
+
 /// The last block, or a new one if that has no room for so many bytes.
 fn block_for(blocks: &mut VecDeque<Vec<u8>>, most_bytes: usize) -> &mut Vec<u8> {
     match blocks.back() {
@@ -203,9 +218,10 @@ fn block_for(blocks: &mut VecDeque<Vec<u8>>, most_bytes: usize) -> &mut Vec<u8> 
 
 #[cfg(test)]
 mod tests {
+    use super::super::stretch::Stretch;
     use super::*;
     use crate::change::Index;
-    use driftline_text::{Id, StreamId};
+    use driftline_text::{Edit, Id, StreamId};
 
     #[test]
     fn a_long_queue_takes_little_more_than_waits_in_it_and_keeps_its_order() {
@@ -229,26 +245,29 @@ mod tests {
     }
 
     #[test]
-    fn queues_keep_one_copy_of_a_passage_and_count_it_each() {
+    fn queues_keep_one_copy_of_passages_and_of_keystrokes_in_a_row_and_count_them_each() {
+        // Forty keystrokes to one document, a passage to another, and a stray keystroke to each of nine more. One stream has all.
         let entry = |number: u64| {
-            let (id, text) =
-                (Id { stream: StreamId(7), counter: 500 * number }, "x".repeat(1 + number as usize % 3 * 200));
-            let edits = [Edit::Insert { id, anchor: None, clock: number, text: text.into() }].into();
-            (DocId(number as u32 % 5), Change { basis: Index(1), edits })
+            let (id, place) = (Id { stream: StreamId(7), counter: 200 * number }, (number % 50).saturating_sub(39));
+            let text = "x".repeat(if place == 1 { 200 } else { 1 }).into();
+            let edits = [Edit::Insert { id, anchor: None, clock: number, text }].into();
+            (DocId(place as u32), Change { basis: Index(1), edits })
         };
+        let changes = Vec::from_iter((0..30_000).map(entry));
+        let run = Vec::from_iter(changes.iter().map(|(doc, change)| Outgoing::new(*doc, change)));
         let mut queues = [(); 2].map(|()| LowPriorityQueue::default());
-        for (doc, change) in (0..3_000).map(entry) {
-            let uncoded = Arc::new(Uncoded { doc, name: "log".into(), change });
+        for stretch in Stretch::all_in(&run) {
             for queue in &mut queues {
-                match LowPriorityQueue::is_worth_sharing(&uncoded.change) {
-                    true => queue.push_shared(&uncoded),
-                    false => queue.push(doc, &uncoded.change),
+                match stretch.is_worth_sharing() {
+                    true => queue.push_shared(stretch.changes, stretch.shared()),
+                    false => stretch.changes.iter().for_each(|it| queue.push(it.doc, it.change)),
                 }
             }
         }
+        assert!(std::iter::zip(&queues[0].shared, &queues[1].shared).all(|(one, other)| Arc::ptr_eq(one, other)));
         for queue in &mut queues {
-            assert!(queue.bytes() > 600_000 && queue.blocks.iter().map(Vec::len).sum::<usize>() < 30_000);
-            assert!(std::iter::from_fn(|| queue.take()).eq((0..3_000).map(entry)));
+            assert!(queue.bytes() > 300_000 && queue.blocks.iter().map(Vec::len).sum::<usize>() < 60_000);
+            assert!(std::iter::from_fn(|| queue.take()).eq(changes.iter().cloned()));
             assert!(queue.bytes() == 0 && queue.taken() == queue.end());
         }
     }

@@ -8,6 +8,7 @@ use super::link::Link;
 use super::outgoing::Outgoing;
 use super::passed::Passed;
 use super::patience::{Price, Reader};
+use super::stretch::Stretch;
 use crate::codec::Predictions;
 use crate::network::{Channel, Network, is_metered_link};
 use driftline_text::Span;
@@ -16,41 +17,75 @@ use driftline_text::Span;
 /// typing that someone is waiting for.
 const TYPED_BYTES: u64 = 1024;
 
-/// Some of the changes of a run: a bit for each, the first lowest.
+/// Some of the stretches of a run: a bit for each, the first lowest.
 pub type Picks = u128;
 
-/// The link codes by itself the changes that it `serves`.
-pub fn offer_all(link: &mut Link, changes: &[Outgoing], mut serves: Picks, passed: &Passed, cx: &mut LinkContext) {
-    let mut terms = None;
-    link.feed.iter_mut().for_each(|feed| passed.review(feed));
-    while serves != 0
-        && let Some(feed) = &mut link.feed
-    {
-        let at = serves.trailing_zeros() as usize;
-        let change = &changes[at];
+#[derive(PartialEq)]
+enum Route {
+    Live,
+    Deferred,
+    Owed,
+}
+
+/// The link codes by itself the stretches that it `serves`.
+pub fn offer_all(link: &mut Link, run: &[Stretch], mut serves: Picks, passed: &Passed, cx: &mut LinkContext) {
+    let Some(feed) = &mut link.feed else { return };
+    passed.review(feed);
+    let terms = (feed.announced && link.may_feed(cx), price(&link.batcher, cx.network));
+    while serves != 0 {
+        offer(link, &run[serves.trailing_zeros() as usize], terms, passed, cx);
         serves &= serves - 1;
-        if feed.owed.contains_key(&change.doc) {
-            debug_assert!(!feed.follows, "it would count this change as sent");
+    }
+}
+
+fn offer(link: &mut Link, stretch: &Stretch, (may_feed, price): (bool, Price), passed: &Passed, cx: &mut LinkContext) {
+    let (changes, doc) = (stretch.changes, stretch.changes[0].doc);
+    if let Some(feed) = link.feed.as_ref().filter(|feed| feed.owed.contains_key(&doc)) {
+        return debug_assert!(!feed.follows, "it would count these changes as sent");
+    }
+    let is_wanted = link.wanted.contains(&changes[0].wanted_as(&cx.docs));
+    let must_wait = |feed: &Feed| is_wanted && feed.awaits_its_turn(changes[0].wanted_as(&cx.docs));
+    let may_feed = may_feed && !link.feed.as_ref().is_some_and(must_wait);
+    // A link that carries every folder has a better remedy, which is to share its coder.
+    let is_rationed = !is_wanted && link.is_rationed() && link.overlap().is_some_and(|it| it.they_lack_ours);
+    for (at, change) in changes.iter().enumerate() {
+        let is_due = link.feed.as_ref().is_some_and(|feed| feed.lacks(doc, change.span));
+        link.echo_debt.note(change, !is_due, &link.batcher);
+        if !is_due {
             continue;
         }
-        let (is_due, is_announced) = (feed.lacks(change.doc, change.span), feed.announced);
-        link.echo_debt.note(change, !is_due, &link.batcher);
-        if is_due {
-            let terms =
-                *terms.get_or_insert_with(|| (is_announced && link.may_feed(cx), price(&link.batcher, cx.network)));
-            offer(link, change, terms, cx);
-            if let Some(feed) = link.feed.as_mut().filter(|feed| feed.follows && !feed.owed.is_empty()) {
-                passed.leave(feed, &changes[..at]);
+        let route = if may_feed { route(link, change, (is_wanted, is_rationed), cx) } else { Route::Owed };
+        let feed = link.feed.as_mut().expect("a change is due");
+        let are_all_due = || changes[1..].iter().all(|it| feed.lacks(doc, it.span));
+        match route {
+            Route::Owed => {
+                feed.owe(doc, cx.docs.shown(doc), is_wanted);
+                return passed.leave(feed, stretch.earlier.iter().chain(&changes[..at]));
+            }
+            // Its document is in transit from here on, so the others would be deferred too.
+            Route::Deferred if at == 0 && stretch.is_worth_sharing() && are_all_due() => {
+                changes.iter().for_each(|it| feed.note_sent(it.span));
+                changes[1..].iter().for_each(|it| link.echo_debt.note(it, false, &link.batcher));
+                cx.docs.counts().add("change deferred", changes.len() as u64);
+                return link.batcher.low_priority.defer_all(changes, stretch.shared(), &cx.docs);
+            }
+            Route::Deferred => {
+                feed.note_sent(change.span);
+                cx.docs.counts().bump("change deferred");
+                link.batcher.low_priority.defer(change, &cx.docs);
+            }
+            Route::Live => {
+                feed.note_sent(change.span);
+                cx.quota.spend(if is_rationed { change.coded_bytes() } else { 0 });
+                link.batcher.push_news(change, None, (reader(link.upward, is_wanted), price), cx);
+                link.batcher.send_if_full(cx.now, cx.network);
             }
         }
     }
 }
 
-fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), cx: &mut LinkContext) {
-    let (doc, is_wanted) = (change.doc, link.wanted.contains(&change.wanted_as(&cx.docs)));
-    let is_in_transit = link.batcher.low_priority.is_in_transit(doc);
-    // A link that carries every folder has a better remedy, which is to share its coder.
-    let is_rationed = !is_wanted && link.is_rationed() && link.overlap().is_some_and(|it| it.they_lack_ours);
+fn route(link: &Link, change: &Outgoing, (is_wanted, is_rationed): (bool, bool), cx: &LinkContext) -> Route {
+    let is_in_transit = link.batcher.low_priority.is_in_transit(change.doc);
     let defers = link.batcher.is_huge(change, cx.network)
         || (is_rationed && cx.quota.is_spent())
         || (!is_wanted && (is_in_transit || may_defer(link, change, cx.network)));
@@ -65,22 +100,11 @@ fn offer(link: &mut Link, change: &Outgoing, (may_feed, price): (bool, Price), c
         let (batched, full) = (link.batcher.batch_bytes(), link.batcher.full_batch());
         batched < full || batched < link.batcher.live_capacity(cx.network) + if is_wanted { full } else { 0 }
     };
-    let Some(feed) = &mut link.feed else { return };
-    if !has_room || !may_feed || is_wanted && feed.awaits_its_turn(change.wanted_as(&cx.docs)) {
-        return feed.owe(doc, cx.docs.shown(doc), is_wanted);
+    match (has_room, defers) {
+        (false, _) => Route::Owed,
+        (true, true) => Route::Deferred,
+        (true, false) => Route::Live,
     }
-    if !feed.follows {
-        feed.note_change(change.span);
-    }
-    if defers {
-        cx.docs.counts().bump("change deferred");
-        return link.batcher.low_priority.defer(change, &cx.docs);
-    }
-    if is_rationed {
-        cx.quota.spend(change.coded_bytes());
-    }
-    link.batcher.push_news(change, None, (reader(link.upward, is_wanted), price), cx);
-    link.batcher.send_if_full(cx.now, cx.network);
 }
 
 /// Whether a change that is not wanted should let others pass.

@@ -34,10 +34,12 @@ impl Passed {
         }
     }
 
-    /// For a feed that has just fallen into debt, after it was offered the `earlier` changes of a run.
-    pub fn leave(&self, feed: &mut Feed, earlier: &[Outgoing]) {
-        self.review(feed);
-        feed.theirs.have.extend(earlier.iter().map(|change| change.span));
+    /// For a feed that has just come to owe a document, after it was offered the `earlier` changes of a run.
+    pub fn leave<'a>(&self, feed: &mut Feed, earlier: impl IntoIterator<Item = &'a Outgoing<'a>>) {
+        if feed.follows {
+            self.review(feed);
+            feed.theirs.have.extend(earlier.into_iter().map(|change| change.span));
+        }
     }
 
     /// Forgets what this peer has ceased to `have`. Those ids may come again, even in another folder.

@@ -10,6 +10,17 @@ use driftline_text::StreamId;
 pub struct StreamsAhead(u64);
 
 impl StreamsAhead {
+    /// A neighbour may be ahead in millions, so it stops once it has every bit.
+    pub fn of(mut streams: impl Iterator<Item = StreamId>) -> StreamsAhead {
+        let mut bits = 0;
+        while bits != u64::MAX
+            && let Some(stream) = streams.next()
+        {
+            bits |= bit_of(stream);
+        }
+        StreamsAhead(bits)
+    }
+
     pub fn add(&mut self, stream: StreamId) {
         self.0 |= bit_of(stream);
     }

@@ -129,7 +129,7 @@ impl Fanout {
             let changes = run.iter().map(|it| (it.doc, &**cx.docs.identity(it.doc), it.change));
             let predictions = ChangeEncoder::predict_together(encoders(&mut group), changes);
             cx.docs.counts().add("coding shared", (run.len() * (group.len() - 1)) as u64);
-            group.into_iter().for_each(|link| keep_step(link, run, &predictions, cx));
+            group.into_iter().for_each(|link| keep_step(link, run, &predictions, &self.passed, cx));
         }
         self.note_passed(links, run);
         drop(stretches);
@@ -137,7 +137,7 @@ impl Fanout {
     }
 
     fn note_passed(&mut self, links: &[Link], changes: &[Outgoing]) {
-        if links.iter().flat_map(|link| &link.feed).any(|feed| feed.overlap.is_a_part_of_ours()) {
+        if links.iter().flat_map(|link| &link.feed).any(|feed| feed.may_follow) {
             self.passed.add(changes);
         }
     }

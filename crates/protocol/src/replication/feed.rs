@@ -108,6 +108,8 @@ pub struct Feed {
     pub read: Index,
     pub announced: bool,
     pub(super) theirs: Holdings,
+    /// It may follow. Its `streams_ahead` are known only then.
+    pub(super) may_follow: bool,
     /// The neighbour also has what has [passed](super::passed), which is not noted in `theirs`.
     pub(super) follows: bool,
     /// Those of which it has had ids that this peer lacked.
@@ -185,9 +187,6 @@ impl Feed {
         let mut docs = Vec::from_iter(documents.catalog.docs().filter(is_served).chain(theirs.lost.keys().copied()));
         let marker_queue = theirs.previews.keys().copied().collect();
         let mut feed = Feed { serial, read, theirs, overlap, marker_queue, ..Feed::default() };
-        if feed.overlap.is_a_part_of_ours() {
-            feed.theirs.have.spans_not_in(documents.have()).for_each(|ids| feed.streams_ahead.add(ids.start.stream));
-        }
         let nothing = Checkpoint::default();
         // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
         docs.sort_by_cached_key(|doc| {
@@ -208,11 +207,22 @@ impl Feed {
         feed
     }
 
+    /// For a new feed. It pays for a child at another site, which may be one of a hundred, and for a neighbour that holds only a part.
+    pub fn allow_following(&mut self, is_remote_child: bool, have: &Version) {
+        self.may_follow = (is_remote_child || self.overlap.they_lack_ours) && !self.overlap.lacks_theirs;
+        if self.may_follow {
+            self.streams_ahead = StreamsAhead::of(self.theirs.have.spans_not_in(have).map(|ids| ids.start.stream));
+        }
+    }
+
+    fn may_have(&self, ids: Span) -> bool {
+        !self.may_follow || self.streams_ahead.may_have(ids.start.stream)
+    }
+
     /// Whether the neighbour is yet to get this change, of a document that is live.
     pub fn lacks(&self, doc: DocId, span: Span) -> bool {
         let ahead = || self.theirs.ahead.get(&doc).is_some_and(|at| at.cut.covers(span));
-        let may_have = !self.overlap.is_a_part_of_ours() || self.streams_ahead.may_have(span.start.stream);
-        !(may_have && self.theirs.have.covers(span) || ahead())
+        !(self.may_have(span) && self.theirs.have.covers(span) || ahead())
     }
 
     /// The neighbour has sent this change.
@@ -240,9 +250,9 @@ impl Feed {
 
     /// The same for the ids of many changes to live documents, if the neighbour has none of them.
     pub fn note_if_all_new(&mut self, ids: Span) -> bool {
-        let is_all_new = self.theirs.ahead.is_empty() && !self.theirs.have.touches(ids);
+        let is_all_new = self.theirs.ahead.is_empty() && !(self.may_have(ids) && self.theirs.have.touches(ids));
         if is_all_new {
-            self.note_change(ids);
+            self.note_sent(ids);
         }
         is_all_new
     }

@@ -135,8 +135,15 @@ pub fn can_keep_step(link: &Link, bytes: usize, cx: &LinkContext) -> bool {
 }
 
 /// Sends changes that have been predicted for this link.
-pub fn keep_step(link: &mut Link, changes: &[Outgoing], predictions: &Predictions, cx: &mut LinkContext) {
+pub fn keep_step(
+    link: &mut Link,
+    changes: &[Outgoing],
+    predictions: &Predictions,
+    passed: &Passed,
+    cx: &mut LinkContext,
+) {
     let (feed, price) = (link.feed.as_mut().expect("it can keep step"), price(&link.batcher, cx.network));
+    passed.review(feed);
     let mut predictions = predictions.iter();
     for stretch in changes.chunk_by(|one, next| one.span.end() == next.span.start) {
         let len = stretch.iter().map(|change| change.span.len).sum();
@@ -149,7 +156,7 @@ pub fn keep_step(link: &mut Link, changes: &[Outgoing], predictions: &Prediction
                 continue;
             }
             if !is_all_new {
-                feed.note_change(change.span);
+                feed.note_sent(change.span);
             }
             let reader = reader(link.upward, link.wanted.contains(&change.wanted_as(&cx.docs)));
             link.batcher.push_news(change, Some(prediction), (reader, price), cx);

@@ -24,11 +24,6 @@ impl Overlap {
         let (lacks_theirs, they_lack_ours) = (!ours.includes(&theirs), !theirs.includes(ours));
         Overlap { served, lacks_theirs, they_lack_ours, theirs }
     }
-
-    /// Whether the neighbour holds only a part of this peer's folders.
-    pub fn is_a_part_of_ours(&self) -> bool {
-        self.they_lack_ours && !self.lacks_theirs
-    }
 }
 
 /// What the two ends have asked each other for.

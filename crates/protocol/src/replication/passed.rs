@@ -1,7 +1,7 @@
-//! One account of the changes that have passed, for all the neighbours that hold only some folders.
+//! One account of the changes that have passed, for all the children at other sites, and any neighbour that holds only some folders.
 //!
-//! An author's ids run through all folders. So the ids that such a neighbour has been sent are full of holes, and a hub that
-//! noted them for each child would keep an entry for most changes and children. But a neighbour that is owed nothing has
+//! A hub that noted each child's ids would look each change up once for every child. An author's ids also run through all folders,
+//! so those that a child with few folders has been sent are full of holes. But a neighbour that is owed nothing has
 //! every change that has passed, unless that is in a folder which it is never sent. So its feed **follows** this account,
 //! notes nothing, and takes a copy only when it falls into debt.
 
@@ -28,7 +28,7 @@ impl Passed {
     /// Has the feed follow if it can, and keep its own account if not. Call it before the feed is offered a change that it
     /// serves, or pays debts.
     pub fn review(&self, feed: &mut Feed) {
-        let can_follow = feed.overlap.is_a_part_of_ours() && feed.owes_nothing();
+        let can_follow = feed.may_follow && feed.owes_nothing();
         if std::mem::replace(&mut feed.follows, can_follow) != can_follow {
             feed.theirs.have.merge(&self.ids);
         }
@@ -47,9 +47,7 @@ impl Passed {
         let gone = self.ids.without(have);
         if !gone.is_empty() {
             self.ids = self.ids.without(&gone);
-            feeds
-                .filter(|feed| feed.overlap.is_a_part_of_ours())
-                .for_each(|feed| feed.theirs.have = feed.theirs.have.without(&gone));
+            feeds.filter(|feed| feed.may_follow).for_each(|feed| feed.theirs.have = feed.theirs.have.without(&gone));
         }
     }
 
@@ -90,6 +88,7 @@ mod tests {
         let overlap = Overlap::new(&Selection::ALL, Selection::of_folders(["ice"]));
         let (mut passed, mut feed) = (Passed::default(), Feed::default());
         feed.overlap = overlap;
+        feed.allow_following(false, &Version::default());
         passed.review(&mut feed);
         passed.add(&run(&keystrokes(10)));
         assert!(feed.follows && feed.theirs.have.is_empty());

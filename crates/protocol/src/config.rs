@@ -105,6 +105,8 @@ pub struct Thresholds {
     pub turn_pieces: usize,
     /// Each bulk channel takes a copy of its link's coder. While so many are open, deferred keystrokes open no other.
     pub bulk_channels: usize,
+    /// A peer with more links than this has lean coders for its children that hold only some folders. A full one takes a third of a megabyte.
+    pub full_coders: usize,
     /// Links restart their coders, so as to share one, if that saves coding a change so many times a second.
     pub shared_codings: usize,
     /// Unless it is new, a link carries so many changes between two such restarts, each of which costs it some 30 kB.
@@ -182,6 +184,7 @@ impl Thresholds {
         low_priority_bytes: 2_500,
         turn_pieces: 4,
         bulk_channels: 8,
+        full_coders: 32,
         shared_codings: 40_000,
         restart_changes: 100_000,
         subscription_holes: 500,
@@ -213,6 +216,7 @@ impl Thresholds {
         low_priority_bytes: 1,
         turn_pieces: 1,
         bulk_channels: 1,
+        full_coders: 2,
         shared_codings: 40_000,
         restart_changes: 30,
         subscription_holes: 1,

@@ -4,11 +4,11 @@
 //! any context would cost more time than the bytes it saves. Between sites, changes are `coded`.
 
 use super::bytes::{take_byte, take_number, take_slice, text_of};
-use super::coded::{CodingContext, Next, Reader, Sequence, Writer};
+use super::coded::{CodingContext, Next, Reader, Sequence, Size, Writer};
 use super::gathered::{Gathered, Uncoded};
 use super::predictor::{Numbering, Prediction, Predictions, Predictor};
 use super::record::read_change_within;
-use super::{Allowance, Malformed, require, write_change};
+use super::{Allowance, Malformed, write_change};
 use crate::change::{Change, DocId};
 use driftline_text::coding::put_varint;
 use driftline_text::work::Step;
@@ -61,6 +61,7 @@ struct CodedWriter {
     restarted_at: u64,
     /// The reader has yet to be told of that.
     owes_restart: bool,
+    size: Size,
 }
 
 impl CodedWriter {
@@ -68,7 +69,7 @@ impl CodedWriter {
     fn begin(&mut self, next: Next) {
         Step::ChangeSent.charge(1);
         if std::mem::take(&mut self.owes_restart) {
-            self.sequence.code(&mut self.writer, Next::Restart);
+            self.sequence.code(&mut self.writer, self.size.pick([Next::Restart, Next::RestartLean]));
         }
         self.sequence.code(&mut self.writer, next);
         self.changes += 1;
@@ -88,6 +89,11 @@ impl CodedWriter {
             changes.drain(..).for_each(|it| self.push(it.doc, &it.name, &it.change));
             self.gathered.changes = changes;
         }
+    }
+
+    fn restart(&mut self, predictor: Predictor, size: Size) {
+        self.write_gathered();
+        (self.predictor, self.size, self.restarted_at, self.owes_restart) = (predictor, size, self.changes, true);
     }
 
     fn finish(&mut self) -> Vec<u8> {
@@ -148,6 +154,16 @@ impl ChangeEncoder {
             }
             _ => self.push(change.doc, &change.name, &change.change),
         }
+    }
+
+    /// Whether it takes as little memory as it can.
+    pub fn is_lean(&self) -> bool {
+        self.coded().is_none_or(|coded| coded.size == Size::Lean)
+    }
+
+    /// For one that is not. It forgets what it has learnt, and from now on takes about half the memory, and a few more bytes.
+    pub fn make_lean(&mut self) {
+        self.coded_mut().restart(Predictor::lean(), Size::Lean);
     }
 
     /// The caller must end the batch before this passes its reader's limit.
@@ -212,8 +228,7 @@ impl ChangeEncoder {
     pub fn restart_together(encoders: Vec<&mut ChangeEncoder>) {
         let predictor = Predictor::for_sharing();
         for coded in encoders.into_iter().map(ChangeEncoder::coded_mut) {
-            coded.write_gathered();
-            (coded.predictor, coded.restarted_at, coded.owes_restart) = (predictor.clone(), coded.changes, true);
+            coded.restart(predictor.clone(), Size::Full);
         }
     }
 
@@ -317,9 +332,9 @@ impl ChangeDecoder {
             loop {
                 match (sequence.last, sequence.code(&mut reader, Next::End)) {
                     (_, Next::End) => return Ok(()),
-                    (last, Next::Restart) => {
-                        require(last != Next::Restart)?;
-                        context.restart();
+                    (Next::Restart | Next::RestartLean, Next::Restart | Next::RestartLean) => return Err(Malformed),
+                    (_, next @ (Next::Restart | Next::RestartLean)) => {
+                        context.restart(if next == Next::Restart { Size::Full } else { Size::Lean });
                         self.docs.clear();
                     }
                     (_, next) => {

@@ -4,7 +4,7 @@
 //! its reader notices nothing. So sharing can change what a link costs, but never what its bytes say.
 
 use super::Allowance;
-use super::coded::{Coder, CodingContext, Known, Tape, Writer};
+use super::coded::{Coder, CodingContext, Known, Size, Tape, Writer};
 use super::gathered::Uncoded;
 use crate::change::{Change, DocId};
 use driftline_text::work::Step;
@@ -43,6 +43,10 @@ impl Predictor {
     /// One that has seen nothing, and whose clones share what it will see.
     pub fn for_sharing() -> Predictor {
         Predictor(Some(Arc::default()))
+    }
+
+    pub fn lean() -> Predictor {
+        Predictor(Some(Arc::new((Numbering::default(), CodingContext::new(Size::Lean)))))
     }
 
     pub fn is_shared(&self) -> bool {

@@ -23,7 +23,7 @@ use crate::change::{DocId, Index};
 use crate::documents::Sample;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Bookmark, TableCoder};
-use crate::network::{Channel, LinkId, Network, is_side_link};
+use crate::network::{Channel, LinkId, Network, is_metered_link, is_side_link};
 use crate::time::Time;
 use crate::wait::Cause;
 use driftline_rules::Rule;
@@ -197,6 +197,18 @@ impl Link {
     /// to another hub.
     pub(super) fn is_rationed(&self) -> bool {
         self.batcher.is_thin() && !self.upward
+    }
+
+    /// For a hub. A child that holds only some folders cannot [share](super::fanout) a coder, so it gets a lean one, unless it pays by the byte.
+    pub(super) fn spare_memory(&mut self, cx: &mut LinkContext) {
+        if !self.upward
+            && !self.batcher.encoder().is_lean()
+            && self.overlap().is_some_and(|it| it.they_lack_ours)
+            && !is_metered_link(cx.network, self.id())
+        {
+            cx.docs.counts().bump("coder made lean");
+            self.batcher.encoder_mut().make_lean();
+        }
     }
 
     /// Whether both feeds run, and neither has anything to send that it can.

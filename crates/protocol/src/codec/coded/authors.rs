@@ -6,14 +6,15 @@
 use super::caret::Caret;
 use super::letters::Typed;
 use super::odds::{Offsets, Table};
+use super::size::Size;
 use super::streams::push_sparingly;
 use crate::codec::Malformed;
 use driftline_text::coding::Coder;
 use driftline_text::{Id, StreamId};
 use rustc_hash::FxHashMap;
 
-/// An author may be forgotten once this many changes have come from others, so no more than that are ever kept.
-const PATIENCE: u16 = 4096;
+/// An author may be forgotten once this many changes have come from others, so no more than that are ever kept. By [`Size`].
+const PATIENCE: [u32; 2] = [4096, 1024];
 
 /// What one stream did last in one document.
 #[derive(Clone, Copy)]
@@ -36,6 +37,7 @@ pub struct Author {
 
 #[derive(Clone, Default)]
 pub struct Authors {
+    size: Size,
     /// Each with the number of changes that there had been at its last.
     authors: Vec<(Author, u32)>,
     /// Only the writer has to look authors up.
@@ -60,6 +62,10 @@ pub enum NextAuthor {
 }
 
 impl Authors {
+    pub fn new(size: Size) -> Authors {
+        Authors { size, ..Authors::default() }
+    }
+
     /// `known` is a stream and a document.
     #[inline]
     pub fn next(&mut self, coder: &mut impl Coder, known: Option<(StreamId, u32)>) -> Result<NextAuthor, Malformed> {
@@ -110,7 +116,7 @@ impl Authors {
 
     pub fn add(&mut self, author: Author) {
         let deepest = self.order.first().map(|&number| &self.authors[usize::from(number)]);
-        match deepest.filter(|(_, since)| self.changes.wrapping_sub(*since) >= PATIENCE.into()) {
+        match deepest.filter(|(_, since)| self.changes.wrapping_sub(*since) >= self.size.pick(PATIENCE)) {
             Some((idle, _)) => drop(self.number_of.remove(&(idle.next.stream, idle.doc))),
             None => {
                 self.order.insert(0, self.authors.len() as u16);

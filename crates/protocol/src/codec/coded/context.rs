@@ -6,10 +6,11 @@ use super::odds::{Magnitudes, Odds, Offsets, Table};
 use super::order::Order;
 use super::places::{Landmarks, Places};
 use super::seals::SealOdds;
+use super::size::Size;
 use super::streams::StreamTable;
 use crate::codec::Allowance;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct CodingContext {
     /// The memory that a reader may still fill from this batch. A change can cost less than a bit, so the bytes alone
     /// are no bound.
@@ -30,9 +31,33 @@ pub struct CodingContext {
 }
 
 impl CodingContext {
+    pub fn new(size: Size) -> CodingContext {
+        CodingContext {
+            allowance: Allowance::default(),
+            streams: StreamTable::new(size),
+            authors: Authors::new(size),
+            docs: Vec::new(),
+            last_doc: 0,
+            last_basis: 0,
+            places: Places::default(),
+            order: Order::new(size),
+            letters: Letters::new(size),
+            seals: None,
+            odds: ChangeOdds::default(),
+            edit_odds: EditOdds::default(),
+            scratch: Vec::new(),
+        }
+    }
+
     /// Forgets everything but its allowance.
-    pub fn restart(&mut self) {
-        *self = CodingContext { allowance: self.allowance, ..CodingContext::default() };
+    pub fn restart(&mut self, size: Size) {
+        *self = CodingContext { allowance: self.allowance, ..CodingContext::new(size) };
+    }
+}
+
+impl Default for CodingContext {
+    fn default() -> CodingContext {
+        CodingContext::new(Size::Full)
     }
 }
 

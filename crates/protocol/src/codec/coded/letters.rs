@@ -4,6 +4,7 @@
 //! byte spelt out. Nothing is built in, so any language or script is learnt alike.
 
 use super::odds::{Odds, Table};
+use super::size::Size;
 use super::sparse::Sparse;
 use super::streams::push_sparingly;
 use crate::codec::{Malformed, require};
@@ -13,7 +14,8 @@ use std::hint::black_box;
 /// Beyond this, zstd is ten times as quick and has enough to learn from.
 pub const LONG_TEXT_BYTES: usize = 32 << 10;
 
-const GUESS_BITS: u32 = 15;
+/// By [`Size`].
+const GUESS_BITS: [u32; 2] = [15, 12];
 const CLASSES: usize = 32;
 const DEEPEST: usize = 5;
 /// Each depth in a word, and each count of bytes that a code point still lacks.
@@ -38,10 +40,11 @@ impl Typed {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Letters {
+    guess_bits: u32,
     /// A byte (8 bits), how sure it is (2), and more of its context's hash (6).
-    guesses: Sparse<u16, { 1 << GUESS_BITS }>,
+    guesses: Sparse<u16>,
     /// By how sure each guess is, whether the two agree, and its [`place`].
     long_is_right: [[[[Odds; PLACES]; 2]; 5]; 5],
     short_is_right: [[[Odds; PLACES]; 2]; 5],
@@ -79,6 +82,11 @@ struct Guess {
 }
 
 impl Letters {
+    pub fn new(size: Size) -> Letters {
+        let (guess_bits, (long_is_right, short_is_right, spelling)) = (size.pick(GUESS_BITS), Default::default());
+        Letters { guess_bits, guesses: Sparse::new(1 << guess_bits), long_is_right, short_is_right, spelling }
+    }
+
     /// Appends `count` code points to `out`. They may not be valid UTF-8.
     pub fn code(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: &[u8], count: u64, out: &mut Vec<u8>) {
         let mut known = known.iter().copied();
@@ -100,7 +108,7 @@ impl Letters {
     #[inline]
     pub fn prefetch(&self, mut typed: Typed, bytes: &[u8]) {
         for &byte in bytes {
-            black_box(contexts(typed).map(|context| self.guesses.get(slot_of(context).0)));
+            black_box(contexts(typed).map(|context| self.guesses.get(slot_of(context, self.guess_bits).0)));
             typed.push(byte);
         }
     }
@@ -127,7 +135,7 @@ impl Letters {
 
     #[inline(always)]
     fn guess(&self, context: u64) -> Guess {
-        let (at, check) = slot_of(context);
+        let (at, check) = slot_of(context, self.guess_bits);
         let entry = self.guesses.get(at);
         let trust = if entry >> 10 == check { 1 + usize::from(entry >> 8 & SURE) } else { 0 };
         Guess { at, check, byte: entry as u8, trust }
@@ -156,9 +164,9 @@ fn contexts(typed: Typed) -> [u64; 2] {
 
 /// A context's place in the table, and more of its hash.
 #[inline(always)]
-fn slot_of(context: u64) -> (usize, u16) {
+fn slot_of(context: u64, bits: u32) -> (usize, u16) {
     let hash = (context + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    ((hash >> (64 - GUESS_BITS)) as usize, (hash >> 40) as u16 & 63)
+    ((hash >> (64 - bits)) as usize, (hash >> 40) as u16 & 63)
 }
 
 /// How many of the last bytes look like Latin letters. A guess within a longer code point has other odds: in Chinese, the first

@@ -16,6 +16,7 @@ mod prefetch;
 mod seal_lines;
 mod seals;
 mod sequence;
+mod size;
 mod sparse;
 mod streams;
 mod tape;
@@ -23,6 +24,7 @@ mod tape;
 pub use context::CodingContext;
 pub use driftline_text::coding::{Coder, Reader, Writer};
 pub use sequence::{Next, Sequence};
+pub use size::Size;
 pub use tape::Tape;
 
 use super::{Malformed, require};

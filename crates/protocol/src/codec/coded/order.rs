@@ -5,12 +5,13 @@
 //! followed by the next id of their stream.
 
 use super::odds::Odds;
+use super::size::Size;
 use super::streams::StreamTable;
 use driftline_text::coding::Coder;
 use driftline_text::{Id, Span};
 
-/// 64 kB, which lasts for some 20,000 keystrokes. A link that carries few has a smaller table.
-const MOST_BREAKS: usize = 1 << 13;
+/// By [`Size`]. The first is 64 kB, which lasts for some 20,000 keystrokes. A link that carries few has a smaller table.
+const MOST_BREAKS: [usize; 2] = [1 << 13, 1 << 10];
 const FEWEST_BREAKS: usize = 1 << 6;
 /// The end of a longer run is not looked for.
 const REACH: u64 = 64;
@@ -32,11 +33,16 @@ const DELETED: u16 = 1;
 
 #[derive(Clone, Default)]
 pub struct Order {
+    size: Size,
     breaks: Vec<Break>,
     written: usize,
 }
 
 impl Order {
+    pub fn new(size: Size) -> Order {
+        Order { size, ..Order::default() }
+    }
+
     /// The `ids` have been put in after `anchor`.
     #[inline]
     pub fn insert(&mut self, anchor: Id, ids: Span, streams: &StreamTable) {
@@ -122,7 +128,7 @@ impl Order {
 
     #[inline]
     fn put(&mut self, id: Id, flags: u16, new: Option<Break>) {
-        if new.is_some() && self.breaks.len() < MOST_BREAKS {
+        if new.is_some() && self.breaks.len() < self.size.pick(MOST_BREAKS) {
             self.grow();
         }
         let (at, check) = self.place_of(id);

@@ -13,19 +13,21 @@ pub enum Next {
     Echo,
     /// Both ends forget all changes so far.
     Restart,
+    /// The same, and from then on they remember [less](super::Size::Lean).
+    RestartLean,
 }
 
 #[derive(Clone, Default)]
 pub struct Sequence {
     pub last: Next,
-    odds: [Table<3>; 4],
+    odds: [Table<4>; 5],
 }
 
 impl Sequence {
     #[inline]
     pub fn code(&mut self, coder: &mut impl Coder, known: Next) -> Next {
         let choice = self.odds[self.last as usize].choice(coder, known as usize);
-        self.last = [Next::Change, Next::End, Next::Echo, Next::Restart][choice];
+        self.last = [Next::Change, Next::End, Next::Echo, Next::Restart, Next::RestartLean][choice];
         self.last
     }
 }

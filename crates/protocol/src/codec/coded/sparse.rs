@@ -4,27 +4,23 @@
 
 use rustc_hash::FxHashMap;
 
-/// `N` values, at most 65,536, which all begin as the default.
+/// At most 65,536 values, which all begin as the default.
 #[derive(Clone)]
-pub enum Sparse<T, const N: usize> {
-    Few(FxHashMap<u16, T>),
-    All(Box<[T; N]>),
+pub enum Sparse<T> {
+    /// With the table's length.
+    Few(FxHashMap<u16, T>, usize),
+    All(Box<[T]>),
 }
 
-impl<T, const N: usize> Default for Sparse<T, N> {
-    fn default() -> Sparse<T, N> {
-        Sparse::Few(FxHashMap::default())
+impl<T: Copy + Default> Sparse<T> {
+    pub fn new(len: usize) -> Sparse<T> {
+        Sparse::Few(FxHashMap::default(), len)
     }
-}
-
-impl<T: Copy + Default, const N: usize> Sparse<T, N> {
-    /// They just fill a map that has a place for every fourth value.
-    const MOST_FEW: usize = N / 4 * 7 / 8;
 
     #[inline(always)]
     pub fn get(&self, at: usize) -> T {
         match self {
-            Sparse::Few(few) => few.get(&(at as u16)).copied().unwrap_or_default(),
+            Sparse::Few(few, _) => few.get(&(at as u16)).copied().unwrap_or_default(),
             Sparse::All(all) => all[at],
         }
     }
@@ -33,21 +29,22 @@ impl<T: Copy + Default, const N: usize> Sparse<T, N> {
     pub fn get_mut(&mut self, at: usize) -> &mut T {
         match self {
             Sparse::All(all) => &mut all[at],
-            Sparse::Few(_) => self.among_few(at),
+            Sparse::Few(..) => self.among_few(at),
         }
     }
 
     #[inline(never)]
     fn among_few(&mut self, at: usize) -> &mut T {
-        if let Sparse::Few(few) = self
-            && few.len() >= Self::MOST_FEW
+        // So many just fill a map that has a place for every fourth value.
+        if let Sparse::Few(few, len) = self
+            && few.len() >= *len / 4 * 7 / 8
         {
-            let mut all = Box::new([T::default(); N]);
+            let mut all = vec![T::default(); *len];
             few.iter().for_each(|(&at, &value)| all[usize::from(at)] = value);
-            *self = Sparse::All(all);
+            *self = Sparse::All(all.into());
         }
         match self {
-            Sparse::Few(few) => few.entry(at as u16).or_default(),
+            Sparse::Few(few, _) => few.entry(at as u16).or_default(),
             Sparse::All(all) => &mut all[at],
         }
     }
@@ -59,13 +56,13 @@ mod tests {
 
     #[test]
     fn it_reads_as_an_array_does_before_and_after_it_fills() {
-        let (mut sparse, mut plain) = (Sparse::<u32, 256>::default(), [0; 256]);
+        let (mut sparse, mut plain) = (Sparse::<u32>::new(256), [0; 256]);
         for step in 1..500 {
             let at = step * step % 251;
             *sparse.get_mut(at) += step as u32;
             plain[at] += step as u32;
             assert_eq!(std::array::from_fn(|at| sparse.get(at)), plain);
-            assert!(step > 50 || matches!(sparse, Sparse::Few(_)));
+            assert!(step > 50 || matches!(sparse, Sparse::Few(..)));
         }
         assert!(matches!(sparse, Sparse::All(_)));
     }

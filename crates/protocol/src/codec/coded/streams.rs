@@ -1,6 +1,7 @@
 //! The streams that a link has mentioned. Each costs its eight bytes once.
 
 use super::odds::{Odds, Table};
+use super::size::Size;
 use crate::codec::{Malformed, require};
 use driftline_text::StreamId;
 use driftline_text::coding::Coder;
@@ -10,6 +11,7 @@ use std::hash::BuildHasher;
 
 /// When they are all taken, slots are reused in turn. A forgotten stream only costs its full name again.
 const SLOTS: usize = 2048;
+const LEAN_SLOTS: usize = 512;
 
 #[derive(Clone, Copy)]
 pub struct KnownStream {
@@ -22,6 +24,7 @@ pub struct KnownStream {
 
 #[derive(Clone, Default)]
 pub struct StreamTable {
+    size: Size,
     pub slots: Vec<KnownStream>,
     /// Hashed by their streams. A map that kept those too would take six times as much.
     taken: HashTable<u16>,
@@ -31,6 +34,10 @@ pub struct StreamTable {
 }
 
 impl StreamTable {
+    pub fn new(size: Size) -> StreamTable {
+        StreamTable { size, ..StreamTable::default() }
+    }
+
     /// Gives its slot.
     pub fn code(&mut self, coder: &mut impl Coder, known: Option<StreamId>) -> Result<usize, Malformed> {
         let slot = known.and_then(|id| self.slot_of(id));
@@ -39,7 +46,7 @@ impl StreamTable {
             return require(slot < self.slots.len()).map(|()| slot);
         }
         let stream = KnownStream { id: StreamId(coder.bits(known.map_or(0, |id| id.0), 64)), next: 0, doc: 0 };
-        let slot = self.mentioned % SLOTS;
+        let slot = self.mentioned % self.size.pick([SLOTS, LEAN_SLOTS]);
         require(self.slot_of(stream.id).is_none())?;
         self.mentioned += 1;
         match self.slots.get_mut(slot) {

@@ -190,7 +190,7 @@ impl Batcher {
         }
         self.live.push(change, prediction, cx);
         self.held_until = Time::default();
-        if self.is_thin() {
+        if self.medium != Medium::Local {
             self.live.cut_at(self.thresholds.piece_bytes);
         }
     }

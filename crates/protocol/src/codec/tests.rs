@@ -183,6 +183,27 @@ fn changes_that_are_gathered_take_the_same_bytes_as_those_coded_at_once() {
 }
 
 #[test]
+fn an_encoder_may_become_lean_and_full_again_at_any_change() {
+    // More streams, authors and letters than a lean context keeps.
+    let (mut authors, mut encoder) = (Authors::new(3, 1500), ChangeEncoder::new(Entropy));
+    let (mut decoder, mut sent, mut read) = (ChangeDecoder::new(u64::MAX), Vec::new(), Vec::new());
+    for count in 0..30_000 {
+        match count % 10_000 {
+            0 | 8_001 => encoder.make_lean(),
+            8_000 | 9_000 => ChangeEncoder::restart_together(vec![&mut encoder]),
+            _ => {}
+        }
+        let (doc, change) = authors.change();
+        encoder.push(doc, &format!("é{}", doc.0), &change);
+        sent.push((doc, change));
+        if authors.rng.random_bool(0.1) {
+            decoder.decode(&encoder.finish(), doc_of, &mut read).unwrap();
+            assert_eq!(std::mem::take(&mut read), std::mem::take(&mut sent));
+        }
+    }
+}
+
+#[test]
 fn records_are_read_and_skimmed_in_sequence() {
     let mut authors = Authors::new(1, 5);
     let changes: Vec<Change> = (0..20_000).map(|_| authors.change().1).collect();

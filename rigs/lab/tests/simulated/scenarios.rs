@@ -87,6 +87,25 @@ fn a_hub_passes_on_what_ships_bring_back_in_short_turns_and_with_few_bulk_channe
 }
 
 #[test]
+fn a_slow_hub_keeps_open_documents_live_through_a_rush_in_little_memory() {
+    let scenario = r#"
+        duration = "30s"
+        events = [{ at = "1s", do = "outage", who = ["away"], for = "24s" }]
+        sites = [
+            { name = "hub", count = 2, peers = 1, up_kbit = 30000, down_kbit = 30000, rtt = "80ms", speed = 0.25 },
+            { name = "ship", count = 50, peers = 1, holds = 4 },
+            { name = "away", count = 20, peers = 1, holds = 4, activity = 12 },
+        ]
+        documents = { count = 2000, median = 300, folders = 20 }
+        load = { rate = 1200 }
+    "#;
+    let report = run(scenario, 1);
+    assert!(report.passed, "{report}");
+    assert!(report.figures.by_name()["steady_p99"].as_f64() < Some(1.55), "{report}");
+    assert!(report.figures.peak_memory < Some(17 << 20), "{report}");
+}
+
+#[test]
 fn a_busy_vessel_returns_with_few_claims() {
     let report = run(include_str!("../../../../scenarios/vessel-returns.toml"), 1);
     assert!(report.passed, "{report}");

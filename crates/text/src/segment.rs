@@ -186,6 +186,14 @@ impl Segment {
         Ok(Segment { outline, ids, dropped })
     }
 
+    /// The same for bytes that this program wrote. See [`Document::from_own_snapshot`].
+    pub fn from_own_bytes(bytes: &[u8]) -> Result<Segment, Error> {
+        let mut reader = Reader(bytes);
+        let (ids, dropped) = read_head(&mut reader)?;
+        let outline = snapshot::read_unchecked(reader.0.into(), &before(&ids))?.into_outline();
+        Ok(Segment { outline, ids, dropped })
+    }
+
     /// Its [`ids`](Segment::ids), without decoding the rest.
     pub fn ids_of(bytes: &[u8]) -> Result<Version, Error> {
         read_head(&mut Reader(bytes)).map(|(ids, _)| ids)

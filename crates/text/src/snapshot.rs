@@ -86,7 +86,7 @@ pub(crate) fn read_beyond(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, 
     Ok(document)
 }
 
-fn read_unchecked(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
+pub(crate) fn read_unchecked(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
     let (sealed, checksum) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
     if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
         return Err(Error::Corrupt("the checksum is wrong"));

@@ -8,7 +8,7 @@ use super::segments::Step;
 use super::shared::{Shared, SharedDeltas};
 use super::thin::{thin_out, thin_out_segments};
 use crate::change::{DocId, Index};
-use crate::documents::{Condition, Documents, Presence, needs_segments, preview};
+use crate::documents::{Condition, Documents, Presence, awaits_preparation, needs_segments, preview};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -180,6 +180,14 @@ impl Encoder {
         }
         self.deltas.retain(|delta| delta.done.is_none_or(|done| env.now - done < CODED_DELTA_WAIT));
     }
+}
+
+/// Whether [`of_segments`] would compact the document, and had better wait for [`DocEvent::DeltaReady`].
+pub fn segments_must_wait(env: &mut Env, documents: &mut Documents, doc: DocId, recipient: Recipient) -> bool {
+    let meta = &documents.catalog[doc];
+    (meta.has_segments && !meta.is_damaged() && documents.previews.get(doc).is_none())
+        && Step::plan(env, documents, doc, recipient).is_some_and(|step| !step.needs_no_compaction())
+        && awaits_preparation(env, documents, doc)
 }
 
 /// The next step or a preview, on any link, if the document has segments once it is compacted. None if it has not, or shows

@@ -1,17 +1,17 @@
 //! Taking a base or a preview from a neighbour. A large one is decoded as a job, so it takes two steps.
 
 use super::net_change::{Form, NetChange};
-use super::segments;
+use super::segments::{self, Checked};
 use crate::change::{DocId, Index, highest_clock};
 use crate::chronicle::{Gauge, Work};
 use crate::documents::{
-    Documents, Fetch, Staged, ThinCopy, do_without_base, drop_written_off, erase_if_unwritten, preview, put_base,
-    put_preview, put_segments,
+    Documents, Fetch, Staged, ThinCopy, do_without_base, drop_written_off, erase_if_unwritten, lend_segments, preview,
+    put_base, put_preview, put_segments,
 };
 use crate::env::Env;
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
-use driftline_text::{Document, Segment, with_markers_of};
+use driftline_text::{Document, with_markers_of};
 use std::sync::Arc;
 
 /// A neighbour has counted on something that this peer does not have, or no longer has.
@@ -44,7 +44,7 @@ pub struct Installing {
 enum Contents {
     Snapshot(Pending<Option<Document>>),
     /// A step, and the summaries of its segments.
-    Segments(Arc<Vec<u8>>, Pending<Option<Vec<Segment>>>),
+    Segments(Arc<Vec<u8>>, Pending<Option<Checked>>),
 }
 
 impl Installing {
@@ -75,15 +75,16 @@ impl Installing {
         let (meta, history) = (&documents.catalog[doc], env.chronicler.gauge());
         let old = match form {
             Form::Segments => {
-                // A marker takes about a byte.
-                let (step, markers) = (bytes.clone(), bytes.len() as u64);
+                // A marker takes about a byte. The summaries of a base that it extends cost as much as a few times its text.
+                let (step, extends) = (bytes.clone(), since.index > Index(0));
+                let markers = bytes.len() as u64 + if extends { 4 * meta.base.live_bytes } else { 0 };
                 let most_bytes = env.thresholds.limits.unpacked_delta_bytes;
-                let decode = move || segments::summaries(&step, most_bytes);
                 let summaries = if markers > env.thresholds.many_markers / 4 {
                     env.counts.bump("segments decoded as a job");
-                    env.effects.queue_job(markers, decode)
+                    let loan = lend_segments(env, documents, doc, &at.cut, extends);
+                    env.effects.queue_job(markers, move || segments::check(&step, most_bytes, Some(loan)))
                 } else {
-                    Pending::done(decode())
+                    Pending::done(segments::check(&step, most_bytes, None))
                 };
                 let contents = Contents::Segments(bytes, summaries);
                 return Ok(Some(Installing { doc, since, at, purged, form, contents, history }));
@@ -152,7 +153,7 @@ fn decode_segments(
     documents: &mut Documents,
     doc: DocId,
     (since, at): (&Checkpoint, &Checkpoint),
-    step: (&[u8], Vec<Segment>),
+    step: (&[u8], Checked),
 ) -> Option<(ThinCopy, Option<Staged>)> {
     let (meta, level) = (&documents.catalog[doc], documents.level(doc).clone());
     let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();

@@ -24,7 +24,7 @@ mod shared;
 mod thin;
 
 pub use chunks::{ChunkName, Chunks, MOST_CHUNKS, cut_into_chunks, name_chunk};
-pub use encoder::{absent, delta_at_once, missing, of_segments};
+pub use encoder::{absent, delta_at_once, missing, of_segments, segments_must_wait};
 pub use install::{Installed, Installing, Unfit, install_base};
 pub use kept::What;
 pub use net_change::{Form, NetChange, Priority, Recipient, Shipment};

@@ -8,7 +8,9 @@ use super::net_change::{Form, NetChange, Recipient};
 use crate::change::{DocId, Index, highest_clock};
 use crate::codec::decode_version;
 use crate::config::Thresholds;
-use crate::documents::{Documents, SegmentInfo, Segments, Staged, load_root, stage_after, with_segments};
+use crate::documents::{
+    Documents, Loan, SegmentInfo, Segments, Staged, Summaries, load_root, stage_after, with_segments,
+};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::store::{self, Damaged, Store};
@@ -145,18 +147,34 @@ fn segment_as_sent(mut bytes: Vec<u8>, held: Option<&Version>, thresholds: &Thre
     Ok(if is_within { bytes } else { decode(&bytes)?.to_bytes_fast() })
 }
 
+/// All that is kept of a step's segments once they have been checked.
+pub(super) struct Checked {
+    each: Vec<Summary>,
+    /// For the base that the step makes.
+    of_all: Option<Summaries>,
+}
+
+struct Summary {
+    bytes: Vec<u8>,
+    ids: Version,
+    clock: u64,
+}
+
 /// Decodes and checks each segment of a step, one at a time, and keeps only its summary. None if any is garbage.
 ///
-/// That is nearly all the work of taking a step, and needs nothing of the peer.
-pub(super) fn summaries(bytes: &[u8], most_bytes: u64) -> Option<Vec<Segment>> {
-    let ((_, mut rest), mut summaries) = (postcard::take_from_bytes::<Head>(bytes).ok()?, Vec::new());
+/// With a `loan` that is nearly all the work of taking a step, and it needs nothing of the peer.
+pub(super) fn check(bytes: &[u8], most_bytes: u64, mut loan: Option<Loan>) -> Option<Checked> {
+    let ((_, mut rest), mut each) = (postcard::take_from_bytes::<Head>(bytes).ok()?, Vec::new());
     while !rest.is_empty() {
         let bytes;
         ((_, _, bytes), rest) = postcard::take_from_bytes::<Item>(rest).ok()?;
         Segment::unpacked_bytes(bytes).ok().filter(|&bytes| bytes <= most_bytes)?;
-        summaries.push(Segment::from_bytes(bytes).ok().filter(|it| !it.is_thin())?.thinned(&Version::default()));
+        let thin = Segment::from_bytes(bytes).ok().filter(|it| !it.is_thin())?.thinned(&Version::default());
+        let summary = Summary { bytes: thin.to_bytes_fast(), ids: thin.ids().clone(), clock: thin.clock() };
+        loan.iter_mut().for_each(|loan| loan.push(bytes, Some(&summary.bytes)));
+        each.push(summary);
     }
-    Some(summaries)
+    Some(Checked { each, of_all: loan.map(Loan::summarise) })
 }
 
 /// Checks a step that brings the document from checkpoint `since` to `at`, and puts its segments on the disk. Returns them
@@ -166,7 +184,7 @@ pub(super) fn stage(
     documents: &mut Documents,
     doc: DocId,
     (since, at): (&Checkpoint, Index),
-    (bytes, summaries): (&[u8], Vec<Segment>),
+    (bytes, Checked { each, mut of_all }): (&[u8], Checked),
 ) -> Option<(Staged, u32)> {
     let (most_bytes, most_clock) =
         (env.thresholds.limits.unpacked_delta_bytes, highest_clock(documents.progress.read()));
@@ -180,29 +198,32 @@ pub(super) fn stage(
         None if since.index > Index(0) => (stage_after(env, documents, doc, since)?, since.index),
         _ => return None,
     };
-    let mut stage_next = |rest: &mut &[u8], summary: Segment| {
+    let mut stage_next = |rest: &mut &[u8], summary: Summary| {
         let (covered_by, basis, bytes): Item;
         ((covered_by, basis, bytes), *rest) = postcard::take_from_bytes(rest).ok()?;
         if covered_by <= since.index && since.index > Index(0) {
             // Another neighbour was quicker.
+            of_all = None;
             return Some(());
         }
-        (covered_by <= at && summary.clock() <= most_clock).then_some(())?;
-        let (bytes, summary) = if since.cut.overlaps(summary.ids()) {
+        (covered_by <= at && summary.clock <= most_clock).then_some(())?;
+        let (bytes, summary) = if since.cut.overlaps(&summary.ids) {
+            of_all = None;
             let new = Segment::from_bytes(bytes).ok()?.without(&since.cut);
-            (new.to_bytes(), new.thinned(&Version::default()))
+            (new.to_bytes(), new.thinned(&Version::default()).to_bytes_fast())
         } else {
-            (bytes.to_vec(), summary)
+            (bytes.to_vec(), summary.bytes)
         };
         last = last.max(covered_by);
         staged.push(&mut env.store, SegmentInfo { at: last, basis, bytes: 0, stop: None }, bytes, summary);
         Some(())
     };
-    for summary in summaries {
+    for summary in each {
         if stage_next(&mut rest, summary).is_none() {
             staged.discard(&mut env.store);
             return None;
         }
     }
+    of_all.into_iter().for_each(|made| staged.take_summaries(env, made));
     Some((staged, checksum))
 }

@@ -4,7 +4,9 @@
 //! every document is done, but for large ones that have only grown a little. A *review* lists the work, and *steps* with pauses between them go through the list.
 
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, journal, may_compact, purge_view, review_views};
+use crate::documents::{
+    Documents, Metadata, VIEW_IDLE_AFTER, awaits_preparation, journal, may_compact, purge_view, review_views,
+};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::naming::is_hidden;
@@ -161,6 +163,9 @@ impl Compactor {
             // A view that has shed its markers is built again, which is quick once its base has been purged.
             let shed = self.to_purge.last().filter(|&&doc| documents.views.has_shed(doc));
             if let Some(at) = shed.and_then(|shed| self.to_compact.iter().position(|doc| doc == shed)) {
+                if awaits_preparation(env, documents, self.to_compact[at]) {
+                    break;
+                }
                 let doc = self.to_compact.swap_remove(at);
                 spent += self.compact(env, documents, doc, large);
             } else if let Some(doc) = self.to_purge.pop() {
@@ -171,6 +176,8 @@ impl Compactor {
             } else if self.was_busy && !self.to_compact.is_empty() && env.store.syncs.is_swamped() {
                 self.step_at = env.now + SWAMPED_PAUSE;
                 return;
+            } else if self.to_compact.last().is_some_and(|&doc| awaits_preparation(env, documents, doc)) {
+                break;
             } else if let Some(doc) = self.to_compact.pop() {
                 spent += self.compact(env, documents, doc, large);
             } else {

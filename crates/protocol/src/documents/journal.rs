@@ -239,6 +239,18 @@ pub(super) fn records_beyond(store: &mut Store, doc: DocId, cut: &Version, mut t
     take(records);
 }
 
+/// Its changes inside `cut`, as records.
+pub(super) fn records_within(store: &mut Store, doc: DocId, cut: &Version) -> Vec<u8> {
+    let mut records = Vec::new();
+    scan_while(store, doc, |record| {
+        if cut.covers(record.span) {
+            record.write(&mut records);
+        }
+        true
+    });
+    records
+}
+
 /// Decodes the changes that are `wanted`, one at a time.
 pub fn for_each(store: &mut Store, doc: DocId, wanted: impl Fn(Span) -> bool, mut visit: impl FnMut(Change)) {
     scan_while(store, doc, |record| {

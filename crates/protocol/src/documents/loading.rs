@@ -49,7 +49,12 @@ impl Loading {
             reorderings: Reorderings::load(store),
             demand: Demand::default(),
         };
-        Loading(Documents { parts, buffers: Default::default(), own_changes: Default::default() })
+        Loading(Documents {
+            parts,
+            preparations: Default::default(),
+            buffers: Default::default(),
+            own_changes: Default::default(),
+        })
     }
 
     /// Lists the documents, with the `orphans` that were created after a commit which damage has taken.

@@ -1,31 +1,12 @@
-//! A base's segments, each in a slot of its own, and the *summaries* that spare reading them.
-//!
-//! A summary is the thin [`Segment`] of one segment, or of 4, 16, 64 … in a row. So the text of any number of segments
-//! comes from a few summaries, each about as large as that text.
-//!
-//! A segment itself is read only when something names a marker that its summaries have dropped. They keep that marker from
-//! then on. Summaries are only a cache: one that is missing or damaged is made again.
+//! Where a base's segments and their [summaries](super::summaries) lie, each in a slot of its own.
 
+use super::summaries::{Keep, Lent, Loan, Numbers, Row, Shelf, Summaries};
 use crate::change::{DocId, Index};
 use crate::store::{self, Damaged, Kind, Slot, Store};
 use driftline_text::{Segment, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-
-/// A summary stands for two to this power of those below it.
-const FAN_OUT_BITS: u32 = 2;
-
-/// Which markers a net change has, besides those that are named by what follows it.
-#[derive(Clone, Copy)]
-pub(super) enum Keep<'a> {
-    /// That takes memory in proportion to the longest absence.
-    All,
-    /// None. Everyone needs this answer, so the summaries that it makes are saved.
-    Named,
-    /// Those among these characters.
-    Also(&'a Version),
-}
 
 /// What is known of a segment without reading it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -60,7 +41,7 @@ pub struct StoredSegment {
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
-    /// Rises along the row. It decides which segments share a summary, so that others coming and going change nothing.
+    /// See [`Row`].
     number: u32,
     slot: u32,
     info: SegmentInfo,
@@ -74,7 +55,7 @@ pub struct Manifest {
     entries: Vec<Entry>,
     next_number: u32,
     /// The slot of each summary, by the numbers of its first and last segment.
-    summaries: BTreeMap<(u32, u32), u32>,
+    summaries: BTreeMap<Numbers, u32>,
     /// It must be saved again.
     #[serde(skip)]
     pub(super) has_changed: bool,
@@ -120,13 +101,13 @@ impl Manifest {
     }
 
     /// Adds the newest segment. Given its `summary`, this spares reading it back for that.
-    pub(super) fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, summary: Option<Segment>) {
+    pub(super) fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, summary: Option<Vec<u8>>) {
         let (number, slot_number) = (self.next_number, self.unused_slot(store));
         store.rearrange(slot(slot_number), store::encode(&StoredSegment { bytes, cut: Vec::new() }));
         self.entries.push(Entry { number, slot: slot_number, info });
         (self.next_number, self.has_changed) = (number + 1, true);
         if let Some(summary) = summary {
-            self.save_summary(store, (number, number), &summary);
+            self.save_summary(store, (number, number), summary);
         }
     }
 
@@ -168,56 +149,50 @@ impl Manifest {
         named: &Version,
         keep: Keep,
     ) -> Result<Segment, Damaged> {
-        if places.is_empty() {
-            return Ok(Segment::default());
-        }
-        let numbers = (self.entries[places.start].number, self.entries[places.end - 1].number);
-        let mut kept = named.clone();
-        if let Keep::Also(more) = keep {
-            kept.merge(more);
-        }
-        let (is_whole, is_usual) = (matches!(keep, Keep::All), matches!(keep, Keep::Named));
-        match (!is_whole).then(|| self.summary(store, numbers)).flatten() {
-            Some(summary) if summary.has_all(&kept) => return Ok(summary),
-            Some(summary) if is_usual => kept.merge(&summary.markers()),
-            _ => {}
-        }
-        let thinned = |net: Segment| if is_whole { net } else { net.thinned(&kept) };
+        self.row().net_change(&mut Stored { manifest: self, store }, places, named, keep)
+    }
 
-        let Some(highest_bit) = (numbers.0 ^ numbers.1).checked_ilog2() else {
-            let net = thinned(self.decode(store, places.start)?);
-            if is_usual {
-                self.save_summary(store, numbers, &net);
+    /// For a job that is to make the summaries that further segments call for, with the markers that are `named`.
+    pub(super) fn lend(&self, store: &mut Store, named: Version) -> Loan {
+        let (row, mut shelf) = (self.row(), Lent::default());
+        let last = row.numbers.last().copied().unwrap_or_default();
+        let lies_in = |part: Numbers, group: Numbers| part != group && group.0 <= part.0 && part.1 <= group.1;
+        for (&numbers, &number) in &self.summaries {
+            if !self.summaries.keys().any(|&group| lies_in(numbers, group) && group.1 < last)
+                && let Ok(Some(bytes)) = store.try_read(slot(number))
+            {
+                shelf.summaries.insert(numbers, bytes.into_owned());
             }
-            return Ok(net);
-        };
-        // From the newest back, since only the later segments say which markers the earlier ones must keep.
-        let shift = highest_bit - highest_bit % FAN_OUT_BITS;
-        let (mut net, mut rest) = (Segment::default(), places);
-        while let Some(group) = self.entries[rest.clone()].last().map(|entry| entry.number >> shift) {
-            let start = rest.start + self.entries[rest.clone()].partition_point(|entry| entry.number >> shift < group);
-            let mut named = net.anchors();
-            named.merge(&kept);
-            net = thinned(self.net_change(store, start..rest.end, &named, keep)?.then(net));
-            rest.end = start;
         }
-        let is_complete = numbers.1 >> shift >> FAN_OUT_BITS < self.next_number >> shift >> FAN_OUT_BITS;
-        if is_complete && is_usual {
-            // The summary of one segment is about as large as that, so it stays only until its group has one.
-            let singles = self.summaries.extract_if((numbers.0, 0)..=(numbers.1, numbers.1), |it, _| it.0 == it.1);
-            singles.for_each(|(_, number)| store.forget(slot(number)));
-            self.save_summary(store, numbers, &net);
-        }
-        Ok(net)
+        shelf.segments.extend(row.last_group().filter_map(|place| Some((place, self.read(store, place).ok()?.bytes))));
+        Loan { row, slots: self.entries.iter().map(|entry| entry.slot).collect(), named, shelf }
     }
 
-    fn summary(&self, store: &mut Store, numbers: (u32, u32)) -> Option<Segment> {
-        Segment::from_bytes(&store.try_read(slot(*self.summaries.get(&numbers)?)).ok()??).ok()
+    /// For a manifest that has been given just the segments that a loan was. Returns false if it is not the one that was lent.
+    pub(super) fn take_summaries(&mut self, store: &mut Store, made: Summaries) -> bool {
+        let fits = self.row() == made.row && self.entries.iter().zip(&made.slots).all(|(it, &slot)| it.slot == slot);
+        if fits {
+            made.saved.into_iter().for_each(|(numbers, summary)| self.save_summary(store, numbers, summary));
+            made.complete.into_iter().for_each(|group| Stored { manifest: self, store }.forget_singles(group));
+        }
+        fits
     }
 
-    fn save_summary(&mut self, store: &mut Store, numbers: (u32, u32), net: &Segment) {
+    /// Follows the adding of segments, once nobody reads the base without them.
+    pub(super) fn forget_outgrown(&mut self, store: &mut Store) {
+        let row = self.row();
+        self.summaries
+            .extract_if(.., |&numbers, _| row.has_outgrown(numbers))
+            .for_each(|(_, it)| store.forget(slot(it)));
+    }
+
+    fn row(&self) -> Row {
+        Row { numbers: self.entries.iter().map(|entry| entry.number).collect(), next_number: self.next_number }
+    }
+
+    fn save_summary(&mut self, store: &mut Store, numbers: Numbers, summary: Vec<u8>) {
         let number = self.summaries.get(&numbers).copied().unwrap_or_else(|| self.unused_slot(store));
-        store.rearrange(slot(number), net.to_bytes_fast());
+        store.rearrange(slot(number), summary);
         self.summaries.insert(numbers, number);
         self.has_changed = true;
     }
@@ -227,6 +202,30 @@ impl Manifest {
         let first = crc32fast::hash(&store::encode(&(self.doc, self.next_number, store.generation())));
         let mut numbers = (0..).map(|offset| first.wrapping_add(offset));
         numbers.find(|&number| matches!(store.try_read(slot(number)), Ok(None))).expect("few are in use")
+    }
+}
+
+struct Stored<'a> {
+    manifest: &'a mut Manifest,
+    store: &'a mut Store,
+}
+
+impl Shelf for Stored<'_> {
+    fn segment(&mut self, place: usize) -> Result<Segment, Damaged> {
+        self.manifest.decode(self.store, place)
+    }
+
+    fn summary(&mut self, numbers: Numbers) -> Option<Segment> {
+        Segment::from_own_bytes(&self.store.try_read(slot(*self.manifest.summaries.get(&numbers)?)).ok()??).ok()
+    }
+
+    fn save(&mut self, numbers: Numbers, summary: Vec<u8>) {
+        self.manifest.save_summary(self.store, numbers, summary);
+    }
+
+    fn forget_singles(&mut self, (first, last): Numbers) {
+        let singles = self.manifest.summaries.extract_if((first, 0)..=(last, last), |it, _| it.0 == it.1);
+        singles.for_each(|(_, number)| self.store.forget(slot(number)));
     }
 }
 

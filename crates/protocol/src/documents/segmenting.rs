@@ -10,14 +10,16 @@ use super::display::refresh_view;
 use super::journal::{self, Rest};
 use super::manifest::SegmentInfo;
 use super::packing::pack;
+use super::preparing::{Prepared, take_prepared};
 use super::segments::{SegmentMaker, Segments, ThinCopy, delete_unlisted};
 use super::state::Documents;
+use super::summaries::{Loan, Summaries};
 use crate::api::Observation;
-use crate::change::{DocId, Index};
+use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::store::{Kind, Store};
-use driftline_text::{Document, Segment, Version};
+use driftline_text::{Document, Version};
 
 /// Segments from a neighbour, on their way into a base. End it with [`put_segments`](super::put_segments) or
 /// [`Staged::discard`].
@@ -38,10 +40,15 @@ impl Staged {
         Staged { doc, root, is_new: true, is_listed: false, held: 0, segments: Segments::new(doc, root_at) }
     }
 
-    /// Adds the next segment, whose `summary` is `bytes` decoded and thinned. It must have none of the edits that are there.
-    pub fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, summary: Segment) {
+    /// Adds the next segment, whose `summary` is the fast form of `bytes`, thinned. It must have none of the edits that are there.
+    pub fn push(&mut self, store: &mut Store, info: SegmentInfo, bytes: Vec<u8>, summary: Vec<u8>) {
         let info = SegmentInfo { bytes: bytes.len() as u64, stop: None, ..info };
         self.segments.manifest.push(store, info, bytes, Some(summary));
+    }
+
+    /// For one that has been given just the segments that the [loan](lend_segments) was.
+    pub fn take_summaries(&mut self, env: &mut Env, made: Summaries) {
+        take_summaries(env, &mut self.segments, made);
     }
 
     /// The base that they make, with the markers that the journal needs beyond its `cut`. None if they contradict each other.
@@ -95,8 +102,20 @@ pub fn stage_after(env: &mut Env, documents: &mut Documents, doc: DocId, since: 
     let (meta, held) = (&documents.catalog[doc], segments.manifest.count());
     let mut maker = SegmentMaker::new(since.index, env.thresholds.segment_changes());
     journal::for_each(&mut env.store, doc, |span| since.cut.covers(span), |change| maker.take(change));
-    maker.finish(&mut env.store, &mut segments);
+    segments.extend(&mut env.store, maker.finish());
     Some(Staged { doc, root, is_new: meta.base.at == Index(0), is_listed: meta.has_segments, held, segments })
+}
+
+/// For a job that decodes a neighbour's segments, which end at this `cut`. They either extend the document's base, or bring their own root.
+pub fn lend_segments(env: &mut Env, documents: &Documents, doc: DocId, cut: &Version, extends: bool) -> Loan {
+    let own = (extends && documents.catalog[doc].has_segments).then(|| Segments::load(&mut env.store, doc).ok());
+    let named = journal::outside_anchors(&mut env.store, doc, cut);
+    own.flatten().unwrap_or_else(|| Segments::new(doc, Index(0))).manifest.lend(&mut env.store, named)
+}
+
+fn take_summaries(env: &mut Env, segments: &mut Segments, made: Summaries) {
+    let fits = segments.manifest.take_summaries(&mut env.store, made);
+    env.counts.bump(if fits { "summaries from a job" } else { "summaries from a job did not fit" });
 }
 
 /// Saves a base of checkpoint `at`, of which `thin` is a copy, and drops what it covers from the journal. The document is
@@ -116,7 +135,7 @@ pub(super) fn replace_with_segments(
     }
     let info = BaseInfo { at: at.index, changed: at.index, purged, ..BaseInfo::default() };
     let info = measured(info, &root, &segments, thin);
-    adopt_segments(env, documents, doc, is_new.then_some(&root), &segments, info, rest);
+    adopt_segments(env, documents, doc, is_new.then_some(&root), &mut segments, info, rest);
     // Those of the base that it replaces, and any summary that was made of that meanwhile.
     delete_unlisted(&mut env.store);
     documents.parts.catalog.save_as_sound(&mut env.store, doc);
@@ -167,8 +186,21 @@ fn add_segments(env: &mut Env, documents: &mut Documents, doc: DocId, root: &Doc
     chapters::tell_of_compaction(env, documents, doc, None);
     let mut segments = segments_or_none_yet(env, documents, doc)?;
     let (held, mut maker) = (segments.manifest.count(), SegmentMaker::new(at.index, env.thresholds.segment_changes()));
-    let rest = journal::split(env, doc, documents.parts.me, &at.cut, |change| maker.take(change));
-    if !maker.finish(&mut env.store, &mut segments) {
+    let mut prepared_cut = Default::default();
+    if let Some(Prepared { cut, segments: mut new, summaries }) = take_prepared(env, documents, doc) {
+        new.iter_mut().for_each(|it| it.info.at = at.index);
+        segments.extend(&mut env.store, new);
+        take_summaries(env, &mut segments, summaries);
+        prepared_cut = cut;
+    }
+    let take = |change: Change| {
+        if !prepared_cut.covers(change.span()) {
+            maker.take(change);
+        }
+    };
+    let rest = journal::split(env, doc, documents.parts.me, &at.cut, take);
+    segments.extend(&mut env.store, maker.finish());
+    if segments.manifest.count() == held {
         return Some(());
     }
     let (is_new, is_listed) = (old.at == Index(0), documents.catalog[doc].has_segments);
@@ -181,7 +213,7 @@ fn add_segments(env: &mut Env, documents: &mut Documents, doc: DocId, root: &Doc
     segments.checksum = thin.document.checksum();
     segments.stop_at(&mut env.store, &at, documents.purge_level(doc)).expect("it was just written");
     let info = measured(BaseInfo { at: at.index, changed: at.index, ..old }, root, &segments, &thin);
-    adopt_segments(env, documents, doc, is_new.then_some(root), &segments, info, rest);
+    adopt_segments(env, documents, doc, is_new.then_some(root), &mut segments, info, rest);
     env.store.rearrange(Kind::Metadata.slot(doc.0), documents.catalog[doc].encode());
     Some(())
 }
@@ -248,11 +280,12 @@ fn adopt_segments(
     documents: &mut Documents,
     doc: DocId,
     new_root: Option<&Document>,
-    segments: &Segments,
+    segments: &mut Segments,
     info: BaseInfo,
     rest: Rest,
 ) {
     new_root.into_iter().for_each(|root| env.store.rearrange(Kind::Base.slot(doc.0), pack(root.snapshot_fast())));
+    segments.manifest.forget_outgrown(&mut env.store);
     segments.save(&mut env.store, doc);
     let meta = &mut documents.parts.catalog[doc];
     meta.set_base(env.now, info);

@@ -7,8 +7,9 @@
 //! Segments that have become stable are *settled*: they go into the root without their markers. When few markers are
 //! left, the base is one snapshot again.
 
-use super::manifest::{Keep, Manifest, SegmentInfo, Stop, StoredSegment};
+use super::manifest::{Manifest, SegmentInfo, Stop, StoredSegment};
 use super::packing::stored_snapshot;
+use super::summaries::Keep;
 use crate::change::{Change, DocId, Index};
 use crate::codec::encode_version;
 use crate::ledger::Checkpoint;
@@ -38,12 +39,19 @@ impl ThinCopy {
     }
 }
 
+/// One that is in no base yet.
+pub(super) struct NewSegment {
+    pub info: SegmentInfo,
+    pub bytes: Vec<u8>,
+    pub summary: Option<Vec<u8>>,
+}
+
 /// Turns changes into segments as they are read from a journal, which may be days long.
 pub(super) struct SegmentMaker {
     at: Index,
     most_changes: usize,
     changes: Vec<Change>,
-    made: Vec<(SegmentInfo, Vec<u8>)>,
+    made: Vec<NewSegment>,
 }
 
 impl SegmentMaker {
@@ -65,17 +73,18 @@ impl SegmentMaker {
         let segment = Segment::of(changes.iter().flat_map(|change| &change.edits));
         drop(changes);
         let bytes = segment.to_bytes();
-        self.made.push((SegmentInfo { at: self.at, basis, bytes: bytes.len() as u64, stop: None }, bytes));
+        let info = SegmentInfo { at: self.at, basis, bytes: bytes.len() as u64, stop: None };
+        self.made.push(NewSegment { info, bytes, summary: None });
         segment
     }
 
-    /// Returns whether it had any change.
-    pub fn finish(mut self, store: &mut Store, segments: &mut Segments) -> bool {
-        let Some(newest) = (!self.changes.is_empty()).then(|| self.end_segment()) else { return false };
-        let (info, bytes) = self.made.pop().expect("it was just made");
-        self.made.into_iter().for_each(|(info, bytes)| segments.manifest.push(store, info, bytes, None));
-        segments.manifest.push(store, info, bytes, Some(newest.thinned(&Version::default())));
-        true
+    /// Only the newest comes with its summary, since those of a long journal would take much memory.
+    pub fn finish(mut self) -> Vec<NewSegment> {
+        if !self.changes.is_empty() {
+            let summary = self.end_segment().thinned(&Version::default()).to_bytes_fast();
+            self.made.last_mut().expect("it was just made").summary = Some(summary);
+        }
+        self.made
     }
 }
 
@@ -103,6 +112,11 @@ impl Segments {
 
     pub(super) fn save(&self, store: &mut Store, doc: DocId) {
         store.rearrange(Kind::Segments.slot(doc.0), store::encode(self));
+    }
+
+    /// Adds them as its newest.
+    pub(super) fn extend(&mut self, store: &mut Store, new: impl IntoIterator<Item = NewSegment>) {
+        new.into_iter().for_each(|NewSegment { info, bytes, summary }| self.manifest.push(store, info, bytes, summary));
     }
 
     /// The base with every marker.

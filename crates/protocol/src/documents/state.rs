@@ -4,6 +4,7 @@ use super::catalog::Catalog;
 use super::demand::Demand;
 use super::holding::Holding;
 use super::inventory::Inventory;
+use super::preparing::Preparations;
 use super::preview::Previews;
 use super::progress::Progress;
 use super::renumberings::Renumberings;
@@ -27,6 +28,7 @@ use std::ops::Deref;
 pub struct Documents {
     pub(super) own_changes: super::OwnChanges,
     pub(super) parts: Parts,
+    pub(super) preparations: Preparations,
     /// Spares two allocations for each change journalled.
     pub(super) buffers: [Vec<u8>; 2],
 }

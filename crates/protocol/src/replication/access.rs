@@ -8,7 +8,7 @@ use super::quota::Quota;
 use crate::archive;
 use crate::catch_up::{
     Brings, Chunks, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
-    Recording, Recordings, Remnant, Shipment, Unfit, What, delta_at_once, of_segments,
+    Recording, Recordings, Remnant, Shipment, Unfit, What, delta_at_once, of_segments, segments_must_wait,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -200,6 +200,10 @@ impl DocAccess<'_> {
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
         self.env.store.syncs.hold_packets_for(doc);
         self.net_changes.encoder.image(self.env, self.documents, doc)
+    }
+
+    pub(super) fn segments_must_wait(&mut self, doc: DocId, recipient: Recipient) -> bool {
+        segments_must_wait(self.env, self.documents, doc, recipient)
     }
 
     pub(super) fn segments(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {

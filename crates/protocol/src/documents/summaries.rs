@@ -1,0 +1,185 @@
+//! The net change of a row of segments, from the *summaries* that spare reading them.
+//!
+//! A summary is the thin [`Segment`] of one segment, or of 4, 16, 64 … in a row, or of them all. So the text of any number of
+//! segments comes from a few summaries, each about as large as that text, and usually from one.
+//!
+//! A segment itself is read only when something names a marker that its summaries have dropped. They keep that marker from
+//! then on. Summaries are only a cache: one that is missing or damaged is made again.
+
+use crate::store::Damaged;
+use driftline_text::{Segment, Version};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// A summary stands for two to this power of those below it.
+const FAN_OUT_BITS: u32 = 2;
+
+/// Those of a summary's first and last segment.
+pub(super) type Numbers = (u32, u32);
+
+/// Which markers a net change has, besides those that are named by what follows it.
+#[derive(Clone, Copy)]
+pub(super) enum Keep<'a> {
+    /// That takes memory in proportion to the longest absence.
+    All,
+    /// None. Everyone needs this answer, so the summaries that it makes are saved.
+    Named,
+    /// Those among these characters.
+    Also(&'a Version),
+}
+
+/// Where segments and summaries lie: in the store, or in a job's memory.
+pub(super) trait Shelf {
+    fn segment(&mut self, place: usize) -> Result<Segment, Damaged>;
+    fn summary(&mut self, numbers: Numbers) -> Option<Segment>;
+    fn save(&mut self, numbers: Numbers, summary: Vec<u8>);
+    /// The summary of one segment is about as large as that, so it stays only until its `group` has one.
+    fn forget_singles(&mut self, group: Numbers);
+}
+
+/// The numbers of a base's segments. They decide which share a summary, so that others coming and going change nothing.
+#[derive(PartialEq, Eq)]
+pub(super) struct Row {
+    /// Rising.
+    pub numbers: Vec<u32>,
+    pub next_number: u32,
+}
+
+impl Row {
+    /// The net change of the segments at these places, with the markers that are `named` too.
+    pub fn net_change(
+        &self,
+        shelf: &mut impl Shelf,
+        places: Range<usize>,
+        named: &Version,
+        keep: Keep,
+    ) -> Result<Segment, Damaged> {
+        if places.is_empty() {
+            return Ok(Segment::default());
+        }
+        let numbers = (self.numbers[places.start], self.numbers[places.end - 1]);
+        let mut kept = named.clone();
+        if let Keep::Also(more) = keep {
+            kept.merge(more);
+        }
+        let (is_whole, is_usual) = (matches!(keep, Keep::All), matches!(keep, Keep::Named));
+        match (!is_whole).then(|| shelf.summary(numbers)).flatten() {
+            Some(summary) if summary.has_all(&kept) => return Ok(summary),
+            Some(summary) if is_usual => kept.merge(&summary.markers()),
+            _ => {}
+        }
+        let thinned = |net: Segment| if is_whole { net } else { net.thinned(&kept) };
+
+        let Some(shift) = bits_within_a_part(numbers) else {
+            let net = thinned(shelf.segment(places.start)?);
+            if is_usual {
+                shelf.save(numbers, net.to_bytes_fast());
+            }
+            return Ok(net);
+        };
+        // From the newest back, since only the later segments say which markers the earlier ones must keep.
+        let (mut net, mut rest) = (Segment::default(), places.clone());
+        while let Some(group) = self.numbers[rest.clone()].last().map(|number| number >> shift) {
+            let start = rest.start + self.numbers[rest.clone()].partition_point(|number| number >> shift < group);
+            let mut named = net.anchors();
+            named.merge(&kept);
+            net = thinned(self.net_change(shelf, start..rest.end, &named, keep)?.then(net));
+            rest.end = start;
+        }
+        let is_complete = numbers.1 >> shift >> FAN_OUT_BITS < self.next_number >> shift >> FAN_OUT_BITS;
+        if is_usual && is_complete {
+            shelf.forget_singles(numbers);
+        }
+        if is_usual && (is_complete || places.len() == self.numbers.len()) {
+            shelf.save(numbers, net.to_bytes_fast());
+        }
+        Ok(net)
+    }
+
+    /// Whether this is the summary of all the segments that there once were, and of no group.
+    pub fn has_outgrown(&self, numbers: Numbers) -> bool {
+        let next = self.numbers.get(self.numbers.partition_point(|&number| number <= numbers.1));
+        let group = |number: u32, shift: u32| number >> shift >> FAN_OUT_BITS;
+        bits_within_a_part(numbers)
+            .zip(next)
+            .is_some_and(|(shift, &next)| group(next, shift) == group(numbers.1, shift))
+    }
+
+    /// The places of the newest segments that share a summary. New segments may well name markers of those.
+    pub fn last_group(&self) -> Range<usize> {
+        let last = self.numbers.last().map_or(0, |number| number >> FAN_OUT_BITS);
+        self.numbers.partition_point(|number| number >> FAN_OUT_BITS < last)..self.numbers.len()
+    }
+}
+
+/// Numbers that differ only in so many low bits are in one part of this summary. None if it is of one segment.
+fn bits_within_a_part(numbers: Numbers) -> Option<u32> {
+    (numbers.0 ^ numbers.1).checked_ilog2().map(|highest_bit| highest_bit - highest_bit % FAN_OUT_BITS)
+}
+
+/// A copy of what a job needs, most likely, to make a base's summaries for the time when it has some more segments.
+pub struct Loan {
+    pub(super) row: Row,
+    /// Of the segments that the base has now.
+    pub(super) slots: Vec<u32>,
+    /// The markers that its journal will need.
+    pub(super) named: Version,
+    pub(super) shelf: Lent,
+}
+
+#[derive(Default)]
+pub(super) struct Lent {
+    /// By place.
+    pub segments: BTreeMap<usize, Vec<u8>>,
+    pub summaries: BTreeMap<Numbers, Vec<u8>>,
+    saved: BTreeSet<Numbers>,
+    complete: Vec<Numbers>,
+}
+
+/// What came of a [`Loan`]. It is of use only to a base whose segments have become just those.
+pub struct Summaries {
+    pub(super) row: Row,
+    pub(super) slots: Vec<u32>,
+    pub(super) saved: BTreeMap<Numbers, Vec<u8>>,
+    /// The groups whose single summaries can go.
+    pub(super) complete: Vec<Numbers>,
+}
+
+impl Loan {
+    /// Adds the next segment that the base is to get.
+    pub fn push(&mut self, bytes: &[u8], summary: Option<&[u8]>) {
+        let number = self.row.next_number;
+        self.shelf.segments.insert(self.row.numbers.len(), bytes.to_vec());
+        self.shelf.summaries.extend(summary.map(|summary| ((number, number), summary.to_vec())));
+        self.row.numbers.push(number);
+        self.row.next_number += 1;
+    }
+
+    /// That takes long. If it needs a segment which was not lent, it leaves the rest to whoever reads the base next.
+    pub fn summarise(self) -> Summaries {
+        let Loan { row, slots, named, mut shelf } = self;
+        let _not_lent = row.net_change(&mut shelf, 0..row.numbers.len(), &named, Keep::Named);
+        shelf.summaries.retain(|numbers, _| shelf.saved.contains(numbers));
+        Summaries { row, slots, saved: shelf.summaries, complete: shelf.complete }
+    }
+}
+
+impl Shelf for Lent {
+    fn segment(&mut self, place: usize) -> Result<Segment, Damaged> {
+        Segment::from_bytes(self.segments.get(&place).ok_or(Damaged)?).map_err(|_| Damaged)
+    }
+
+    fn summary(&mut self, numbers: Numbers) -> Option<Segment> {
+        Segment::from_own_bytes(self.summaries.get(&numbers)?).ok()
+    }
+
+    fn save(&mut self, numbers: Numbers, summary: Vec<u8>) {
+        self.summaries.insert(numbers, summary);
+        self.saved.insert(numbers);
+    }
+
+    fn forget_singles(&mut self, group: Numbers) {
+        self.summaries.retain(|&(from, to), _| from < to || !(group.0..=group.1).contains(&from));
+        self.complete.push(group);
+    }
+}

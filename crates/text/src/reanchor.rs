@@ -10,7 +10,7 @@ use crate::pieces::Piece;
 use crate::reorder::swapped;
 use crate::span_map::SpanMap;
 use crate::survivors::Survivors;
-use crate::{Document, Edit, Error, Version};
+use crate::{Document, Edit, Error, Span, Version};
 use std::ops::Range;
 
 /// What a carrier knows of the edits that it issues again.
@@ -118,23 +118,81 @@ impl Document {
 /// The stretches of the text that have some of `stranded`, live or deleted, each as far as the `settled` characters on its
 /// two sides. Nothing that is typed elsewhere can change sides with them when they are issued again, unless they move.
 ///
-/// Costs one pass over the document.
-pub fn stretches_around(document: &Document, stranded: &Version, settled: &Version) -> Vec<Range<usize>> {
-    let (mut stretches, mut start, mut end, mut has_stranded) = (Vec::new(), 0, 0, false);
-    for mut rest in document.outline().pieces.drain() {
+/// It gives those that touch the positions `within`, ends included, and reads little more of the document than they cover.
+pub fn stretches_around(
+    document: &Document,
+    stranded: &Version,
+    settled: &Version,
+    within: Range<usize>,
+) -> Vec<Range<usize>> {
+    let margins = std::iter::successors(Some(16_usize), |margin| margin.checked_mul(8));
+    let from = margins.map(|margin| within.start.saturating_sub(margin));
+    from.filter_map(|from| stretches_from(document, stranded, settled, from, &within)).next().expect("0 will do")
+}
+
+/// None if the first stretch may begin before the place at which it starts to read.
+fn stretches_from(
+    document: &Document,
+    stranded: &Version,
+    settled: &Version,
+    from: usize,
+    within: &Range<usize>,
+) -> Option<Vec<Range<usize>>> {
+    let (mut end, runs) = document.sequence.runs_from(from);
+    let (mut stretches, mut start, mut has_stranded) = (Vec::new(), (from == 0).then_some(0), false);
+    for run in runs {
+        let span = Span { start: document.sequence.streams.id(run.name), len: run.len };
+        let mut rest = Piece { span, key: run.key, deletes: Default::default() };
         while rest.span.len > 0 {
             let (mut alike, is_stranded) = rest.take_alike(stranded);
             has_stranded |= is_stranded;
-            while alike.live() > 0 {
+            while run.is_live() && alike.span.len > 0 {
                 let (piece, is_settled) = alike.take_alike(settled);
+                let after = end + piece.span.len as usize;
                 if is_settled && !is_stranded {
-                    stretches.extend(std::mem::take(&mut has_stranded).then_some(start..end));
-                    start = end + piece.span.len as usize;
+                    if end >= within.start {
+                        let stretch = start?..end;
+                        stretches.extend(has_stranded.then_some(stretch));
+                    }
+                    if after > within.end {
+                        return Some(stretches);
+                    }
+                    (start, has_stranded) = (Some(after), false);
                 }
-                end += piece.span.len as usize;
+                end = after;
             }
         }
     }
-    stretches.extend(has_stranded.then_some(start..end));
-    stretches
+    let last = start?..end;
+    stretches.extend(has_stranded.then_some(last));
+    Some(stretches)
+}
+
+#[test]
+fn the_stretches_near_a_place_are_those_of_the_whole_text_and_cost_little() {
+    use crate::work::Work;
+    use crate::{Id, StreamId};
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    let (mut rng, mut document) = (SmallRng::seed_from_u64(1), Document::new());
+    let (mut next, mut stranded, mut settled) = (Id { stream: StreamId(1), counter: 0 }, Vec::new(), Vec::new());
+    for step in 0..20_000 {
+        let at = rng.random_range(0..=document.len());
+        let edit = match rng.random_bool(0.3) && at + 2 <= document.len() {
+            true => document.delete(next, at, 2).unwrap(),
+            false => document.insert(next, at, &"abc"[rng.random_range(0..3)..]).unwrap(),
+        };
+        next = edit.span().end();
+        stranded.extend(rng.random_bool(0.02).then(|| edit.span()));
+        settled.extend((step < 2000).then(|| edit.span()));
+    }
+    let (stranded, settled, before) = (stranded.into(), settled.into(), Work::so_far());
+    let all = stretches_around(&document, &stranded, &settled, 0..document.len());
+    let (of_all, before) = (Work::since(&before).time(), Work::so_far());
+    for start in (0..=document.len()).step_by(7).chain([document.len()]) {
+        let within = start..document.len().min(start + start % 3);
+        let near = all.iter().filter(|it| it.start <= within.end && within.start <= it.end).cloned();
+        assert_eq!(stretches_around(&document, &stranded, &settled, within.clone()), Vec::from_iter(near));
+    }
+    assert!(all.len() > 50 && Work::since(&before).time() < of_all * (document.len() / 7 / 20) as u32);
 }

@@ -302,10 +302,11 @@ fn is_clear_of_stranded(
     documents.view(env, doc)?;
     let old = &documents.views.get(doc).expect("it was just built").document;
     let stranded = &documents.stranded[doc].ids;
-    // Most keystrokes follow the last, which spares a pass through every marker.
+    // Most keystrokes follow the last, which spares a pass through all that was typed there.
     let position = splices.first().map_or(0, |splice| splice.position).min(old.len());
     let follows_stranded = old.runs(position.saturating_sub(1)..position).into_iter().any(|ids| stranded.touches(ids));
-    Ok(!follows_stranded && misses_all(splices, stretches_around(old, stranded, &shown.cut)))
+    let within = if let [only] = splices { position..position + only.deleted } else { 0..old.len() };
+    Ok(!follows_stranded && misses_all(splices, stretches_around(old, stranded, &shown.cut, within)))
 }
 
 /// Whether no splice reaches into one of these stretches of the text, or up to it.

@@ -91,10 +91,12 @@ pub(super) fn cause_of_age(env: &Env, documents: &Documents, basis: Index, admit
 }
 
 /// The nearest settled characters on both sides of each insert of a change that was just made.
-fn settled_around(documents: &Documents, doc: DocId, ids: Span) -> Vec<[Option<Id>; 2]> {
+fn settled_around(documents: &Documents, doc: DocId, change: &Change) -> Vec<[Option<Id>; 2]> {
     let document = &documents.views.get(doc).expect("the change was made on it").document;
     let id_at = |at: usize| (at < document.len()).then(|| document.runs(at..at + 1)[0].start);
-    let stretches = stretches_around(document, &Version::from_iter([ids]), &documents.level(doc).cut);
+    let place = if let [only] = &change.edits[..] { document.position_of(only.id()) } else { None };
+    let (ids, within) = (Version::from_iter([change.span()]), place.map_or(0..document.len(), |at| at..at));
+    let stretches = stretches_around(document, &ids, &documents.level(doc).cut, within);
     stretches.into_iter().map(|it| [it.start.checked_sub(1).and_then(id_at), id_at(it.end)]).collect()
 }
 
@@ -118,7 +120,7 @@ pub(super) fn issue(
         if documents.shows_old_copy(doc) {
             if documents.is_current(doc) && documents.can_merge_old_copy(doc) {
                 let earlier = documents.stranded[doc].ids.spans().filter(|&ids| documents.is_ours(ids)).collect();
-                let between = if change.inserts() { settled_around(documents, doc, authored.ids) } else { Vec::new() };
+                let between = if change.inserts() { settled_around(documents, doc, &change) } else { Vec::new() };
                 env.effects.tell(EditEvent::StrandedBeside { ids: authored.ids, earlier, between });
             }
             documents.add_to_old_copy(&mut env.store, doc, &change);

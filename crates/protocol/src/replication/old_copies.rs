@@ -92,7 +92,7 @@ impl OldCopyOffer {
 fn places(documents: &Documents, doc: DocId, copy: &Document) -> [u8; 16] {
     let (ids, mut hasher, mut hash) = (&documents.stranded[doc].ids, blake3::Hasher::new(), [0; 16]);
     hasher.update(&encode(&Vec::from_iter(ids.spans())));
-    for stretch in stretches_around(copy, ids, &documents.shown(doc).cut) {
+    for stretch in stretches_around(copy, ids, &documents.shown(doc).cut, 0..copy.len()) {
         hasher.update(&encode(&copy.runs(stretch.start.saturating_sub(1)..stretch.end + 1)));
     }
     hasher.finalize_xof().fill(&mut hash);

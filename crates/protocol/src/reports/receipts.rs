@@ -18,6 +18,8 @@ use std::hash::BuildHasher;
 pub(super) const KEEP_SECONDS: u64 = 24 * 3600;
 const BUNDLE_SECONDS: u64 = 2 * 3600;
 const BUNDLE_RECEIPTS: usize = 100_000;
+/// Inserts and deleted stretches. A bundle is read whole, and one edit can have thousands.
+const BUNDLE_PIECES: usize = 2 * BUNDLE_RECEIPTS;
 /// How many are kept at hand on either side of one that was found.
 const NEARBY_RECEIPTS: usize = 1024;
 
@@ -48,6 +50,7 @@ impl Receipt {
 struct Bundle {
     number: u32,
     hints: Hints,
+    pieces: usize,
     ids: First<Version>,
     first_seconds: u64,
     last_seconds: u64,
@@ -220,8 +223,9 @@ impl Receipts {
     pub fn file(&mut self, store: &mut Store, now: Time, mut receipt: Receipt) {
         let running_seconds = self.running_seconds(now);
         let number = self.bundles.back().map_or(0, |last| {
-            let full =
-                last.hints.recent.len() >= BUNDLE_RECEIPTS || running_seconds > last.first_seconds + BUNDLE_SECONDS;
+            let full = last.hints.recent.len() >= BUNDLE_RECEIPTS
+                || last.pieces >= BUNDLE_PIECES
+                || running_seconds > last.first_seconds + BUNDLE_SECONDS;
             last.number + u32::from(full)
         });
         receipt.running_seconds = running_seconds;
@@ -272,6 +276,7 @@ impl Receipts {
             self.bundles.push_back(Bundle {
                 number,
                 hints,
+                pieces: 0,
                 ids,
                 first_seconds,
                 last_seconds: 0,
@@ -281,6 +286,7 @@ impl Receipts {
         let bundle = self.bundles.back_mut().expect("pushed above");
         bundle.hints.recent.insert(hint(receipt.doc, &receipt.id));
         bundle.ids.insert(receipt.ids);
+        bundle.pieces += receipt.intent.as_ref().map_or(0, |it| it.inserts.len() + it.targets.len());
         bundle.packed.get_mut().into_iter().for_each(|packed| packed.insert(packed.end_of(receipt.ids), receipt));
         bundle.last_seconds = receipt.running_seconds;
     }
@@ -319,6 +325,18 @@ mod tests {
         let read = || assert!((0..10_000).all(|it| receipts.for_ids(store, ids(it)).unwrap().revision == Revision(it)));
         let kept = allocation_counter::measure(read).bytes_current;
         assert!(kept < 100 * 10_000, "{kept}");
+    }
+
+    #[test]
+    fn the_report_of_one_key_does_not_read_a_day_of_large_edits() {
+        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
+        let (mut receipts, ids) = (Receipts::new(now), |it| First(Span::new(PeerId(0).stream(0), it..it + 1)));
+        let intent = Intent { targets: (0..2000).map(|it| ids(2 * it).0).collect(), ..Intent::default() };
+        for it in 0..1000 {
+            receipts.file(store, now, Receipt::new(it.to_string(), DocId(0), ids(it), Revision(it), intent.clone()));
+        }
+        let kept = allocation_counter::measure(|| assert!(receipts.for_ids(store, ids(999)).is_some())).bytes_current;
+        assert!(kept < 4 << 20, "{kept}");
     }
 
     #[test]

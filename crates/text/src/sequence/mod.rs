@@ -115,6 +115,17 @@ impl Sequence {
         }
     }
 
+    /// The runs from the start of the leaf that has this visible character, with the position of that start.
+    pub fn runs_from(&self, position: usize) -> (usize, impl Iterator<Item = Run>) {
+        let (first, before) = match position {
+            0 => (0, Summary::EMPTY),
+            _ => self.tree.descend(position, |summary| summary.live as usize),
+        };
+        let leaves = std::iter::successors(Some(first), |&leaf| self.next_leaf(leaf));
+        let runs = leaves.flat_map(|leaf| self.leaves[leaf].runs().into_owned());
+        (before.live as usize, runs.inspect(|_| Step::RunVisited.charge(1)))
+    }
+
     /// Hands over every run, from left to right, and frees each leaf as it goes. Only the streams' ids are left.
     pub fn drain_runs(&mut self) -> impl Iterator<Item = Run> + use<> {
         self.streams.slots_mut().iter_mut().for_each(|stream| stream.index = Default::default());

@@ -101,6 +101,8 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
+    /// The work that one turn may do, in the time of one core.
+    pub turn: Duration,
     /// In one turn, the thin links to children together code so many pieces of backlogs, less what has come in it. Live changes pass between turns.
     pub turn_pieces: usize,
     /// Each bulk channel takes a copy of its link's coder. While so many are open, deferred keystrokes open no other.
@@ -182,6 +184,7 @@ impl Thresholds {
         resumable_after: Duration::from_secs(2),
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
+        turn: Duration::from_millis(40),
         turn_pieces: 4,
         bulk_channels: 8,
         full_coders: 32,
@@ -214,6 +217,7 @@ impl Thresholds {
         resumable_after: Duration::ZERO,
         batch_bytes: 60,
         low_priority_bytes: 1,
+        turn: Duration::from_micros(200),
         turn_pieces: 1,
         bulk_channels: 1,
         full_coders: 2,

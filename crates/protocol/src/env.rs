@@ -3,6 +3,7 @@
 //! It knows nothing of documents. A part never acts on the world itself: it writes to the store and queues its effects
 //! here, and [`Peer`](crate::Peer) drains them. So outputs can all be held back until the store has committed.
 
+use crate::allowance::Allowance;
 use crate::api::{Cause, Observation, Output, Revision};
 use crate::change::{Change, DocId};
 use crate::chronicle::Chronicler;
@@ -42,6 +43,8 @@ pub struct Env {
     /// The fleet's links are [strained](crate::network::is_strained), as of the last poll. A journal can give a neighbour just the
     /// changes that it lacks, where a base would repeat all since its last checkpoint.
     pub keeps_journals: bool,
+    /// What the poll that is under way may still do.
+    pub(crate) allowance: Allowance,
     /// Seeded by the driver, so the order of draws is part of what a seed replays.
     pub rng: SmallRng,
     /// From the configuration.
@@ -67,6 +70,7 @@ impl Env {
             wall,
             lag: Duration::ZERO,
             keeps_journals: false,
+            allowance: Allowance::default(),
             rng,
             thresholds,
             counts: Counts::default(),

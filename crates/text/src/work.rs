@@ -25,7 +25,7 @@ pub enum Step {
     Turn,
     /// A packet comes or goes, with the driver's transport.
     Packet,
-    /// A link is asked what it has to say.
+    /// A link is asked what it has to say, or looks at one document that it owes.
     Link,
     /// A client asks for something, with the driver's socket.
     Request,

@@ -3,6 +3,7 @@
 //! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
 //! every document is done, but for large ones that have only grown a little. A *review* lists the work, and *steps* with pauses between them go through the list.
 
+use crate::allowance::Task;
 use crate::change::{DocId, Index};
 use crate::documents::{
     Documents, Metadata, VIEW_IDLE_AFTER, awaits_preparation, journal, may_compact, purge_view, review_views,
@@ -37,9 +38,10 @@ const TIME_TO_CATCH_UP: Duration = Duration::from_secs(60);
 /// How long after a checkpoint it is put to use.
 const CHECKPOINT_WAIT: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(28);
 
-/// One step's work, and the pause after it, in which edits get their turn.
-const STEP_BYTES: u64 = 128 << 10;
+const LONG_JOURNAL_BYTES: u64 = 128 << 10;
+/// A view is purged so many runs at a time.
 const STEP_RUNS: usize = 20_000;
+/// After a step, so that edits get their turn.
 const PAUSE: Duration = Duration::from_millis(25);
 /// Under load, saves have a swamped disk to themselves.
 const SWAMPED_PAUSE: Duration = Duration::from_secs(2);
@@ -71,7 +73,7 @@ pub struct Compactor {
 
 impl Compactor {
     pub(super) fn new(started: Time, documents: &Documents) -> Compactor {
-        let is_long = |meta: &Metadata| has_many_markers(meta) || meta.journal.bytes > STEP_BYTES;
+        let is_long = |meta: &Metadata| has_many_markers(meta) || meta.journal.bytes > LONG_JOURNAL_BYTES;
         let wait = if documents.catalog.iter().any(|(_, meta)| is_long(meta)) { START_WAIT } else { REVIEW_WAIT };
         let (review_at, step_at) = (started + wait, Time::NEVER);
         let (to_compact, to_purge, flush_after, was_busy, fruitless) = Default::default();
@@ -153,8 +155,8 @@ impl Compactor {
         if self.step_at > env.now {
             return;
         }
-        let mut spent = 0;
-        while spent < STEP_BYTES {
+        let mut is_first = true;
+        while std::mem::take(&mut is_first) || !env.allowance.is_spent(Task::Upkeep) {
             if !self.to_compact.is_empty()
                 && env.chronicler.gauge().is_some_and(|it| it().holds_up_compaction(env.store.room))
             {
@@ -167,9 +169,9 @@ impl Compactor {
                     break;
                 }
                 let doc = self.to_compact.swap_remove(at);
-                spent += self.compact(env, documents, doc, large);
+                self.compact(env, documents, doc, large);
             } else if let Some(doc) = self.to_purge.pop() {
-                spent += purge_view(env, documents, doc, STEP_RUNS);
+                purge_view(env, documents, doc, STEP_RUNS);
                 if documents.views.get(doc).is_some_and(|view| view.purging.is_some()) {
                     self.to_purge.push(doc);
                 }
@@ -179,7 +181,7 @@ impl Compactor {
             } else if self.to_compact.last().is_some_and(|&doc| awaits_preparation(env, documents, doc)) {
                 break;
             } else if let Some(doc) = self.to_compact.pop() {
-                spent += self.compact(env, documents, doc, large);
+                self.compact(env, documents, doc, large);
             } else {
                 if std::mem::take(&mut self.flush_after) {
                     env.store.want_thorough_flush();
@@ -191,22 +193,18 @@ impl Compactor {
         self.step_at = env.now + PAUSE;
     }
 
-    /// Returns the work done, in bytes.
-    fn compact(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, large: LargeBases) -> u64 {
+    fn compact(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, large: LargeBases) {
         if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds)
             || waits_for_room(env, documents, doc, self.started)
             || !may_compact(env, documents, doc)
         {
-            self.review_later(env.now);
-            return 0;
+            return self.review_later(env.now);
         }
-        let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
         let before = levels(documents, doc);
         if documents.compact(env, doc).is_some() && levels(documents, doc) == before {
             env.counts.bump("compacted in vain");
             self.fruitless.insert(doc, before);
         }
-        work
     }
 
     pub(super) fn check_invariants(&self, documents: &Documents) {

@@ -63,16 +63,16 @@ fn rest_view(env: &mut Env, documents: &mut Documents, doc: DocId) {
     env.counts.bump("view packed");
 }
 
-/// Takes a view's purge through so many more `runs`, if it is still `purging`. Returns the work done, in bytes.
-pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: usize) -> u64 {
+/// Takes a view's purge through so many more `runs`, if it is still `purging`.
+pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: usize) {
     let stable = documents.purge_level(doc).clone();
-    let Some(view) = documents.parts.views.get_mut(doc) else { return 0 };
-    let Some(mut cursor) = view.purging.take() else { return 0 };
+    let Some(view) = documents.parts.views.get_mut(doc) else { return };
+    let Some(mut cursor) = view.purging.take() else { return };
     if !view.document.is_awake() {
         // It has no marker.
-        return 0;
+        return;
     }
-    let (markers, bytes) = (view.markers(), view.document.live_bytes() as u64);
+    let markers = view.markers();
     if view.has_shed() {
         // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
         let _same_text = rebuild_view(env, documents, doc, &Version::default());
@@ -84,5 +84,4 @@ pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: us
             .observe(|| Observation::Discarded { doc: documents.identity(doc).text(), checkpoint: stable.index });
     }
     rest_view(env, documents, doc);
-    bytes + markers
 }

@@ -132,6 +132,8 @@ pub struct Peer {
     has_read_a_parcel: bool,
     last_poll: LastPoll,
     links_deadline: Time,
+    /// Of the links' messages, when the poll began.
+    unheard_bytes: usize,
     tables: known_tables::KnownTables,
     protections: known_tables::KnownProtections,
     /// What waits for the disk.

@@ -5,6 +5,7 @@
 //! neighbour's word that a checkpoint is held.
 
 use super::quota::Quota;
+use crate::allowance::Allowance;
 use crate::archive;
 use crate::catch_up::{
     Brings, Chunks, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
@@ -200,6 +201,10 @@ impl DocAccess<'_> {
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
         self.env.store.syncs.hold_packets_for(doc);
         self.net_changes.encoder.image(self.env, self.documents, doc)
+    }
+
+    pub(super) fn allowance(&self) -> &Allowance {
+        &self.env.allowance
     }
 
     pub(super) fn segments_must_wait(&mut self, doc: DocId, recipient: Recipient) -> bool {

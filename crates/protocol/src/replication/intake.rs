@@ -123,7 +123,11 @@ impl Intake {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_fed() && self.installing.is_none() && self.fetch.is_none() && self.receiving_since().is_none()
+        self.is_fed()
+            && self.installing.is_none()
+            && self.fetch.is_none()
+            && self.unheard.is_empty()
+            && self.receiving_since().is_none()
     }
 
     /// Fails if too much has gathered behind a fetch. The next link goes on with that.
@@ -138,13 +142,17 @@ impl Intake {
         if Message::may_be_long(message) { &mut self.unheard_long_bytes } else { &mut self.unheard_bytes }
     }
 
+    pub fn unheard_bytes(&self) -> usize {
+        self.unheard_bytes + self.unheard_long_bytes
+    }
+
     pub fn can_resume(&self) -> bool {
         self.installing.as_ref().map_or(self.fetch.is_none() && !self.unheard.is_empty(), Installing::is_decoded)
     }
 
     /// A base for the peer to put in place: once it is decoded, or sooner if too much has gathered behind it.
     pub fn take_decoded(&mut self) -> Option<Installing> {
-        let is_pressed = self.unheard_bytes + self.unheard_long_bytes > MAX_UNHEARD_BYTES;
+        let is_pressed = self.unheard_bytes() > MAX_UNHEARD_BYTES;
         self.installing.take_if(|installing| is_pressed || installing.is_decoded())
     }
 

@@ -27,7 +27,7 @@ const LAYERS: &[&[&str]] = &[
     &["common", "config", "lulls"],
     &["selection"],
     &["naming"],
-    &["change", "counts", "first", "identity", "job", "time"],
+    &["allowance", "change", "counts", "first", "identity", "job", "time"],
 ];
 
 /// A type with more than this is sure to hold several ideas.

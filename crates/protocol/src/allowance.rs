@@ -1,0 +1,41 @@
+//! How much [work](driftline_text::work) one turn may do, so that saves, acknowledgements and the council wait for no backlog.
+//!
+//! There is one count, from the start of the poll. Each [`Task`] stops at its own share of it, and always takes one step, so none
+//! starves. What is left makes the next turn due at once, or after the task's own pause.
+
+use driftline_text::work::Work;
+use std::time::Duration;
+
+/// What may go on in a later turn, in the order in which a poll comes to it.
+#[derive(Clone, Copy)]
+pub enum Task {
+    /// Taking in the neighbours' messages. It leaves half for the rest.
+    Hearing,
+    /// Compacting and purging. Nobody waits for that, so it gets only what is left of a short turn.
+    Upkeep,
+    /// Sending the documents that are owed.
+    Sending,
+}
+
+/// Outside a poll nothing is rationed.
+#[derive(Default)]
+pub struct Allowance {
+    turn: Option<(Work, Duration)>,
+}
+
+impl Allowance {
+    /// For a turn that begins now, and may take so long on one core.
+    pub fn of(time: Duration) -> Allowance {
+        Allowance { turn: Some((Work::so_far(), time)) }
+    }
+
+    /// Whether this task has had its share.
+    pub fn is_spent(&self, task: Task) -> bool {
+        let eighths = match task {
+            Task::Upkeep => 1,
+            Task::Hearing => 4,
+            Task::Sending => 8,
+        };
+        self.turn.as_ref().is_some_and(|(began, time)| 8 * Work::since(began).time() >= eighths * *time)
+    }
+}

@@ -6,14 +6,15 @@
 use driftline_text::work::Work;
 use std::time::Duration;
 
-/// What may go on in a later turn, in the order in which a poll comes to it.
+/// What may go on in a later turn.
 #[derive(Clone, Copy)]
 pub enum Task {
     /// Taking in the neighbours' messages. It leaves half for the rest.
     Hearing,
-    /// Compacting and purging. Nobody waits for that, so it gets only what is left of a short turn.
-    Upkeep,
-    /// Sending the documents that are owed.
+    /// Compacting, purging, and the backlogs of children on thin links. Nobody is waiting for those, so they get what is left of a short
+    /// turn: little while changes pour in, and the whole thread once those cease.
+    Unawaited,
+    /// Sending the other documents that are owed.
     Sending,
 }
 
@@ -32,7 +33,7 @@ impl Allowance {
     /// Whether this task has had its share.
     pub fn is_spent(&self, task: Task) -> bool {
         let eighths = match task {
-            Task::Upkeep => 1,
+            Task::Unawaited => 1,
             Task::Hearing => 4,
             Task::Sending => 8,
         };

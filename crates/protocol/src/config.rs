@@ -103,8 +103,8 @@ pub struct Thresholds {
     pub low_priority_bytes: usize,
     /// The work that one turn may do, in the time of one core.
     pub turn: Duration,
-    /// In one turn, the thin links to children together code so many pieces of backlogs, less what has come in it. Live changes pass between turns.
-    pub turn_pieces: usize,
+    /// In one turn, children with chosen folders are together sent so many coded bytes of changes that they do not have open. The rest is deferred.
+    pub news_bytes: usize,
     /// Each bulk channel takes a copy of its link's coder. While so many are open, deferred keystrokes open no other.
     pub bulk_channels: usize,
     /// A peer with more links than this has lean coders for its children that hold only some folders. A full one takes a third of a megabyte.
@@ -185,7 +185,7 @@ impl Thresholds {
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
         turn: Duration::from_millis(40),
-        turn_pieces: 4,
+        news_bytes: 20_000,
         bulk_channels: 8,
         full_coders: 32,
         shared_codings: 40_000,
@@ -218,7 +218,7 @@ impl Thresholds {
         batch_bytes: 60,
         low_priority_bytes: 1,
         turn: Duration::from_micros(200),
-        turn_pieces: 1,
+        news_bytes: 80,
         bulk_channels: 1,
         full_coders: 2,
         shared_codings: 40_000,

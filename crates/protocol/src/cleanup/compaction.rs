@@ -156,7 +156,7 @@ impl Compactor {
             return;
         }
         let mut is_first = true;
-        while std::mem::take(&mut is_first) || !env.allowance.is_spent(Task::Upkeep) {
+        while std::mem::take(&mut is_first) || !env.allowance.is_spent(Task::Unawaited) {
             if !self.to_compact.is_empty()
                 && env.chronicler.gauge().is_some_and(|it| it().holds_up_compaction(env.store.room))
             {

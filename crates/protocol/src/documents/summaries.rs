@@ -183,3 +183,30 @@ impl Shelf for Lent {
         self.complete.push(group);
     }
 }
+
+#[test]
+fn a_base_that_has_been_read_once_is_read_from_one_summary() {
+    use driftline_text::work::Work;
+    use driftline_text::{Document, Id, StreamId};
+
+    let (row, mut shelf) = (Row { numbers: (0..31).collect(), next_number: 31 }, Lent::default());
+    let (mut document, mut next) = (Document::new(), Id { stream: StreamId(1), counter: 0 });
+    for place in 0..31 {
+        let edit = |step: usize| {
+            let at = step * 7919 % document.len().max(1);
+            let edit = if document.len() > 500 { document.delete(next, at, 1) } else { document.insert(next, at, "a") };
+            edit.inspect(|edit| next = edit.span().end()).unwrap()
+        };
+        let edits = Vec::from_iter((0..1000).map(edit));
+        shelf.segments.insert(place, Segment::of(edits.iter()).to_bytes());
+    }
+    let mut read = |places| {
+        let before = Work::so_far();
+        let net = row.net_change(&mut shelf, places, &Version::default(), Keep::Named).unwrap();
+        (Work::since(&before).time(), net)
+    };
+    let [_, (of_all, net), (of_a_group, _)] = [0..31, 0..31, 0..16].map(&mut read);
+    assert_eq!(Document::new().with_segment(net).unwrap().text(), document.text());
+    assert!(of_all < 2 * of_a_group, "{of_all:?} {of_a_group:?}");
+    assert!(Row { numbers: (0..32).collect(), next_number: 32 }.has_outgrown((0, 30)) && !row.has_outgrown((0, 15)));
+}

@@ -4,7 +4,6 @@
 //! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
-use super::quota::Quota;
 use crate::allowance::Allowance;
 use crate::archive;
 use crate::catch_up::{
@@ -244,16 +243,13 @@ impl DocAccess<'_> {
         doc: DocId,
         replay: &mut Replay,
         known: [&Version; 2],
-        quota: &mut Quota,
     ) -> Option<Arc<Recording>> {
         let (recordings, first) = (&mut self.net_changes.recordings, replay.next_id()?);
         let is_long = replay.bytes >= self.env.thresholds.recording_bytes;
         let made = recordings.of(doc).find(|it| it.ids.contains(first)).cloned();
         let recording = match made {
             Some(recording) => recording.suits(known).then_some(recording),
-            None if is_long => recordings
-                .make(self.env, self.documents, (doc, first), known)
-                .inspect(|it| quota.spend(it.takes.iter().map(|take| take.bytes.len()).sum())),
+            None if is_long => recordings.make(self.env, self.documents, (doc, first), known),
             None => None,
         };
         let later = Vec::from_iter(recordings.of(doc).filter(|it| !it.ids.contains(first)));

@@ -467,8 +467,8 @@ impl Batcher {
         if self.is_long() {
             self.bulk_through = self.low_priority.end();
         }
-        while self.has_bulk() && !cx.quota.is_spent() && self.has_room(Channel::Bulk, cx.network) {
-            cx.quota.spend(self.thresholds.piece_bytes);
+        while self.has_bulk() && cx.has_time() && self.has_room(Channel::Bulk, cx.network) {
+            cx.note_piece();
             self.send_bulk_batch(cx);
         }
     }
@@ -549,13 +549,13 @@ impl Batcher {
         if self.bulk.take().is_some() {
             self.send(cx.now, cx.network, &Message::EndBulk);
         }
-        while self.low_priority.bytes() > 0 && !cx.quota.is_spent() && self.has_room(Channel::Live, cx.network) {
+        while self.low_priority.bytes() > 0 && cx.has_time() && self.has_room(Channel::Live, cx.network) {
             while self.batch_bytes() < self.thresholds.piece_bytes
                 && let Some((doc, change)) = self.low_priority.take()
             {
                 self.push(&Outgoing::new(doc, &change), None, cx);
             }
-            cx.quota.spend(self.batch_bytes().max(1));
+            cx.note_piece();
             self.low_priority.note_live();
             self.send_batch(cx.now, cx.network);
         }

@@ -13,7 +13,6 @@ use super::link::Link;
 use super::offer::{Picks, can_keep_step, keep_step, offer_all};
 use super::outgoing::Outgoing;
 use super::passed::Passed;
-use super::quota::Quota;
 use super::stretch::Stretch;
 use crate::codec::ChangeEncoder;
 use crate::env::DocEvent;
@@ -31,9 +30,7 @@ const HYSTERESIS: usize = 4;
 pub struct Fanout {
     pub passed: Passed,
     audience: Audience,
-    /// Those of this turn's changes, once for each link that was offered them and once for this peer.
-    handled_bytes: usize,
-    /// Of this turn's [`Quota`] for news.
+    /// Of this turn's [`LinkContext::news_bytes`].
     spent_bytes: usize,
     reviewed: Time,
     changes: usize,
@@ -44,8 +41,8 @@ pub struct Fanout {
 impl Fanout {
     /// Tells each neighbour what has happened to the documents, or notes that it is owed.
     pub fn pass_on(&mut self, links: &mut [Link], events: &[DocEvent], cx: &mut LinkContext) {
-        cx.quota = Quota::for_news(cx.docs.thresholds(), self.spent_bytes);
-        let quota = cx.quota;
+        let news_bytes = cx.docs.thresholds().news_bytes.saturating_sub(self.spent_bytes);
+        cx.news_bytes = news_bytes;
         self.audience.review(links);
         let mut run = Vec::with_capacity(events.len().min(RUN_CHANGES));
         for event in events {
@@ -75,13 +72,11 @@ impl Fanout {
             }
         }
         self.pass_run(links, &mut run, cx);
-        self.spent_bytes += quota.left() - cx.quota.left();
+        self.spent_bytes += news_bytes - cx.news_bytes;
     }
 
-    /// Returns how many bytes it has handled.
-    pub fn end_turn(&mut self) -> usize {
+    pub fn end_turn(&mut self) {
         self.spent_bytes = 0;
-        std::mem::take(&mut self.handled_bytes)
     }
 
     /// The links that serve any of these stretches, each with those.
@@ -93,10 +88,8 @@ impl Fanout {
     ) -> impl Iterator<Item = (&'a mut Link, Picks)> + use<'a> {
         let mut serves = vec![0; links.len()];
         for (number, stretch) in run.iter().enumerate() {
-            self.handled_bytes += stretch.coded_bytes;
             for at in self.audience.of_document(cx.docs.identity(stretch.changes[0].doc)) {
                 serves[at] |= 1 << number;
-                self.handled_bytes += stretch.coded_bytes;
             }
         }
         links.iter_mut().zip(serves).filter(|(_, serves)| *serves != 0)

@@ -193,7 +193,7 @@ impl Link {
         self.trust.passes_documents() && !self.awaits_admission() && network.is_alive(self.id())
     }
 
-    /// Whether it is under a turn's [`Quota`](super::quota::Quota). Many peers may be waiting for what goes towards the root, or
+    /// Whether what nobody wants of it gets only the rest of a short turn. Many peers may be waiting for what goes towards the root, or
     /// to another hub.
     pub(super) fn is_rationed(&self) -> bool {
         self.batcher.is_thin() && !self.upward

@@ -76,7 +76,7 @@ fn offer(link: &mut Link, stretch: &Stretch, (may_feed, price): (bool, Price), p
             }
             Route::Live => {
                 feed.note_sent(change.span);
-                cx.quota.spend(if is_rationed { change.coded_bytes() } else { 0 });
+                cx.news_bytes = cx.news_bytes.saturating_sub(if is_rationed { change.coded_bytes() } else { 0 });
                 link.batcher.push_news(change, None, (reader(link.upward, is_wanted), price), cx);
                 link.batcher.send_if_full(cx.now, cx.network);
             }
@@ -87,7 +87,7 @@ fn offer(link: &mut Link, stretch: &Stretch, (may_feed, price): (bool, Price), p
 fn route(link: &Link, change: &Outgoing, (is_wanted, is_rationed): (bool, bool), cx: &LinkContext) -> Route {
     let is_in_transit = link.batcher.low_priority.is_in_transit(change.doc);
     let defers = link.batcher.is_huge(change, cx.network)
-        || (is_rationed && cx.quota.is_spent())
+        || (is_rationed && cx.news_bytes == 0)
         || (!is_wanted && (is_in_transit || may_defer(link, change, cx.network)));
     let has_room = if defers {
         link.batcher.has_room_in_low_priority(cx.network)

@@ -55,6 +55,7 @@ mod scenarios;
 mod segments;
 mod shipmates;
 mod transfers;
+mod turns;
 mod unsaid;
 mod vouching;
 mod voyages;

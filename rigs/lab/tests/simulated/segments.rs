@@ -72,6 +72,18 @@ fn a_late_edit_lands_beside_a_marker_that_is_only_on_disk_and_nobody_loads_them_
 }
 
 #[test]
+fn jobs_make_the_segments_and_the_summaries_of_those_that_arrive() {
+    let mut fleet = with_a_ship_away(THRESHOLDS);
+    let [used, compacted] = ["prepared compaction used", "compacted into a segment"].map(|it| count(&mut fleet, it));
+    assert!(2 * used > compacted, "{used} of {compacted}");
+    let before = count(&mut fleet, "summaries from a job");
+    fleet.heal();
+    fleet.settle();
+    assert!(count(&mut fleet, "summaries from a job") > before + 1);
+    assert_all_is_cleaned(fleet);
+}
+
+#[test]
 fn a_preview_keeps_the_marker_of_a_delete_that_waited_on_the_link() {
     let mut fleet = with_a_ship_away(THRESHOLDS);
     fleet.heal();

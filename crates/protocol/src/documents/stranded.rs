@@ -11,6 +11,7 @@ use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::store::{self, Damaged, Entries, Kind, Store};
 use crate::time::Time;
+use driftline_text::work::Step;
 use driftline_text::{Document, Renumbering, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -312,7 +313,7 @@ impl Stranded {
 
     /// Whether this change is stranded, in any document.
     pub fn touches(&self, ids: Span) -> bool {
-        self.iter().any(|stranded| stranded.ids.touches(ids))
+        self.iter().inspect(|_| Step::Document.charge(1)).any(|stranded| stranded.ids.touches(ids))
     }
 
     /// It is kept until the document is next disturbed.

@@ -7,14 +7,19 @@ use crate::api::Reach;
 use crate::first::First;
 use crate::identity::PeerId;
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
-use driftline_text::Span;
+use driftline_text::{Span, Version};
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 /// Never more than this peer knows for sure.
 pub(super) fn reach(peer: &Peer, ids: Span) -> Reach {
+    reach_unless(peer, ids, |ids| peer.replica.documents.stranded.touches(ids))
+}
+
+fn reach_unless(peer: &Peer, ids: Span, is_stranded: impl Fn(Span) -> bool) -> Reach {
     let ids = peer.replica.documents.renumberings.current(First(ids));
     let site = &peer.config.profile.site;
-    let Some(ledger) = peer.council.ledger().filter(|_| !peer.replica.documents.stranded.touches(ids)) else {
+    let Some(ledger) = peer.council.ledger().filter(|_| !is_stranded(ids)) else {
         return Reach::ThisPeer;
     };
     // Until a move is agreed, this peer's own row and seat count for the site that it has left. And one that is
@@ -53,6 +58,9 @@ pub(super) fn carries_for(peer: &Peer) -> Vec<PeerId> {
     let is_by_itself = me.is_some()
         && contact.iter().all(|other| Some(other) == me || is_partial(other) || peer.filling.contains(other));
     let is_a_keeper = peer.me().is_some_and(|me| me.is_member()) && documents.holding.has_all();
+    // To ask each document about each span would take minutes after a long voyage.
+    let stranded =
+        LazyCell::new(|| Version::from(Vec::from_iter(documents.stranded.iter().flat_map(|it| it.ids.spans()))));
     let may_be_last = |ids: &Span| {
         let author = ledger.roster().get(PeerId::author_of(ids.start.stream));
         let Some(author) = author.filter(|it| Some(it.id) != me && it.standing != Standing::Revoked) else {
@@ -78,7 +86,7 @@ pub(super) fn carries_for(peer: &Peer) -> Vec<PeerId> {
         }
         // The council may sit at this site, so its newest cut does not show that a shipmate's edits have left.
         if author.profile.site == peer.config.profile.site && !is_shut_out {
-            return reach(peer, *ids) == Reach::ThisPeer;
+            return reach_unless(peer, *ids, |ids| stranded.touches(ids)) == Reach::ThisPeer;
         }
         // Nor need any other disk have them but those at the author's site, which may all have gone with it.
         !is_cut || is_by_itself && !is_cut_beyond_both(ledger, &author.profile.site, me.unwrap_or(author.id))

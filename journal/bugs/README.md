@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-844 mended, 53 partly mended, 96 open, and 11 that no program can mend.
+847 mended, 53 partly mended, 96 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -688,6 +688,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Small changes to many documents never crossed in short contacts](dates-held-up-their-batch.md) | hang | mended | `small_changes_to_many_documents_do_not_wait_for_all_their_dates` |
 | [With a cut full of holes, catching up stops the sender](delta-over-holes-is-quadratic.md) | hang | mended | `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` |
 | [`import` took quadratic time on lines that repeat](diff-of-repeating-lines.md) | hang | mended | `a_million_readings_that_repeat_are_all_found_again` |
+| [On an old copy, each key took a pass through the whole document](each-key-on-an-old-copy-read-all-of-it.md) | hang | mended | `the_stretches_near_a_place_are_those_of_the_whole_text_and_cost_little` |
 | [A narrowed link stopped a healthy peer for minutes](each-queued-change-read-all-its-stubs.md) | hang | mended | `a_backlog_of_documents_in_turns_on_two_links_seldom_reads_a_slot` |
 | [After an erasure, a peer rewrote its seals without end](erasure-rewrote-seals-for-ever.md) | hang | mended | `an_erasure_replaces_a_seal_that_is_too_long_for_one_change_to_delete` |
 | [A peer that was retired just as it linked never heard of that](expelled-on-a-new-link-never-heard.md) | hang | mended | `rigs/lab/histories/retired-while-fetching-old-streams.txt` |
@@ -716,6 +717,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One failed `open` hides a sound attachment until a restart](one-failed-open-hid-an-attachment.md) | hang | mended | `a_read_that_fails_once_hides_no_file` |
 | [One late edit made a peer stand still, again and again](one-late-edit-stops-a-peer.md) | hang | mended | `a_late_edit_is_reviewed_in_bounded_pieces` |
 | [One paste spent the disk's reserve, and a full disk refused what would free it](one-paste-spent-the-reserve.md) | hang | mended | `a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on` |
+| [One report read the receipts of hours of large edits into memory](one-report-read-all-large-receipts.md) | hang | mended | `the_report_of_one_key_does_not_read_a_day_of_large_edits` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
 | [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |
@@ -737,6 +739,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship stays cut off if only its partial laptop can reach the shore](site-cut-off-behind-a-full-laptop.md) | hang | mended | `a_ship_with_most_of_the_fleet_joins_the_shore_by_a_laptop_that_lacks_folders` |
 | [A small file that could not be put right ended the start](small-file-ended-a-start-on-a-full-disk.md) | hang | mended | `a_file_that_cannot_be_put_right_is_read_from_its_spare_until_it_can` |
 | [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | mended | `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` |
+| [After a long voyage, `status` stopped a laptop for minutes](status-held-each-stranded-edit-against-each-document.md) | hang | mended | `status_does_not_hold_each_stranded_edit_against_each_document` |
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |

@@ -54,7 +54,7 @@ impl Document {
         let old = old.outline().pieces;
         let ranks = SpanMap::counting(old.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
-        survivors.add_vacated(text_and_markers.unwrap_or_default(), carried);
+        survivors.add_vacated(text_and_markers.unwrap_or_default());
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {

@@ -100,14 +100,14 @@ impl Survivors {
         self.displaced.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
     }
 
-    /// Takes the new copy's markers that may be text again, given in order among its live characters. A `carried` one
-    /// counts only if it stands between the same survivors as it did.
-    pub fn add_vacated(&mut self, pieces: Vec<(Span, bool)>, carried: &Version) {
+    /// Takes the new copy's markers that may be text again, given in order among its live characters. One counts
+    /// only if it stands between the same survivors as it did, since another carrier may have put text on its other side.
+    pub fn add_vacated(&mut self, pieces: Vec<(Span, bool)>) {
         let mut after = 0;
         for (span, is_live) in pieces {
             for (part, rank) in self.ranks.parts(span) {
                 let is_in_order = || rank >= after && self.in_order.0.range(after..rank).next().is_none();
-                if !is_live && (!carried.touches(part) || is_in_order()) {
+                if !is_live && is_in_order() {
                     self.vacated.0.insert(rank, part);
                 } else if is_live && self.in_order.contains(rank) {
                     after = rank + part.len;

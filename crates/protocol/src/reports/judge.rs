@@ -73,7 +73,7 @@ impl<'a> Evidence<'a> {
             (Outcome::Moved, Some(MovedBy::NeighbourGone))
         } else if self.has_gone(&footings) {
             (Outcome::Moved, Some(MovedBy::FootingGone))
-        } else if self.swapped.touches(ids) || self.has_text_before_its_anchor(ids.0, inserts) {
+        } else if self.swapped.touches(ids) || self.has_text_before_what_it_followed(ids.0, inserts) {
             (Outcome::Moved, Some(MovedBy::ChangedSides))
         } else if self.has_unknown(&anchors) || self.has_unknown(&footings) {
             (Outcome::Unchecked, None)
@@ -91,14 +91,14 @@ impl<'a> Evidence<'a> {
         self.purged_by_own.overlaps(&ids.without(&self.rivals.present))
     }
 
-    /// No notice tells of that if the anchor was away meanwhile, under a delete that came to nothing.
-    fn has_text_before_its_anchor(&self, ids: Span, inserts: &[Foothold]) -> bool {
+    /// That is its anchor or its footing. No notice tells of it if that character was away meanwhile, under a delete that came to nothing.
+    fn has_text_before_what_it_followed(&self, ids: Span, inserts: &[Foothold]) -> bool {
         let place = |ids| Some(self.copy.stretches_of(self.documents.renumberings.current(First(ids))).first()?.start);
         // The ids up to the next insert's are its own, or those of deletes, which have no place.
         let ends = inserts.iter().skip(1).map(|next| next.offset).chain([ids.len]);
         inserts.iter().zip(ends).any(|(insert, end)| {
             let own = place(Span { start: ids.start.plus(insert.offset), len: end - insert.offset });
-            own.is_some() && insert.anchor.and_then(|anchor| place(anchor.into())) > own
+            own.is_some() && [insert.anchor, insert.footing].into_iter().flatten().any(|left| place(left.into()) > own)
         })
     }
 }

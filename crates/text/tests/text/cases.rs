@@ -320,6 +320,22 @@ fn a_refreshed_copy_keeps_an_insert_behind_text_whose_delete_is_never_issued() {
 }
 
 #[test]
+fn a_refresh_does_not_follow_a_marker_past_text_that_another_carrier_has_put_before_it() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind ?").unwrap();
+    let mut old = new.clone();
+    let unit = old.insert(id(2, 0), 6, " kn").unwrap();
+    let speed = old.insert(id(3, 0), 6, "40").unwrap();
+    new.delete(id(1, 6), 5, 1).unwrap();
+
+    let mut carrying = Carrying { carried: version(&[&unit, &speed]), ..Carrying::default() };
+    new.reanchor(&old, &[unit], &carrying).unwrap();
+    carrying.is_private = true;
+    new.reanchor(&old, &[speed], &carrying).unwrap();
+    assert_eq!(new.text(), "wind 40 kn");
+}
+
+#[test]
 fn text_that_was_deleted_in_the_old_copy_changes_sides_with_nothing() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "ice").unwrap();

@@ -79,13 +79,15 @@ impl Facts {
         }
         let anchors = Vec::from_iter(made.inserts.iter().filter_map(|it| it.anchor).map(|id| self.has_gone(id)));
         let footings = Vec::from_iter(made.inserts.iter().filter_map(|it| it.footing).map(|id| self.has_gone(id)));
-        let precedes_its_anchor =
-            made.inserts.iter().any(|it| it.anchor.is_some_and(|anchor| self.text.has_in_order(it.ids, anchor)));
+        let precedes_what_it_followed = made
+            .inserts
+            .iter()
+            .any(|it| [it.anchor, it.footing].into_iter().flatten().any(|left| self.text.has_in_order(it.ids, left)));
         if anchors.contains(&Some(true)) {
             (Outcome::Moved, Some(MovedBy::NeighbourGone))
         } else if footings.contains(&Some(true)) {
             (Outcome::Moved, Some(MovedBy::FootingGone))
-        } else if self.swapped.touches(made.ids) || precedes_its_anchor {
+        } else if self.swapped.touches(made.ids) || precedes_what_it_followed {
             (Outcome::Moved, Some(MovedBy::ChangedSides))
         } else if anchors.contains(&None) || footings.contains(&None) {
             UNCHECKED

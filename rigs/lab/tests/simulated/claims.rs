@@ -1,8 +1,9 @@
 //! What a return asks of the council, and how long it takes.
 
+use crate::reports::remove_and_outrun;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::ledger::Standing;
 use std::time::Duration;
 
@@ -58,4 +59,43 @@ fn a_laptop_that_has_just_died_is_not_admitted_with_its_crew() {
     fleet.start(CREW[2]);
     fleet.settle();
     fleet.assert_promises_kept();
+}
+
+/// The mate types after the fog, and the ship after that. A thief's delete hides the fog while they come home, and is then revoked.
+/// Returns what the ship is told of its edit.
+fn pass_hidden_text(is_the_fog_new: bool) -> Outcome {
+    let first = if is_the_fog_new { "Day 1:" } else { "Day 1: fog" };
+    let (mut fleet, [base, thief, ship, mate]) = Fleet::with_text([0, 1, 2, 2], first);
+    fleet.seat(base, &[base]);
+    if is_the_fog_new {
+        fleet.append(base, " fog");
+        fleet.run_to_the_moment(|fleet| fleet.text(mate).ends_with("fog") && fleet.text(ship).ends_with("fog"));
+    }
+    fleet.isolate(&[ship, mate]);
+    fleet.append(mate, ", ice");
+    fleet.settle();
+    fleet.append(ship, ", hail");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.delete(thief, " fog");
+    fleet.run_to_the_moment(|fleet| fleet.text(base).contains("hail"));
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.settle();
+    let is_turned = fleet.text(base) != "Log. Day 1: fog, ice, hail";
+    let outcome = fleet.reports(ship).into_iter().find(|it| it.text == ", hail").unwrap().outcome;
+    fleet.assert_promises_kept();
+    assert!(is_turned, "the delete came too late");
+    outcome
+}
+
+#[test]
+fn an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_had_hidden() {
+    assert_eq!(pass_hidden_text(false), Outcome::Moved);
+}
+
+#[test]
+#[should_panic(expected = "it is not told")]
+fn known_issue_an_edit_is_exact_though_it_passed_hidden_text_that_no_checkpoint_of_its_authors_held() {
+    assert_eq!(pass_hidden_text(true), Outcome::Moved, "it is not told");
 }

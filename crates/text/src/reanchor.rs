@@ -10,7 +10,7 @@ use crate::pieces::Piece;
 use crate::reorder::swapped;
 use crate::span_map::SpanMap;
 use crate::survivors::Survivors;
-use crate::{Document, Edit, Error, Span, Version};
+use crate::{Document, Edit, Error, Id, Span, Version};
 use std::ops::Range;
 
 /// What a carrier knows of the edits that it issues again.
@@ -23,8 +23,7 @@ pub struct Carrying {
     /// The stranded inserts that others may have seen, and typed just before.
     pub seen: Version,
     /// This only makes a newer old copy, and nobody sees the edits arrive.
-    /// Any delete that is not settled may come to nothing, if its author is revoked, so its targets keep their
-    /// order among the inserts.
+    /// The targets of `carried` deletes then keep their order among the inserts too.
     pub is_private: bool,
 }
 
@@ -32,7 +31,8 @@ impl Document {
     /// Re-issues `stranded`, in order, and applies the new edits. Each keeps its ids and gets a fresh key.
     ///
     /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
-    /// left in `old` that is live here, so a passage reads as it did. It stays behind newer text that a marker on its left
+    /// left in `old` that is live here, so a passage reads as it did. Another's delete that is not settled may come to nothing, if
+    /// its author is revoked, so its targets still count. It stays behind newer text that a marker on its left
     /// is behind. One that others have seen also passes what they
     /// have put there since. A character that another carrier has moved is followed only by what was typed after it,
     /// or after text that has gone since. One that gets a new anchor does not split what was being typed there. A delete keeps every target that is here or is settled.
@@ -45,16 +45,16 @@ impl Document {
         Carrying { settled, carried, seen, is_private }: &Carrying,
     ) -> Result<Vec<Edit>, Error> {
         let pieces = self.outline().pieces;
-        let deleted_for_good =
-            pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
+        // A crew's own deletes would have most of its inserts name a marker, which no preview or shed view has.
+        let is_for_good = |&delete: &Id| settled.contains(delete) || !is_private && carried.contains(delete);
+        let deleted_for_good = pieces.iter().filter(|piece| piece.deletes.iter().any(is_for_good));
         let deleted_for_good = Version::from(deleted_for_good.map(|piece| piece.span).collect::<Vec<_>>());
         let may_show = |piece: &Piece| piece.is_live() || !piece.is_gap() && !deleted_for_good.touches(piece.span);
-        let text_and_markers =
-            is_private.then(|| Vec::from_iter(pieces.iter().filter(may_show).map(|it| (it.span, it.is_live()))));
+        let text_and_markers = Vec::from_iter(pieces.iter().filter(may_show).map(|it| (it.span, it.is_live())));
         let old = old.outline().pieces;
         let ranks = SpanMap::counting(old.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
-        survivors.add_vacated(text_and_markers.unwrap_or_default());
+        survivors.add_vacated(text_and_markers);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
@@ -170,8 +170,8 @@ fn stretches_from(
 
 #[test]
 fn the_stretches_near_a_place_are_those_of_the_whole_text_and_cost_little() {
+    use crate::StreamId;
     use crate::work::Work;
-    use crate::{Id, StreamId};
     use rand::{Rng, SeedableRng, rngs::SmallRng};
 
     let (mut rng, mut document) = (SmallRng::seed_from_u64(1), Document::new());

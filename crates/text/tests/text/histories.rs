@@ -1,7 +1,7 @@
 //! Random histories.
 
 use crate::fleet::{Fleet, Replica, for_seeds};
-use crate::naive::Naive;
+use crate::naive::{Item, Naive};
 use driftline_rules::Rule;
 use driftline_text::{Carrying, Document, Edit, Id, Span, Version, with_markers_of};
 use rand::Rng;
@@ -102,7 +102,10 @@ fn check_reissue(
     let (named, originally): (Version, Version) = (edit.names().collect(), original.names().collect());
     if let Edit::Insert { id, anchor, .. } = edit {
         let left: Vec<Id> = old.0.iter().map(|item| item.id).take_while(|&other| other != id).collect();
-        let nearest = left.iter().copied().rfind(|&id| live.contains(id));
+        // So does a marker whose deletes may yet come to nothing, unless the crew has deleted it too.
+        let may_be_back = |item: &&Item| !item.is_deleted_in(settled) && !item.is_deleted_in(carried);
+        let may_show: Version = new.0.iter().filter(may_be_back).map(|item| Span::from(item.id)).collect();
+        let nearest = left.iter().copied().rfind(|&id| live.contains(id) || may_show.contains(id) && is_unpurged(id));
         // It also stays behind the newer text that stands before any marker on its left.
         let start = new.0.iter().position(|item| Some(item.id) == nearest).map_or(0, |at| at + 1);
         let rest = Vec::from_iter(new.0[start..].iter().map(|item| item.id).filter(|&id| !carried.contains(id)));

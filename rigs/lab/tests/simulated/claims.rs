@@ -61,41 +61,57 @@ fn a_laptop_that_has_just_died_is_not_admitted_with_its_crew() {
     fleet.assert_promises_kept();
 }
 
-/// The mate types after the fog, and the ship after that. A thief's delete hides the fog while they come home, and is then revoked.
-/// Returns what the ship is told of its edit.
-fn pass_hidden_text(is_the_fog_new: bool) -> Outcome {
+/// The mate types after the fog, and the ship after that. A thief, who is `aboard` or not, has deleted the fog when they come home,
+/// and is then revoked. Returns the last text, and what the ship is told of its edit.
+fn come_home_beside_hidden_text(is_aboard: bool, is_the_fog_new: bool) -> (String, Outcome) {
     let first = if is_the_fog_new { "Day 1:" } else { "Day 1: fog" };
-    let (mut fleet, [base, thief, ship, mate]) = Fleet::with_text([0, 1, 2, 2], first);
+    let (mut fleet, [base, thief, ship, mate]) = Fleet::with_text([0, if is_aboard { 2 } else { 1 }, 2, 2], first);
+    let crew = if is_aboard { vec![thief, ship, mate] } else { vec![ship, mate] };
     fleet.seat(base, &[base]);
     if is_the_fog_new {
         fleet.append(base, " fog");
-        fleet.run_to_the_moment(|fleet| fleet.text(mate).ends_with("fog") && fleet.text(ship).ends_with("fog"));
+        fleet.run_to_the_moment(|fleet| [thief, ship, mate].iter().all(|&peer| fleet.text(peer).ends_with("fog")));
     }
+    fleet.isolate(&crew);
     fleet.isolate(&[ship, mate]);
+    if is_aboard {
+        fleet.delete(thief, " fog");
+    }
     fleet.append(mate, ", ice");
     fleet.settle();
     fleet.append(ship, ", hail");
-    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.connect(&crew);
+    remove_and_outrun(&mut fleet, &crew);
     fleet.heal();
     fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
-    fleet.delete(thief, " fog");
+    if !is_aboard {
+        fleet.delete(thief, " fog");
+    }
     fleet.run_to_the_moment(|fleet| fleet.text(base).contains("hail"));
+    assert_eq!(fleet.text(base), "Log. Day 1:, ice, hail");
     fleet.agree(base, Order::Revoke(vec![thief]));
     fleet.settle();
-    let is_turned = fleet.text(base) != "Log. Day 1: fog, ice, hail";
-    let outcome = fleet.reports(ship).into_iter().find(|it| it.text == ", hail").unwrap().outcome;
+    let told = (fleet.text(base), fleet.reports(ship).into_iter().find(|it| it.text == ", hail").unwrap().outcome);
     fleet.assert_promises_kept();
-    assert!(is_turned, "the delete came too late");
-    outcome
+    told
 }
 
 #[test]
-fn an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_had_hidden() {
-    assert_eq!(pass_hidden_text(false), Outcome::Moved);
+fn an_edit_comes_home_on_its_side_of_text_that_a_thief_has_hidden() {
+    for is_the_fog_new in [false, true] {
+        let told = come_home_beside_hidden_text(false, is_the_fog_new);
+        assert_eq!(told, ("Log. Day 1: fog, ice, hail".into(), Outcome::Exact));
+    }
+}
+
+#[test]
+fn an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_aboard_had_hidden() {
+    assert_eq!(come_home_beside_hidden_text(true, false), ("Log. Day 1:, ice, hail fog".into(), Outcome::Moved));
 }
 
 #[test]
 #[should_panic(expected = "it is not told")]
-fn known_issue_an_edit_is_exact_though_it_passed_hidden_text_that_no_checkpoint_of_its_authors_held() {
-    assert_eq!(pass_hidden_text(true), Outcome::Moved, "it is not told");
+fn known_issue_an_edit_is_exact_though_it_passed_new_text_that_a_thief_aboard_had_hidden() {
+    let (text, outcome) = come_home_beside_hidden_text(true, true);
+    assert!(text.ends_with("hail") || outcome == Outcome::Moved, "it is not told");
 }

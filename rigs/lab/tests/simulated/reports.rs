@@ -1075,15 +1075,15 @@ fn a_peer_that_is_retired_when_only_one_document_has_caught_up_reports_what_a_sh
 
 #[test]
 fn an_edit_that_precedes_its_anchor_has_moved_though_its_first_character_is_deleted() {
-    let (mut fleet, [base, thief, ship]) = Fleet::with_text([0, 1, 2], "Day 1: fog");
+    let (mut fleet, [base, thief, ship]) = Fleet::with_text([0, 1, 1], "Day 1: fog");
     fleet.seat(base, &[base]);
-    fleet.isolate(&[ship]);
+    [thief, ship].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.delete(thief, " fog");
     fleet.append(ship, "+, ice");
     fleet.delete(ship, "+");
-    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.connect(&[thief, ship]);
+    remove_and_outrun(&mut fleet, &[thief, ship]);
     fleet.heal();
-    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
-    fleet.delete(thief, " fog");
     run_until_claimed(&mut fleet);
     fleet.run_to_the_moment(|fleet| fleet.text(base).contains("ice"));
     fleet.agree(base, Order::Revoke(vec![thief]));

@@ -12,8 +12,9 @@ use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Age, Evidence, MotionBatch, Record};
+use crate::ledger::{Age, Evidence, Motion, MotionBatch, Record};
 use crate::time::Time;
+use driftline_text::Version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -297,6 +298,7 @@ impl Leader {
         for from in self.batches.keys().copied().collect::<Vec<_>>() {
             let unseats = turn.ledger.expels(&self.batches[&from].0).any(|peer| turn.ledger.voters().contains(&peer));
             if !unseats
+                && !would_kill_what_is_home(turn, &self.batches[&from].0)
                 && !self.awaits(Subject::MotionBatch(from))
                 && let Some((batch, _)) = self.batches.remove(&from)
             {
@@ -304,6 +306,13 @@ impl Leader {
             }
         }
     }
+}
+
+/// Whether the batch claims changes of which the leader holds a living version. Those are on their way to the claimant, and into a
+/// cut, after which the claim is denied. To grant it would kill them on every peer, and all that has been typed on them.
+fn would_kill_what_is_home(turn: &Turn, batch: &MotionBatch) -> bool {
+    let is_home = |ids: &Version| ids.overlaps(turn.cx.have) && !ids.overlaps(&turn.ledger.newest().cut);
+    batch.motions.iter().any(|it| matches!(&it.motion, Motion::Claim(claim) if is_home(&claim.ids)))
 }
 
 /// Whether the leader has long been unable to hold the newest checkpoint.

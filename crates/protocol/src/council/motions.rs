@@ -70,6 +70,8 @@ struct SentBatch {
     to: (Option<PeerId>, u64),
     read: Index,
     repeat_at: Time,
+    /// By then a claim has crossed the thinnest link, with its backoff.
+    crossed_at: Time,
     /// How many went before it with no decision.
     repeats: u32,
 }
@@ -177,7 +179,9 @@ impl Motions {
         };
         let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_BATCH).collect();
         if ready.is_empty() || !is_member || !turn.has_quorum() {
-            return self.sent = None;
+            // The batch may have been lost, so it goes again as soon as it can. But a gap does not cut a claim's backoff short.
+            let kept = self.sent.take().filter(|_| is_claiming && is_member);
+            return self.sent = kept.map(|sent| SentBatch { repeat_at: sent.crossed_at, ..sent });
         }
 
         let (to, read) =
@@ -194,17 +198,21 @@ impl Motions {
                 turn.send(voter, Message::Nudge { holds_uncut: false });
             }
         }
-        let mut repeat_at = turn.now + REPEAT;
+        let (mut repeat_at, mut crossed_at) = (turn.now + REPEAT, turn.now);
         if let Some(leader) = to.0 {
             let motions = ready.iter().map(|pending| pending.sign(turn)).collect();
             let batch = MotionBatch { from: me, read, motions };
             let bytes = encode(&batch).len();
             let backoff = if is_claiming { turn.time_to_cross(bytes) * (1 << repeats) } else { Duration::ZERO };
             repeat_at = repeat_at + REPEAT_PER_BYTE * bytes as u32 + backoff;
+            crossed_at = crossed_at + backoff;
+            if is_claiming {
+                turn.counts.bump("claim sent");
+            }
             turn.send(leader, Message::MotionBatch(batch));
             self.last_sent = Some(turn.now);
         }
-        self.sent = Some(SentBatch { to, read, repeat_at, repeats });
+        self.sent = Some(SentBatch { to, read, repeat_at, crossed_at, repeats });
         turn.wake(repeat_at);
     }
 

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// How long a rival may bring nothing, before its ids are claimed after all.
 const PATIENCE: Duration = Duration::from_secs(40);
+/// In a slow fleet, each peer adds its lag on the way of the grant to the rival, and on that of its versions here.
+const HOPS: u32 = 8;
 
 #[derive(Default)]
 struct Rival {
@@ -46,8 +48,8 @@ impl Rivals {
     }
 
     /// If a rival has claimed any of these: until when they are left to it, unless more comes. That may be past.
-    pub(super) fn patient_until(&self, ids: &Version) -> Option<Time> {
-        self.0.values().filter(|rival| rival.awaited.overlaps(ids)).map(|rival| rival.patient_until).max()
+    pub(super) fn patient_until(&self, ids: &Version, lag: Duration) -> Option<Time> {
+        self.0.values().filter(|rival| rival.awaited.overlaps(ids)).map(|rival| rival.patient_until + HOPS * lag).max()
     }
 }
 
@@ -70,18 +72,18 @@ mod tests {
         rivals.note_claim(at(100), PeerId(1), &ids(100), Duration::ZERO);
         let waits = [(130, 10), (169, 10), (170, 10)].map(|(seconds, have)| {
             rivals.follow(at(seconds), &ids(have), |_| false);
-            Some(at(seconds)) < rivals.patient_until(&ids(11))
+            Some(at(seconds)) < rivals.patient_until(&ids(11), Duration::ZERO)
         });
         assert_eq!(waits, [true, true, false]);
-        assert_eq!(rivals.patient_until(&ids(10)), None);
+        assert_eq!(rivals.patient_until(&ids(10), Duration::ZERO), None);
     }
 
     #[test]
     fn nobody_waits_for_a_claim_that_was_old_when_it_was_read_or_for_a_retired_claimant() {
         let mut rivals = Rivals::default();
         rivals.note_claim(at(100), PeerId(1), &ids(100), Duration::from_secs(3600));
-        assert_eq!(rivals.patient_until(&ids(1)), Some(at(100)));
+        assert_eq!(rivals.patient_until(&ids(1), Duration::ZERO), Some(at(100)));
         rivals.follow(at(100), &Version::default(), |_| true);
-        assert_eq!(rivals.patient_until(&ids(1)), None);
+        assert_eq!(rivals.patient_until(&ids(1), Duration::ZERO), None);
     }
 }

@@ -9,6 +9,7 @@ use crate::change::DocId;
 use crate::time::Time;
 use driftline_text::Version;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Documents, each with its ids that are still to be issued.
 pub(super) type Unclaimed = Vec<(DocId, Arc<Version>)>;
@@ -23,14 +24,13 @@ pub(super) struct Scope {
 
 impl Scope {
     /// Leaves out the documents that a rival is bringing. If there are any, returns when to look again.
-    pub(super) fn leave_to(&mut self, now: Time, rivals: &Rivals) -> Option<Time> {
-        if self.ready.iter().chain(&self.behind).any(|(_, ids)| rivals.patient_until(ids).is_some()) {
-            // Only a claim on all is sure to be compact.
-            self.behind.clear();
-        }
+    ///
+    /// It leaves them out whole. A document is issued all at once, so two holders that each had part of it would wait for each other.
+    pub(super) fn leave_to(&mut self, now: Time, lag: Duration, rivals: &Rivals) -> Option<Time> {
+        self.behind.retain(|(_, ids)| rivals.patient_until(ids, lag).is_none());
         let mut looks_again = None;
         self.ready.retain(|(_, ids)| {
-            let until = rivals.patient_until(ids).filter(|&until| now < until);
+            let until = rivals.patient_until(ids, lag).filter(|&until| now < until);
             looks_again = looks_again.into_iter().chain(until).min();
             until.is_none()
         });

@@ -1,5 +1,6 @@
 //! Councils on their own, over a lossy router, with just enough of a peer around each to hold and lose edits.
 
+mod claims;
 mod cleanup;
 mod fleet;
 mod fuzz;

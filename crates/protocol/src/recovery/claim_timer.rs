@@ -94,8 +94,8 @@ impl ClaimTimer {
         }
     }
 
-    /// The council will deny the submitted claim for a rival's sake. What that one has left need not wait for the denial.
-    pub(super) fn note_overtaken(&mut self) {
+    /// Gives up the submitted claim, without the longer wait that follows a denial.
+    pub(super) fn start_over(&mut self) {
         self.stage = ClaimStage::Idle;
     }
 

@@ -954,16 +954,24 @@ fn the_camp_carries_a_passage(hail: Hail) -> (Fleet, [usize; 2]) {
     (fleet, [base, author])
 }
 
-/// The base deletes the fog, at each of some moments before the ice comes.
+/// The base deletes the fog, at each of some moments before the ice comes, or so early that a checkpoint has the delete.
 fn a_claim_does_not_foresee_a_move(hail: Hail) {
     let (mut rehearsal, [base, _]) = the_camp_carries_a_passage(hail);
     rehearsal.run_to_the_moment(|fleet| fleet.text(base).contains(" Ice"));
     let mut has_passed = false;
-    for early in (0..3_000).step_by(300).map(Duration::from_millis) {
+    for early in (0..3_000).step_by(300).map(|it| Some(Duration::from_millis(it))).chain([None]) {
         let (mut fleet, [base, author]) = the_camp_carries_a_passage(hail);
-        fleet.run_for((rehearsal.elapsed() - early).saturating_sub(fleet.elapsed()));
+        let camp = fleet.peers().end - 1;
+        match early {
+            Some(early) => fleet.run_for((rehearsal.elapsed() - early).saturating_sub(fleet.elapsed())),
+            None => fleet.isolate(&[camp]),
+        }
         fleet.delete(base, " Fog.");
         fleet.settle();
+        if early.is_none() {
+            call_ashore(&mut fleet, camp);
+            fleet.settle();
+        }
         // So that its old copy does not come to show the sun, and with that the change of sides.
         fleet.crash(author, Crash::Kill);
         fleet.start(author);

@@ -721,6 +721,7 @@ fn a_delete_is_unchecked_if_cleanup_passes_its_author_again_before_that_has_caug
     remove_and_outrun(&mut fleet, &[ship]);
     fleet.isolate(&[mate]);
     fleet.agree(base, Order::Remove(vec![mate]));
+    assert!(fleet.run_until(|fleet| fleet.standing(camp, mate) == Some(Standing::Removed)));
     hear_from(&mut fleet, camp, &[mate]);
     fleet.isolate(&[mate]);
     fleet.connect(&[ship, mate]);

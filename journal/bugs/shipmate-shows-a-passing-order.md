@@ -16,3 +16,6 @@ It did not show in 530 earlier voyages, and no test has it. Nor has any test [tw
 in 785401369 a laptop showed two edits in another order than one of their authors had, with a notice, and 1644643 broke `between-neighbours` before its crew had reported.
 
 Of 600 fresh voyages from 1428378900, b07357ca failed one in this way (1428379197), and 8f45414b two (also 1428379382). That is before [a shipmate's order was kept](an-old-copy-that-was-behind-imposed-a-guess.md).
+
+Both still fail at 1c7febd1. In each, the turn comes when a peer merges an old copy whose order prevails, after several peers had placed different parts of one crew's text.
+That fits [the swaps among old copies](members-edits-change-sides-in-old-copies.md), where what is typed on a passage follows it past others. Which placement first turned the two was not found.

@@ -158,6 +158,18 @@ mod tests {
     }
 
     #[test]
+    fn a_claim_on_other_streams_is_not_unpacked() {
+        let ids = |stream| Version::from_iter([Span::new(StreamId(stream), 0..9)]);
+        let mut claims = [1, 2, 3].map(|stream| {
+            let claim = Claim { ids: ids(stream), ..Claim::of_nothing(PeerId(1), 0, Index(0)) };
+            Claimed::new(Index(stream), Age::default(), claim)
+        });
+        // To unpack one of these would panic.
+        [0, 2].into_iter().for_each(|at| claims[at].claim.bytes = Arc::default());
+        assert_eq!(Vec::from_iter(claims_on(&claims, &ids(2)).map(|(it, _)| it.index)), [Index(2)]);
+    }
+
+    #[test]
     fn a_vessels_claim_is_kept_in_a_few_bytes_for_each_burst() {
         let bursts = (0..10_000).map(|burst| Span::new(PeerId(1).stream(0), 60 * burst..60 * burst + 25));
         let (mut ledger, ids) = (found(3), Version::from_iter(bursts));

@@ -40,6 +40,18 @@ fn heard(reader: &Ledger, ledger: &Ledger, from: u16) -> Result<bool, BadUpdate>
     heard
 }
 
+#[test]
+fn a_new_epoch_copies_no_other_and_no_line_that_it_leaves_as_it_was() {
+    let mut ledger = home();
+    let mut reader = Ledger::from_update(&ledger.update_since(Index(0))).unwrap();
+    let places = |it: &Ledger| (it.history[0].peers.as_ptr(), it.roster.get(PeerId(3)).unwrap().profile.name.as_ptr());
+    let before = places(&reader);
+    assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
+    commit(&mut ledger, [1, 5], Record::Tick);
+    assert_eq!(reader.hear(&ledger.update_since(reader.index()), passage(1, 8)), Ok(true));
+    assert_eq!(places(&reader), before);
+}
+
 const FORGERIES: [fn(&mut Transition); 11] = [
     |it| *it.ledger.voters.change(it.ledger.head.position.index) = vec![PeerId(LIAR)],
     |it| it.expel(EpochKind::Removed, &[PeerId(9)], None, String::new()),

@@ -118,8 +118,9 @@ impl Survivors {
 
     pub fn remove(&mut self, span: Span) {
         for (part, start) in self.ranks.parts(span) {
-            self.in_order.remove(start, start + part.len);
-            self.displaced.remove(start, start + part.len);
+            for set in [&mut self.in_order, &mut self.displaced, &mut self.vacated] {
+                set.remove(start, start + part.len);
+            }
         }
     }
 

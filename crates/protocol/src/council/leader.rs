@@ -12,7 +12,7 @@ use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Age, Evidence, Motion, MotionBatch, Record};
+use crate::ledger::{Age, Evidence, Motion, MotionBatch, Record, claims_naming};
 use crate::time::Time;
 use driftline_text::Version;
 use std::collections::{BTreeMap, BTreeSet};
@@ -308,10 +308,13 @@ impl Leader {
     }
 }
 
-/// Whether the batch claims changes of which the leader holds a living version. Those are on their way to the claimant, and into a
-/// cut, after which the claim is denied. To grant it would kill them on every peer, and all that has been typed on them.
+/// Whether the batch claims changes that the leader holds alive under an earlier claim. Those are on their way to the claimant, and into
+/// a cut, after which the claim is denied. To grant it would kill them on every peer, and all that has been typed on them.
 fn would_kill_what_is_home(turn: &Turn, batch: &MotionBatch) -> bool {
-    let is_home = |ids: &Version| ids.overlaps(turn.cx.have) && !ids.overlaps(&turn.ledger.newest().cut);
+    let is_home = |ids: &Version| {
+        !ids.overlaps(&turn.ledger.newest().cut)
+            && claims_naming(turn.ledger, &ids.intersection(turn.cx.have)).next().is_some()
+    };
     batch.motions.iter().any(|it| matches!(&it.motion, Motion::Claim(claim) if is_home(&claim.ids)))
 }
 

@@ -198,7 +198,7 @@ impl Motions {
                 turn.send(voter, Message::Nudge { holds_uncut: false });
             }
         }
-        let (mut repeat_at, mut crossed_at) = (turn.now + turn.patience(REPEAT), turn.now);
+        let (mut repeat_at, mut crossed_at) = (turn.now + REPEAT, turn.now);
         if let Some(leader) = to.0 {
             let motions = ready.iter().map(|pending| pending.sign(turn)).collect();
             let batch = MotionBatch { from: me, read, motions };

@@ -13,10 +13,16 @@ fn claim(by: usize, ids: Version) -> Motion {
 #[test]
 fn a_claim_on_what_the_leader_holds_alive_waits_for_the_cut_and_is_denied() {
     let mut fleet = Fleet::led(1, &[1; 3]);
-    let first = fleet.edit(fleet.leader()).unwrap();
-    fleet.within(SECOND * 60, |fleet| fleet.ledger().newest().cut.contains(first));
-    let (edit, rival) = (fleet.edit(fleet.leader()).unwrap(), (fleet.leader() + 1) % 3);
-    assert_eq!(fleet.ask(rival, claim(rival, Version::from_iter([Span::from(edit)]))), Err(Denial::InCut));
+    let (leader, rival) = (fleet.leader(), (fleet.leader() + 1) % 3);
+    let first = fleet.edit(leader).unwrap();
+    let ids = Version::from_iter([Span::from(first.plus(1))]);
+    assert_eq!(fleet.ask(leader, claim(leader, ids.clone())), Ok(()));
+    // The lock-out ends.
+    fleet.run(SECOND * 70);
+    let under = fleet.ledger().newest_claim();
+    let edit = fleet.edit(leader).unwrap();
+    fleet.oracle.issues.get_mut(&edit).unwrap().claim = under;
+    assert_eq!(fleet.ask(rival, claim(rival, ids)), Err(Denial::InCut));
 }
 
 #[test]

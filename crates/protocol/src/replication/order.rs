@@ -5,22 +5,12 @@
 
 use super::feed::{Feed, FeedContext, Payload, Transfer};
 use super::message::TransferLane;
+use super::pairs::wanted_as;
 use crate::catch_up::cost;
 use crate::change::DocId;
 use crate::documents::Documents;
-use crate::naming::{is_hidden, sealed_by, seals_of};
+use crate::naming::{is_hidden, seals_of};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
-
-/// The document that these seals are about. Any other document stands for itself.
-pub fn wanted_as(documents: &Documents, doc: DocId) -> DocId {
-    sealed_by(documents.identity(doc)).and_then(|identity| documents.catalog.find(identity)).unwrap_or(doc)
-}
-
-/// Whether it is among the `wanted`, or has the seals of one of those.
-pub fn is_among(wanted: &BTreeSet<DocId>, documents: &Documents, doc: DocId) -> bool {
-    wanted.contains(&wanted_as(documents, doc))
-}
 
 impl Feed {
     pub(super) fn next_doc(&mut self, lane: TransferLane, turn: &FeedContext) -> Option<DocId> {
@@ -38,10 +28,7 @@ impl Feed {
             let level = self.level(doc).index;
             let turnover = if level < docs.shown(doc).index { cost::turnover(docs, doc) } else { 0 };
             let is_seals = wanted_as(docs, doc) != doc;
-            let bytes = cost::bytes_from(docs, doc, level);
-            // A long one is likely to be recorded already, so the link is full while the hub codes for the others.
-            let size = if turn.batcher.takes_recordings { u64::MAX - bytes } else { bytes };
-            (is_seals, Reverse(heat(doc, turn)), Reverse(turnover), size)
+            (is_seals, Reverse(heat(doc, turn)), Reverse(turnover), cost::bytes_from(docs, doc, level))
         };
         let is_free = |doc: &DocId| !turn.batcher.low_priority.is_in_transit(*doc);
         let free = || self.wanted_queue.iter().copied().filter(is_free);
@@ -54,12 +41,15 @@ impl Feed {
 
     /// A document lets its seals go first only once, or busy seals could hold it up for ever.
     fn next_ordinary(&mut self, turn: &FeedContext) -> Option<DocId> {
-        let busiest = || self.queue.iter().min_by_key(|&&doc| Reverse(heat(doc, turn)));
-        let doc = *if turn.upward { busiest() } else { self.queue.front() }?;
+        let busiest =
+            (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(heat(self.queue[at], turn)));
+        let at = busiest.unwrap_or(0);
+        let doc = *self.queue.get(at)?;
         let has_waited = self.behind_its_seals[TransferLane::Ordinary as usize] == Some(doc);
         let seals = self.owed_seals(doc, &turn.cx.docs).filter(|_| !has_waited).and_then(|seals| self.take(seals));
         self.behind_its_seals[TransferLane::Ordinary as usize] = seals.and(Some(doc));
-        seals.or_else(|| self.take(doc))
+        // It may be among the wanted as well, and in transit.
+        seals.or_else(|| self.queue.remove(at))
     }
 
     /// Whether this wanted document has yet to get its turn. Its new seals wait with it, and so hold up no other's text.

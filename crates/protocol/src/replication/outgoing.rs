@@ -1,7 +1,7 @@
 //! A change on its way to the neighbours, with what every link asks about it. A hub works that out once for all of them.
 
 use super::access::DocAccess;
-use super::order::wanted_as;
+use super::pairs::wanted_as;
 use crate::change::{Change, DocId, EDIT_BYTES, MAX_NAME_BYTES};
 use crate::codec::Uncoded;
 use crate::stub::RequestHash;

@@ -406,7 +406,7 @@ pub struct DocumentMemory {
 /// The heap, of the process and of each document
 #[utoipa::path(get, path = "/v1/memory", responses((status = OK, body = Memory)))]
 pub(super) async fn memory(extract::State(app): extract::State<App>) -> Answer<Memory> {
-    let views = app.engine.inspect(|node| Ok(node.peer.views())).await?.into_iter();
+    let views = app.engine.glance(|node| Ok(node.peer.views())).await?.into_iter();
     let documents =
         views.map(|(name, heap_bytes, live_bytes)| DocumentMemory { name: name.to_string(), heap_bytes, live_bytes });
     Ok(Json(Memory { heap_bytes: heap::bytes(), peak_heap_bytes: heap::peak_bytes(), documents: documents.collect() }))

@@ -24,6 +24,7 @@ use crate::platform::change_time;
 use page::{BODY_BYTES, HEADER_BYTES, Header, SLOTS};
 use std::fs::File;
 use std::io;
+use std::iter::once;
 use std::path::{Path, PathBuf};
 use twins::{Twins, write_page};
 
@@ -127,24 +128,21 @@ impl Log {
             (self.usual_commit_bytes * (COMMITS_REMEMBERED - 1) + added_bytes) / COMMITS_REMEMBERED;
         let mut header = Header { commit, len: self.last.len + added_bytes as u64, storage_id, ..self.last };
         let ((full, tail), slot) = (self.tail.as_chunks::<BODY_BYTES>(), 1 - self.slot);
-        (self.last.pages()..).zip(full).try_for_each(|(at, body)| self.twins.write(at, &header.page(at, body)))?;
+        let (start, mut end) = (self.last.pages(), header.pages());
         if header.pages() > self.room.max(SLOTS) {
             // All peers log the same edits, and those that share a disk should not all write their zeros at once.
             let stretch = STRETCH_PAGES / 2 + storage_id as usize % (STRETCH_PAGES / 2);
             self.room = header.pages() + if self.usual_commit_bytes < LARGE_COMMIT_BYTES { stretch } else { 0 };
-            (header.pages()..self.room).try_for_each(|at| self.twins.write(at, &ZEROS))?;
+            end = self.room;
         }
+        self.twins.write(start, (start..end).map(|at| full.get(at - start).map_or(ZEROS, |it| header.page(at, it))))?;
         // Only the file system knows which time it gives a write: on NFS, that is another machine's.
-        let [first, second] = &self.twins.files;
-        write_page(first, slot, &header.page(slot, tail))?;
-        header.changed = change_time(first)?.0;
+        self.twins.write_to(&[0], slot, once(header.page(slot, tail)))?;
+        header.changed = change_time(&self.twins.files[0])?.0;
         #[cfg(test)]
         let header = Header { changed: header.changed + crate::disk::tests::drive::INODE_LAG_SECONDS.get(), ..header };
-        let page = header.page(slot, tail);
-        if header.changed != self.last.changed {
-            write_page(first, slot, &page)?;
-        }
-        write_page(second, slot, &page)?;
+        let files = if header.changed == self.last.changed { &[1][..] } else { &[0, 1] };
+        self.twins.write_to(files, slot, once(header.page(slot, tail)))?;
         self.twins.sync()?;
         (self.tail, self.last, self.slot) = (tail.to_vec(), header, slot);
         Ok(())

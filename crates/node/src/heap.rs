@@ -2,9 +2,6 @@
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
-mod slabs;
-
-use slabs::Class;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -14,7 +11,7 @@ static PEAK_SINCE_TRIM_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 const WORTH_TRIMMING_BYTES: usize = 2 << 20;
 
-/// The system's allocator, counted. On Linux, small blocks come from slabs instead.
+/// The system's allocator, counted.
 pub struct Counting;
 
 /// In use now. Zero unless [`Counting`] is the global allocator.
@@ -33,7 +30,7 @@ pub fn peak_bytes() -> usize {
 pub fn keep_compact() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     for (option, value) in
-        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 1 << 20), (libc::M_TRIM_THRESHOLD, 2 << 20)]
+        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 128 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
     {
         // SAFETY: no other thread is allocating yet.
         let _only_a_hint = unsafe { libc::mallopt(option, value) };
@@ -44,7 +41,6 @@ pub fn keep_compact() {
 pub fn trim() {
     if PEAK_SINCE_TRIM_BYTES.load(Relaxed) > bytes() + WORTH_TRIMMING_BYTES {
         PEAK_BYTES.fetch_max(PEAK_SINCE_TRIM_BYTES.swap(0, Relaxed), Relaxed);
-        slabs::trim();
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         // SAFETY: it has no preconditions.
         let _ = unsafe { libc::malloc_trim(0) };
@@ -74,55 +70,22 @@ fn count(block: *mut u8, old_size: usize, new_size: usize) -> *mut u8 {
     block
 }
 
-/// The layout must not be empty.
-unsafe fn allocate(layout: Layout) -> *mut u8 {
-    Class::of(layout).map_or_else(|| unsafe { System.alloc(layout) }, Class::allocate)
-}
-
-/// The block must have been allocated with this layout.
-unsafe fn free(block: *mut u8, layout: Layout) {
-    match Class::of(layout) {
-        Some(class) => unsafe { class.free(block) },
-        None => unsafe { System.dealloc(block, layout) },
-    }
-}
-
-// SAFETY: its layout alone says whether a block is a slab's or the system's, so each goes back to where it came from.
+// SAFETY: every call goes to the system's allocator unchanged, and so does its result.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(unsafe { allocate(layout) }, 0, layout.size())
+        count(unsafe { System.alloc(layout) }, 0, layout.size())
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let Some(class) = Class::of(layout) else {
-            return count(unsafe { System.alloc_zeroed(layout) }, 0, layout.size());
-        };
-        let block = class.allocate();
-        if !block.is_null() {
-            unsafe { block.write_bytes(0, layout.size()) }
-        }
-        count(block, 0, layout.size())
+        count(unsafe { System.alloc_zeroed(layout) }, 0, layout.size())
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
-        let new = match (Class::of(layout), Class::of(new_layout)) {
-            (None, None) => unsafe { System.realloc(block, layout, new_size) },
-            (old, new) if old == new => block,
-            _ => unsafe {
-                let new = allocate(new_layout);
-                if !new.is_null() {
-                    new.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                    free(block, layout);
-                }
-                new
-            },
-        };
-        count(new, layout.size(), new_size)
+        count(unsafe { System.realloc(block, layout, new_size) }, layout.size(), new_size)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         BYTES.fetch_sub(layout.size(), Relaxed);
-        unsafe { free(block, layout) }
+        unsafe { System.dealloc(block, layout) }
     }
 }

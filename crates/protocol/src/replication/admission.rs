@@ -31,7 +31,9 @@ pub fn ask_to_return(link: &mut Link, ledger: &Ledger, config: &Config, crew: &[
     let is_removed = ledger.roster().by_key(&config.profile.key).is_some_and(|me| me.standing == Standing::Removed);
     if is_removed && link.trust == Trust::Returning {
         link.intake.reset();
-        link.send(&Message::Return { epoch: ledger.epoch(), crew: crew.to_vec() }, cx);
+        // A link that is down may deliver this hours later, when the crew has long gone.
+        let crew = if cx.network.is_alive(link.id()) { crew.to_vec() } else { Vec::new() };
+        link.send(&Message::Return { epoch: ledger.epoch(), crew }, cx);
     }
 }
 

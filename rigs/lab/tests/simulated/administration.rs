@@ -320,8 +320,11 @@ fn a_peer_that_hears_before_its_sponsor_that_it_was_let_in_and_removed_again_sti
     let (mut fleet, [base, camp, ship, mate]) = with_voters([0, 1, 2, 2], &[0]);
     fleet.isolate(&[ship, mate]);
     fleet.agree(base, Order::Remove(vec![ship, mate]));
+    // Or it would be admitted with the ship.
+    fleet.isolate(&[mate]);
     fleet.connect(&[camp, ship]);
     fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.connect(&[ship, mate]);
     fleet.cut(base, camp);
     fleet.agree(base, Order::Remove(vec![ship]));
     // The base now waits for the camp, so the mate only fetches the ledger, which the ship passes on to its sponsor.

@@ -85,6 +85,10 @@ fn a_voter_is_removed_though_the_peer_that_asks_has_a_claim_that_takes_minutes_t
     write_in_many_starts(&mut fleet, ship, 1000);
     fleet.settle();
     fleet.heal();
+    // A start ends the claim that it made on its admission, which would be granted before it had a seat.
+    fleet.run_to_the_moment(|fleet| fleet.state(ship) == Some(State::Rejoining));
+    fleet.crash(ship, Crash::Kill);
+    fleet.start(ship);
     fleet.run_to_the_moment(|fleet| {
         fleet.voters(ship).is_some_and(|voters| voters.contains(&ship))
             && fleet.state(ship) == Some(State::Rejoining)

@@ -1,11 +1,12 @@
 //! Who is at work in which document, and who comes next.
 //!
 //! People who type at the same time take turns, in much the same order round after round. So authors are kept in the
-//! order of their last change, and the next is usually found at the depth where the last one was.
+//! order of their last change, and the next is usually found at the depth where the last one was. One who is late, or types twice
+//! in a round, interrupts that, and the round then goes on where it was left.
 
 use super::caret::Caret;
 use super::letters::Typed;
-use super::odds::{Offsets, Table};
+use super::odds::{Magnitudes, Offsets, Table};
 use super::size::Size;
 use super::streams::push_sparingly;
 use crate::codec::Malformed;
@@ -46,15 +47,27 @@ pub struct Authors {
     /// Authors by their last change, the newest last. Depths count from that end.
     order: Vec<u16>,
     depth: usize,
-    last_how: usize,
-    how: [Table<3>; 4],
-    elsewhere: [Offsets; 2],
+    /// Where the round was before it last jumped.
+    left_depth: usize,
+    /// The last two, the later first.
+    last_how: [usize; 2],
+    how: [[Table<{ WAYS - 1 }>; WAYS]; WAYS],
+    near_turn: [Offsets; 2],
+    near_left: Offsets,
+    near_top: Magnitudes,
 }
 
+/// How the next author is found, the commonest first.
 const IN_TURN: usize = 0;
-const AGAIN: usize = 1;
-const ELSEWHERE: usize = 2;
-const NEWCOMER: usize = 3;
+/// The one whose turn it was has stopped, or is late.
+const NEXT_BUT_ONE: usize = 1;
+const NEWCOMER: usize = 2;
+const NEAR_TURN: usize = 3;
+const AGAIN: usize = 4;
+const AS_LEFT: usize = 5;
+const NEAR_TOP: usize = 6;
+const NEAR_LEFT: usize = 7;
+const WAYS: usize = 8;
 
 pub enum NextAuthor {
     Known { depth: usize, author: Author },
@@ -74,14 +87,25 @@ impl Authors {
             None => NEWCOMER,
             Some(0) => AGAIN,
             Some(depth) if depth == self.depth => IN_TURN,
-            Some(_) => ELSEWHERE,
+            Some(depth) if depth + 1 == self.depth => NEXT_BUT_ONE,
+            Some(depth) if depth == self.left_depth => AS_LEFT,
+            Some(depth) if depth < depth.abs_diff(self.depth).min(depth.abs_diff(self.left_depth)) => NEAR_TOP,
+            Some(depth) if depth.abs_diff(self.left_depth) * 4 < depth.abs_diff(self.depth) => NEAR_LEFT,
+            Some(_) => NEAR_TURN,
         };
-        let how = self.how[self.last_how].choice(coder, how);
-        let odds = &mut self.elsewhere[usize::from(std::mem::replace(&mut self.last_how, how) == ELSEWHERE)];
+        let ([last, before_last], known) = (self.last_how, depth.unwrap_or(0) as u64);
+        let how = self.how[last][before_last].choice(coder, how);
+        self.last_how = [how, last];
         let depth = match how {
             IN_TURN => self.depth,
+            NEXT_BUT_ONE => self.depth.wrapping_sub(1),
             AGAIN => 0,
-            ELSEWHERE => odds.offset(coder, self.depth as u64, depth.unwrap_or(0) as u64) as usize,
+            AS_LEFT => self.left_depth,
+            NEAR_TURN => {
+                self.near_turn[usize::from(last == NEAR_TURN)].offset(coder, self.depth as u64, known) as usize
+            }
+            NEAR_LEFT => self.near_left.offset(coder, self.left_depth as u64, known) as usize,
+            NEAR_TOP => coder.number(&mut self.near_top, known) as usize,
             _ => return Ok(NextAuthor::Newcomer),
         };
         Ok(NextAuthor::Known { depth, author: *self.at(depth).ok_or(Malformed)? })
@@ -91,8 +115,11 @@ impl Authors {
     #[inline]
     pub fn put_back_in_round(&mut self, depth: usize, author: Author) {
         self.put_on_top(depth, author);
-        if depth > 0 {
-            self.depth = depth;
+        match self.last_how {
+            [IN_TURN, _] => self.depth = depth,
+            // One who has only just typed says nothing of the round. Two in a row show that it has become short.
+            [how @ (AGAIN | NEAR_TOP), before] if how == AGAIN || before != NEAR_TOP => {}
+            _ => self.left_depth = std::mem::replace(&mut self.depth, depth),
         }
     }
 
@@ -103,9 +130,8 @@ impl Authors {
         self.order.push(number);
         self.changes = self.changes.wrapping_add(1);
         self.authors[usize::from(number)] = (author, self.changes);
-        if depth > self.depth {
-            self.depth += 1;
-        }
+        self.depth += usize::from(depth > self.depth);
+        self.left_depth += usize::from(depth > self.left_depth);
     }
 
     /// For the writer, which has to look authors up.

@@ -1,7 +1,7 @@
 //! What was typed. Each byte is guessed from the same author's last few, however many others typed in between.
 //!
-//! A table remembers which byte last followed each run of five, and of three. Only when both guesses are wrong is the
-//! byte spelt out. Nothing is built in, so any language or script is learnt alike.
+//! A table remembers which byte last followed each run of five, or the start of a word, and each run of three. Only when both
+//! guesses are wrong is the byte spelt out. Nothing is built in, so any language or script is learnt alike.
 
 use super::odds::{Odds, Table};
 use super::size::Size;
@@ -16,7 +16,7 @@ pub const LONG_TEXT_BYTES: usize = 32 << 10;
 
 /// By [`Size`].
 const GUESS_BITS: [u32; 2] = [15, 12];
-const CLASSES: usize = 32;
+const CLASSES: usize = 64;
 const DEEPEST: usize = 5;
 /// Each depth in a word, and each count of bytes that a code point still lacks.
 const PLACES: usize = DEEPEST + 4;
@@ -51,13 +51,19 @@ pub struct Letters {
     spelling: Spelling,
 }
 
-/// The odds for spelling a byte out, by its [`class`]. Each half of the byte takes one line of the cache.
-#[derive(Clone, Default)]
+/// The odds for spelling a byte out, by its [`class`] and whether it is a word's second. Each half of the byte takes one line of the cache.
+#[derive(Clone)]
 struct Spelling {
     high: [Table<16>; CLASSES],
     /// By the high half: a place in `low`, from 1. A script uses few of them, and the others are 0.
     places: [[u16; 16]; CLASSES],
     low: Vec<Table<16>>,
+}
+
+impl Default for Spelling {
+    fn default() -> Spelling {
+        Spelling { high: [Table::default(); CLASSES], places: [[0; 16]; CLASSES], low: Vec::new() }
+    }
 }
 
 impl Spelling {
@@ -125,10 +131,13 @@ impl Letters {
         } else if short.trust > 0 && !agree && coder.flag(short_odds, known == short.byte) {
             short.byte
         } else {
-            self.spelling.byte(coder, class(typed.0), known)
+            self.spelling.byte(coder, class(typed.0) + usize::from(place == 1) * CLASSES / 2, known)
         };
+        // The short guess is there for when the long one fails.
+        if long.trust == 0 || long.byte != byte {
+            self.learn(short, byte);
+        }
         self.learn(long, byte);
-        self.learn(short, byte);
         typed.push(byte);
         byte
     }
@@ -156,10 +165,11 @@ impl Letters {
     }
 }
 
-/// The last five bytes, and the last three.
+/// The last five bytes, but none from before a word of three letters or more. And the last three.
 #[inline(always)]
 fn contexts(typed: Typed) -> [u64; 2] {
-    [typed.0 & 0xff_ffff_ffff, typed.0 & 0xff_ffff | 1 << 60]
+    let long_bytes = Some(place(typed.0)).filter(|depth| (3..DEEPEST).contains(depth)).unwrap_or(DEEPEST);
+    [typed.0 & !(u64::MAX << (8 * long_bytes)), typed.0 & 0xff_ffff | 1 << 60]
 }
 
 /// A context's place in the table, and more of its hash.

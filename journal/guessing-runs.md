@@ -40,3 +40,15 @@ Coding took no longer that we could measure, on a busy machine.
 - **A parity that rides on the next packet** saves its header, but comes 200 ms later. To keep the delay it must cover four batches and not five, which costs more than the header. Not built.
 - **Shorter headers.** Our own 20 bytes are 0.2 an edit. Numbers that wrap would save half, and let a packet that is very late pass for a new one. Not built.
 - **Ignoring backspaces when letters are guessed** would save about 0.14, as [before](link-coding.md), and only because the generator goes on with its word. Not taken.
+
+## Smaller guesses
+
+Measured afterwards, in the same way. The second link is from 60 sites of two peers, with the surge.
+
+| | The peak's first 110 s | 200 s | English, bytes a letter |
+|---|--:|--:|--:|
+| With the table of breaks, and seals' notes coded by their numbers | 2.629 | 3.194 | 0.337 |
+| The round of authors goes on where it was left, after one who is late or types twice | 2.604 | 3.125 | |
+| And a guess from the start of the word, odds for its second letter, and a short guess that learns only where the long one fails | 2.586 | 3.103 | 0.324 |
+
+Odds with twice the memory, and authors that are kept four times as long, were each a little worse.

@@ -121,6 +121,12 @@ impl Offer {
         self.partial.is_some()
     }
 
+    /// Whether an orphan should take it with no look elsewhere. In a surge every hub lags a little, and one that has just
+    /// replaced its own parent is behind.
+    pub fn will_do_for_an_orphan(&self) -> bool {
+        self.is_settled && !self.is_partial() && !self.stands_aside && self.lag <= TOO_SLOW
+    }
+
     /// Whether edits would pass its maker without waiting.
     pub fn keeps_up(&self) -> bool {
         self.is_settled && !self.is_behind && !self.is_partial() && self.lag <= ON_TIME

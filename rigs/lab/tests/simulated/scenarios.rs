@@ -34,6 +34,12 @@ fn every_kind_of_event_passes_and_the_report_is_the_same_on_any_number_of_thread
 }
 
 #[test]
+fn a_root_is_replaced_in_seconds_though_every_peer_lags() {
+    let report = run(include_str!("../../../../scenarios/slow-failover.toml"), 1);
+    assert!(report.passed, "{report}");
+}
+
+#[test]
 fn a_member_in_good_standing_is_not_reanchored_however_long_it_is_away() {
     let report = run(include_str!("../../../../scenarios/good-standing.toml"), 1);
     assert!(report.passed, "{report}");

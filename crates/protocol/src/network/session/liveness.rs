@@ -67,6 +67,8 @@ pub struct Liveness {
     brisk_probe: Duration,
     /// How much later than between sound peers an answer may be heard.
     lag: Duration,
+    /// The same before any doubt arises. Both ends are seldom at their slowest at once, so it is the greater of their lags.
+    likely_lag: Duration,
     heard_at: Time,
     mean_gap_micros: u64,
     /// None inside a site, where a needless ping costs nothing.
@@ -91,6 +93,7 @@ impl Liveness {
             keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },
             brisk_probe: BRISK_PROBE,
             lag: Duration::ZERO,
+            likely_lag: Duration::ZERO,
             heard_at: now,
             mean_gap_micros: BUSY_GAP_MICROS / 2,
             lulls: (!local).then(|| Lulls::beginning(now)),
@@ -138,8 +141,19 @@ impl Liveness {
         self.lulls.as_ref().is_some_and(Lulls::is_bursty)
     }
 
-    pub fn allow_for(&mut self, lag: Duration) {
-        self.lag = lag;
+    pub fn allow_for(&mut self, [ours, theirs]: [Duration; 2]) {
+        (self.lag, self.likely_lag) = (ours + theirs, ours.max(theirs));
+    }
+
+    pub fn likely_lag(&self) -> Duration {
+        self.likely_lag
+    }
+
+    /// Another peer has lost the other end too, so there is no need to wait for more probes.
+    pub fn give_up(&mut self, now: Time) {
+        if let State::Overdue { stalls_at } = &mut self.state {
+            *stalls_at = now;
+        }
     }
 
     /// Probes that crowd a thin link, or only join its queue, would make it look dead.
@@ -226,7 +240,7 @@ impl Liveness {
         let shortest_micros = if self.is_bursty() { SHORTEST_BURSTY_SILENCE_MICROS } else { SHORTEST_SILENCE_MICROS };
         let silence = Duration::from_micros((SUSPICIOUS_GAPS * self.mean_gap_micros).max(shortest_micros));
         let silence = if self.dials && !self.is_metered { silence.min(self.keepalive) } else { self.keepalive };
-        self.heard_at + if is_streaming { silence + self.lag } else { silence }
+        self.heard_at + if is_streaming { silence + self.likely_lag } else { silence }
     }
 
     /// If the other end could be reached at some moment, two probes would have been answered this long after it.
@@ -246,7 +260,7 @@ impl Liveness {
     /// When [`Self::advance`] has work.
     pub fn deadline(&self) -> Time {
         self.quiet_at().min(self.gives_up_at()).min(match self.state {
-            State::Alive => self.overdue_at + self.lag,
+            State::Alive => self.overdue_at + self.likely_lag,
             State::Overdue { stalls_at } => stalls_at,
             State::Stalled { .. } => Time::NEVER,
         })
@@ -262,8 +276,8 @@ impl Liveness {
                 (self.state, self.probe_at) = (State::Stalled { since: now }, now);
                 Lateness::Stalled
             }
-            State::Alive if now >= self.overdue_at + self.lag => {
-                self.state = State::Overdue { stalls_at: now + self.patience(now, rtt) };
+            State::Alive if now >= self.overdue_at + self.likely_lag => {
+                self.state = State::Overdue { stalls_at: now + (self.patience(now, rtt) + self.lag - self.likely_lag) };
                 self.probe_at = now;
                 Lateness::Overdue
             }
@@ -318,7 +332,7 @@ mod tests {
     fn a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag() {
         let (mut now, rtt) = (Time::default(), Rtt::new(Duration::from_secs(250)));
         let mut liveness = Liveness::new(now, true, false);
-        liveness.allow_for(Duration::from_secs(128));
+        liveness.allow_for([Duration::from_secs(64); 2]);
         liveness.expect(now, now + rtt.longest());
         while liveness.advance(now, &rtt) != Lateness::Stalled {
             now = liveness.deadline();

@@ -154,17 +154,27 @@ impl Session {
 
     pub fn allow_for_our_lag(&mut self, lag: Duration) {
         self.our_lag = lag;
-        self.liveness.allow_for(self.lag());
+        self.liveness.allow_for([self.our_lag, self.their_lag]);
     }
 
     pub fn allow_for_their_lag(&mut self, lag: Duration) {
         self.their_lag = lag;
-        self.liveness.allow_for(self.lag());
+        self.liveness.allow_for([self.our_lag, self.their_lag]);
     }
 
     /// How much later than between sound peers an answer may be heard.
     pub fn lag(&self) -> Duration {
         self.our_lag + self.their_lag
+    }
+
+    /// How much of that a link has been given by the time that it is suspect.
+    pub fn likely_lag(&self) -> Duration {
+        self.liveness.likely_lag()
+    }
+
+    /// Has a link that [is failing](Self::is_failing) count as stalled.
+    pub fn give_up(&mut self, now: Time) {
+        self.liveness.give_up(now);
     }
 
     pub fn their_lag(&self) -> Duration {

@@ -452,8 +452,9 @@ impl Batcher {
         self.deferred_bytes() > self.thresholds.batch_bytes && !may_go_live
     }
 
+    /// Or is bound to open one, once a turn has time for it.
     pub fn has_bulk_channel(&self) -> bool {
-        self.bulk.is_some()
+        self.bulk.is_some() || self.low_priority.taken() < self.bulk_through
     }
 
     /// Whether some of the queue is to go as bulk now.

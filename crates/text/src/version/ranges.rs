@@ -195,12 +195,16 @@ fn insert(list: &mut List, new: Range<u64>) {
     let first = list.partition_point(|range| range.end < new.start);
     let after = first + list[first..].partition_point(|range| range.start <= new.end);
     if first == after {
+        // A hub has such lists for each child that is behind, and doubling would waste a third of them.
+        if list.len() == list.capacity() {
+            list.reserve_exact(list.len() / 8 + 4);
+        }
         return list.insert(first, new);
     }
     list[first] = list[first].start.min(new.start)..list[after - 1].end.max(new.end);
     if after > first + 1 {
         list.drain(first + 1..after);
-        if list.capacity() > 64 + 4 * list.len() {
+        if list.capacity() > 16 + 2 * list.len() {
             list.shrink_to_fit();
         }
     }

@@ -69,7 +69,9 @@ impl<const N: usize> Table<N> {
 #[derive(Clone, Default)]
 pub struct Magnitudes {
     short: Table<16>,
-    leading: [Table<4>; 16],
+    /// The bit after the highest of 2 or 3. For each greater length: that bit, and the next after a 0 and after a 1.
+    of_two_bits: Odds,
+    leading: [[Odds; 3]; 13],
     /// Most kinds of number are never so long, and a coder has over a hundred kinds.
     long: Option<Box<Table<64>>>,
 }
@@ -84,13 +86,15 @@ impl NumberModel for Magnitudes {
         } else {
             15 + self.long.get_or_insert_default().symbol(coder, wanted.saturating_sub(15))
         };
-        let leading = &mut self.leading[short];
         match length.min(64) as u32 {
             length @ (0 | 1) => length.into(),
-            2 => 2 + u64::from(coder.flag(&mut leading.0[0], number & 1 == 1)),
+            2 => 2 + u64::from(coder.flag(&mut self.of_two_bits, number & 1 == 1)),
             length => {
                 let noise = length - 3;
-                let high = 4 + leading.symbol(coder, (number >> noise) as usize & 3) as u64;
+                let leading = &mut self.leading[short - 3];
+                let first = coder.flag(&mut leading[0], number >> noise & 2 != 0);
+                let second = coder.flag(&mut leading[1 + usize::from(first)], number >> noise & 1 != 0);
+                let high = 4 + 2 * u64::from(first) + u64::from(second);
                 high << noise | coder.bits(number, noise)
             }
         }

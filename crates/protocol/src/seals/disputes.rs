@@ -12,6 +12,7 @@ use super::nearby::choices_of_each;
 use super::notes::{self, Cause, Note};
 use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
+use super::sealing::{LONGEST_CHOSEN, NEAR};
 use super::text::{Stretches, Text, common_words, covers, ends_word, hull};
 use super::{fences, wording};
 use crate::api::{self, Side};
@@ -326,11 +327,15 @@ impl Touched {
                 it.extent == new && sides.iter().all(|side| left.contains(side))
             };
             let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
-            let is_a_word = !now.is_empty() && ![&merged, &now].iter().any(|it| it.contains(ends_word));
+            let is_a_word = (1..=NEAR).contains(&new.len()) && ![&merged, &now].iter().any(|it| it.contains(ends_word));
+            // In a longer conflict, a wording goes with its passage. To carry it would quote all the rest once for each side.
+            let is_lost = |seal: &&Seal| {
+                !seal.only_marks()
+                    && seal.judge(text) == Verdict::Spent
+                    && (new.len() <= NEAR || new.len() <= LONGEST_CHOSEN && seal.passage.place(text).is_some())
+            };
             let has_lost_a_side = is_a_word && !left.is_empty() && !left.iter().any(has_all_sides)
-                || !is_a_key
-                    && is_left
-                    && parties.iter().any(|it| !it.only_marks() && it.judge(text) == Verdict::Spent);
+                || !is_a_key && is_left && parties.iter().any(is_lost);
             if is_within && has_lost_a_side {
                 return Some((seals, Some(dispute(text, new, after_an_edit(sides, &merged, &now), edit, seen))));
             }

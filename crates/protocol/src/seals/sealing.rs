@@ -23,7 +23,7 @@ const MOST_RUNS_IN_A_LINE: usize = 256;
 /// An edit is held only against the seals that name a character within this many of it.
 pub const NEAR: usize = 80;
 /// A longer conflict is not settled by an edit that only deletes or only inserts.
-const LONGEST_CHOSEN: usize = 4000;
+pub const LONGEST_CHOSEN: usize = 4000;
 const MOST_FOLLOWED: usize = 8;
 /// Lines that are added one by one in one place all name the same neighbour, so each edit there is held against all their seals.
 /// Once an author has so many, its next edit takes them over, and gives them nearer neighbours.

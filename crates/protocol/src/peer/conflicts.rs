@@ -10,7 +10,7 @@ use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::FORKS;
 use crate::replication::{Link, Replication, is_through};
-use crate::seals::{self, Contact, Editor, Intent, Issuer, Settlement};
+use crate::seals::{self, Audience, Contact, Editor, Intent, Issuer, Settlement};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -81,6 +81,29 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         seals.reviews.advance(&mut editor, &mut seals.author, is_crew, is_fresh, |identity| names.renamer(identity));
     }
     reports.listen(env, documents);
+}
+
+/// Must come in each poll, once the links have been heard and before they speak.
+pub(super) fn note_audience(peer: &mut Peer) {
+    let Peer { env, replica: Replica { documents, seals, .. }, council, links, network, .. } = &*peer;
+    let is_only_voter = council.ledger().zip(documents.me()).is_some_and(|(ledger, me)| ledger.voters() == [me]);
+    let audience = if is_only_voter || links.iter().any(|link| link.takes_changes(network, documents.progress.read())) {
+        Audience::Listening
+    } else if seals.was_away(env.now) && !links.iter().any(|link| network.is_alive(link.id())) {
+        Audience::Nobody
+    } else {
+        Audience::Approaching
+    };
+    publish_for(peer, audience);
+}
+
+/// Publishes the seals that were held for want of this `audience`, and hands them to the links at once.
+pub(super) fn publish_for(peer: &mut Peer, audience: Audience) {
+    let Replica { documents, seals, .. } = &mut peer.replica;
+    if seals.author.note_audience(&mut peer.env, documents, audience) {
+        advance(peer, Before::Edit);
+        peer.spread_events();
+    }
 }
 
 /// Must come before each client's edit to this document.

@@ -1,6 +1,7 @@
 //! Writing and reading [parcels](crate::replication::parcels): the order in which the ledger, the council and the documents
 //! hear of one.
 
+use super::conflicts;
 use super::events::hear_of_revert;
 use super::replica::Replica;
 use super::submissions::Purpose;
@@ -14,6 +15,7 @@ use crate::ledger::{BadUpdate, Ledger, Member, Motion, Standing};
 use crate::naming::{is_hidden, table_of};
 use crate::replication::claims::is_a_barrier;
 use crate::replication::parcels::{self, Book, Greeting, Letter};
+use crate::seals::Audience;
 use crate::store::Store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -59,6 +61,7 @@ fn joined(peer: &Peer) -> Result<(&Ledger, &Member), BadParcel> {
 }
 
 pub(super) fn pack(peer: &mut Peer, site: &str, max_bytes: usize, enclosures: Enclosures) -> Result<Packed, BadParcel> {
+    conflicts::publish_for(peer, Audience::Listening);
     let (ledger, me) = joined(peer)?;
     let neighbours =
         peer.links.iter().filter(|link| peer.network.is_alive(link.id())).filter_map(|link| link.neighbour);
@@ -79,6 +82,7 @@ pub(super) fn unpack(peer: &mut Peer, parcel: &[u8]) -> Result<Unpacked, BadParc
     let (ledger, me) = joined(peer)?;
     let opened = parcels::open(parcel, ledger, me, &peer.config.secret)?;
     let (read, mut letter) = (ledger.index(), read_ledger(peer, opened.sender, &opened.plain)?);
+    conflicts::publish_for(peer, Audience::Listening);
     let (ledger, _) = joined(peer)?;
     let sender = ledger.roster().by_key(&opened.sender).ok_or(BadParcel::Stranger)?;
     let (from, site, number) = (sender.profile.name.clone(), sender.profile.site.clone(), letter.stamp);

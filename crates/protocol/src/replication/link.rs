@@ -189,6 +189,11 @@ impl Link {
         self.parents_copies.contains(&doc) && self.is_heard(network)
     }
 
+    /// Whether changes may leave on it before any more is heard, once this peer has `read` so far.
+    pub(crate) fn takes_changes(&self, network: &Network, read: Index) -> bool {
+        self.feed.as_ref().is_some_and(|feed| feed.read <= read) && self.is_heard(network)
+    }
+
     pub(super) fn is_heard(&self, network: &Network) -> bool {
         self.trust.passes_documents() && !self.awaits_admission() && network.is_alive(self.id())
     }

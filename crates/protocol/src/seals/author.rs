@@ -5,6 +5,7 @@ use super::changed::Changed;
 use super::crossing::A_WORD;
 use super::early::{self, Early};
 use super::fencing::{Aim, Fencing};
+use super::holding::{self, Audience, MOST_HELD};
 use super::kept::{OwnWordings, UNCUT};
 use super::notes::{Begun, Note};
 use super::passage::Origin;
@@ -120,6 +121,9 @@ pub struct Author {
     begun: Begun,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
     pub has_no_stand_in: bool,
+    /// When this peer last had an [`Audience`], or started. And whether any seal may be [held](holding).
+    last_heard: Time,
+    has_held: bool,
     pub deliveries: delivered::Deliveries,
     /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
     touched: BTreeSet<DocId>,
@@ -140,10 +144,16 @@ struct Pass {
 }
 
 impl Author {
-    pub fn open(env: &mut Env) -> Author {
+    pub fn open(env: &mut Env, may_be_old: bool) -> Author {
         let docs = env.store.numbers(Kind::Seals).into_iter().map(DocId);
-        let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now))).collect();
-        Author { pending, kept: OwnWordings::open(&mut env.store), ..Author::default() }
+        let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now, may_be_old))).collect();
+        Author {
+            pending,
+            last_heard: env.now,
+            has_held: true,
+            kept: OwnWordings::open(&mut env.store),
+            ..Author::default()
+        }
     }
 
     /// Seals this peer's unsent edits that have no seal, as none of the first release's has. They are all late.
@@ -248,7 +258,7 @@ impl Author {
             Sealing::before(text, Changed(changed.0.clone()), &own, &published, matches!(intent, Intent::Settling(_)))
         };
         let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
-        let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now);
+        let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now && !own.is_held());
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
             env.now + TYPING_PAUSE
         } else {
@@ -337,6 +347,25 @@ impl Author {
     pub fn note_deliveries(&mut self, doc: Option<DocId>, is_delivered: impl Fn(Span) -> bool) {
         let docs = doc.unwrap_or(DocId(0))..=doc.unwrap_or(DocId(u32::MAX));
         self.pending.range_mut(docs).for_each(|(_, pending)| delivered::note(pending, &self.deliveries, &is_delivered));
+    }
+
+    /// Must come before any text leaves. Returns whether seals have become due, which [`Author::advance`] must then publish.
+    pub fn note_audience(&mut self, env: &mut Env, documents: &Documents, audience: Audience) -> bool {
+        let are_too_many = self.has_held && self.pending.values().map(|it| it.seals.len()).sum::<usize>() > MOST_HELD;
+        if audience != Audience::Nobody || are_too_many {
+            self.last_heard = env.now;
+        }
+        if audience != Audience::Listening && !are_too_many || !std::mem::take(&mut self.has_held) {
+            return false;
+        }
+        let mut any = false;
+        for (&doc, pending) in self.pending.iter_mut().filter(|(_, it)| it.has_held) {
+            holding::release(pending, env.now, |id| is_in_a_cut(documents, id.into()));
+            pending.save(&mut env.store, doc);
+            self.touched.insert(doc);
+            any = true;
+        }
+        any
     }
 
     pub fn has_pending(&self, doc: DocId) -> bool {
@@ -443,6 +472,11 @@ impl Author {
             let is_due = |it: &&mut Own| it.early == Early::Due && !it.is_published && !(it.is_late && it.due <= now);
             let due = pending.seals.iter_mut().filter(is_due);
             let early = Vec::from_iter(due.filter_map(|it| it.leave_early(|ids| documents.is_ours(ids), is_cut)));
+            if contact == Contact::Away && holding::hold(pending, now, self.last_heard) {
+                self.has_held = true;
+                pending.set_held(true);
+                pending.save(&mut env.store, doc);
+            }
             let mut sent_early = Vec::new();
             for own in pending.take(|_, it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
                 // Only the first of an author's entries in a row can be run into.

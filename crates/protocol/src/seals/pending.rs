@@ -39,6 +39,8 @@ const CLEAR_AFTER: Duration = Duration::from_secs(5);
 const LONGEST_TRANSIT: Duration = Duration::from_secs(10);
 /// Begins a line of the slot that withdraws an earlier one, which it names by its checksum. No seal begins so.
 const WITHDRAWN: char = '-';
+/// A line of the slot which says that some of its seals are [held](super::holding). It is no seal.
+const HELD: &str = "+";
 /// The slot is written anew when it has this many lines more than twice those that count.
 const SPARE_LINES: usize = 64;
 /// Each seal of a change keeps a [`Trace`] of all its edits, if they are no more than these.
@@ -93,7 +95,7 @@ pub struct Own {
     cut_at: Option<Index>,
     /// Of the characters that it names, and those that its edits have deleted.
     sketch: Option<Sketch>,
-    /// When it is published, if it is late by then.
+    /// When it is published, if it is late by then. Never, while it is [held](super::holding).
     pub due: Time,
     pub is_late: bool,
     /// It has been published before it was due.
@@ -147,6 +149,15 @@ impl Own {
 
     pub fn into_wording(self) -> Seal {
         self.meant.unwrap_or(self.seal)
+    }
+
+    /// Its sitting ends, and the next edit there starts afresh, as if it had been published.
+    pub fn hold(&mut self) {
+        (self.due, self.noted, self.trace, self.sketch) = (Time::NEVER, None, Trace::default(), None);
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.due == Time::NEVER
     }
 
     pub fn deadline(&self) -> Time {
@@ -350,8 +361,10 @@ pub struct Pending {
     pub suspects: Suspects,
     /// How many lines the slot has, or [`UNKNOWN`].
     lines_saved: usize,
-    /// Those that the next save withdraws.
-    withdrawn: Vec<String>,
+    /// Lines for the next save, most of which withdraw others.
+    unsaved: Vec<String>,
+    /// Some may be [held](super::holding).
+    pub has_held: bool,
     /// The newest checkpoint and the one that the document showed, when they were last held against those.
     pub checkpoints: [Index; 2],
     /// The text that they were last held against.
@@ -371,8 +384,9 @@ impl Pending {
         self.quiet.map_or_else(first, |(_, until)| until)
     }
 
-    /// Nothing says how long the peer was off, so they are all late.
-    pub fn load(store: &mut Store, doc: DocId, now: Time) -> Pending {
+    /// Nothing says how long the peer was off, so they are all late. On a disk that `may_be_old`, they were another life's to
+    /// publish, unless they were held.
+    pub fn load(store: &mut Store, doc: DocId, now: Time, may_be_old: bool) -> Pending {
         let (mut lines, mut is_damaged) = (Vec::<String>::new(), false);
         for entry in store.load_each::<Vec<String>>(Kind::Seals.slot(doc.0)) {
             // What damage has taken may have withdrawn any line before it.
@@ -387,11 +401,17 @@ impl Pending {
                 }
             }
         }
+        let has_held = lines.iter().any(|it| it == HELD);
+        if may_be_old && !has_held {
+            store.delete(Kind::Seals.slot(doc.0));
+            return Pending::default();
+        }
+        let due = if has_held { Time::NEVER } else { now };
         let seals = lines.iter().filter_map(|it| line::read(it)).map(entering::after_its_text).map(|mut seal| {
             let early = if std::mem::take(&mut seal.bounds.is_early) { Early::Sent } else { Early::No };
-            Own { lacks_context: true, early, ..Own::new(seal, now, now, true) }
+            Own { lacks_context: true, early, ..Own::new(seal, now, due, true) }
         });
-        let mut pending = Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() };
+        let mut pending = Pending { seals: seals.collect(), lines_saved: UNKNOWN, has_held, ..Pending::default() };
         if is_damaged {
             // Only to close the hole would bring those lines back at the next start.
             pending.save_all(store, doc);
@@ -402,7 +422,7 @@ impl Pending {
     /// Writes what has changed.
     pub fn save(&mut self, store: &mut Store, doc: DocId) {
         let slot = Kind::Seals.slot(doc.0);
-        let mut lines = std::mem::take(&mut self.withdrawn);
+        let mut lines = std::mem::take(&mut self.unsaved);
         for own in self.seals.iter_mut().filter(|own| own.is_dirty) {
             lines.extend(own.saved.replace(line::write(&own.as_saved())).as_deref().map(withdrawal));
             lines.extend(own.saved.clone());
@@ -412,6 +432,7 @@ impl Pending {
             0 => 0,
             _ if self.seals.is_empty() => {
                 store.delete(slot);
+                self.has_held = false;
                 0
             }
             all if all <= 2 * self.seals.len() + SPARE_LINES => {
@@ -421,10 +442,18 @@ impl Pending {
                 all
             }
             _ => {
-                store.save(slot, &Vec::from_iter(self.seals.iter().flat_map(|own| &own.saved)));
+                let seals = self.seals.iter().filter_map(|own| own.saved.as_deref());
+                store.save(slot, &Vec::from_iter(seals.chain(self.has_held.then_some(HELD))));
                 self.seals.len()
             }
         };
+    }
+
+    pub fn set_held(&mut self, has_held: bool) {
+        if std::mem::replace(&mut self.has_held, has_held) != has_held {
+            self.unsaved.push(if has_held { HELD.into() } else { withdrawal(HELD) });
+        }
+        self.quiet = None;
     }
 
     /// For a slot that is damaged.
@@ -437,7 +466,7 @@ impl Pending {
     pub fn take(&mut self, mut pick: impl FnMut(usize, &Own) -> bool) -> Vec<Own> {
         let mut places = 0..;
         let taken = Vec::from_iter(self.seals.extract_if(.., |own| places.next().is_some_and(|at| pick(at, own))));
-        self.withdrawn.extend(taken.iter().filter_map(|own| own.saved.as_deref()).map(withdrawal));
+        self.unsaved.extend(taken.iter().filter_map(|own| own.saved.as_deref()).map(withdrawal));
         taken
     }
 
@@ -577,6 +606,6 @@ fn lines_that_damage_may_have_withdrawn_are_gone_for_the_next_start_too() {
     store.want_flush();
     store.commit().unwrap();
     assert!(disk.damage(Harm::FlipBit, Region::FlushedText(b"withdrawal"), &mut SmallRng::seed_from_u64(0)));
-    Pending::load(&mut store, DocId(0), Time::default());
+    Pending::load(&mut store, DocId(0), Time::default(), false);
     assert_eq!(store.load_each::<Vec<String>>(slot).len(), 0);
 }

@@ -10,7 +10,7 @@ use crate::documents::Documents;
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
 use crate::naming::sealed_by;
-use crate::store::{Kind, Store};
+use crate::store::Store;
 use crate::time::Time;
 use driftline_text::Edit;
 use std::ops::Range;
@@ -33,15 +33,12 @@ pub struct Seals {
 }
 
 impl Seals {
-    /// A disk that `may_be_old` is a copy or a backup. Its pending seals were another life's to publish.
+    /// A disk that `may_be_old` is a copy or a backup.
     pub fn open(env: &mut Env, documents: &Documents, may_be_old: bool) -> Seals {
-        for number in env.store.numbers(Kind::Seals).into_iter().filter(|_| may_be_old) {
-            env.store.delete(Kind::Seals.slot(number));
-        }
         let first = if may_be_old { env.now + COPY_KEEPS_QUIET } else { env.now };
         let mut reviews = Reviews::default();
         sealed_docs(documents).into_iter().for_each(|doc| reviews.note_start(env, documents, doc, first));
-        let author = Author::open(env);
+        let author = Author::open(env, may_be_old);
         author
             .kept
             .with_dormant()
@@ -57,6 +54,11 @@ impl Seals {
     /// Whether this peer, which `is_cut_off` or not, has been so for longer than a link stalls.
     pub fn is_away(&mut self, now: Time, is_cut_off: bool) -> bool {
         self.last_contact = if is_cut_off { self.last_contact } else { Some(now) };
+        self.was_away(now)
+    }
+
+    /// The same, by the contact that it last had.
+    pub fn was_away(&self, now: Time) -> bool {
         self.last_contact.is_none_or(|at| at + LONGEST_STALL <= now)
     }
 

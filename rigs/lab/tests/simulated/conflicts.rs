@@ -7,6 +7,7 @@ mod crossings;
 mod early;
 mod erasures;
 mod fences;
+mod holding;
 mod just_typed;
 mod logs;
 mod marks;

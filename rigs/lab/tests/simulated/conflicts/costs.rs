@@ -42,7 +42,7 @@ pub fn steps(fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> u64 {
     counted("steps for seals", fleet, work)
 }
 
-fn counted(name: &str, fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> u64 {
+pub fn counted(name: &str, fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> u64 {
     let count = |fleet: &mut Fleet| fleet.counts().get(name).copied().unwrap_or(0);
     let before = count(fleet);
     work(fleet);

@@ -684,6 +684,9 @@ fn add_pending(
     let doubt = continued.iter().map(|(own, _)| own.doubt).max().flatten();
     let goes_on = continued.iter().any(|(own, _)| own.early == Early::Sent);
     continued.retain(|(own, _)| !own.trace.is_empty());
+    if let [first, _, ..] = &new[..] {
+        continued.iter_mut().for_each(|(own, _)| pending.pool.share(&mut own.trace, first.edit));
+    }
     let mut disputed = Vec::new();
     for seal in new {
         match (&seal.demand, intent) {

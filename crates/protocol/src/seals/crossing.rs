@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 /// In characters.
 pub const A_WORD: u64 = 10;
-/// A trace with no more stretches than these keeps them all.
+/// A trace with no more stretches than these keeps them all, and may be copied.
 const FEW_DELETES: usize = 64;
 
 /// How another's change has met an edit. The later is the worse.
@@ -38,10 +38,12 @@ pub struct Arrival<'a> {
     names: SmallVec<[Span; 2]>,
     /// The lowest of its inserts that do not type on from its author's own. Those pass every clock that their author has seen.
     clock: Option<u64>,
+    /// How it has met the document's [`Pool`].
+    in_the_pool: Option<Crossing>,
 }
 
 impl Arrival<'_> {
-    pub fn of(change: &Change) -> Arrival<'_> {
+    pub fn of<'a>(change: &'a Change, pool: &Pool) -> Arrival<'a> {
         let clock = |edit: &Edit| match edit {
             Edit::Insert { id, anchor, clock, .. } if anchor.is_none_or(|it| it.stream != id.stream) => Some(*clock),
             _ => None,
@@ -52,6 +54,7 @@ impl Arrival<'_> {
             sketch: Sketch::of(names.iter().copied()),
             names,
             clock: change.edits.iter().filter_map(clock).min(),
+            in_the_pool: crossing_by_names(change, &pool.trace.deleted),
         }
     }
 
@@ -89,11 +92,39 @@ pub struct Trace {
     pub other_deleter: Option<StreamId>,
     /// What it had deleted up to this edit, which no checkpoint had.
     older: Option<Arc<(Id, Version)>>,
+    /// More of its deletes are in the document's [`Pool`].
+    is_pooled: bool,
+}
+
+/// The deletes of long traces whose passages have been divided. A deleted character does not say which part it was in, so every part
+/// answers for them all. With a copy each, the parts of a text that is edited all over would come to hold every delete.
+#[derive(Default)]
+pub struct Pool {
+    trace: Trace,
+    last_edit: Option<Id>,
+}
+
+impl Pool {
+    /// Must come before a `trace` goes to several seals of this `edit`.
+    pub fn share(&mut self, trace: &mut Trace, edit: Id) {
+        if trace.deleted.spans().nth(FEW_DELETES).is_some() {
+            self.trace.deleted.extend(std::mem::take(&mut trace.deleted).spans());
+            (trace.older, trace.is_pooled, self.last_edit) = (None, true, Some(edit));
+        }
+    }
+
+    /// It forgets the deletes that a checkpoint has.
+    pub fn note_checkpoint(&mut self, is_cut: impl Fn(Id) -> bool) {
+        match self.last_edit {
+            Some(edit) if !is_cut(edit) => self.trace.note_checkpoint(edit, is_cut),
+            _ => *self = Pool::default(),
+        }
+    }
 }
 
 impl Trace {
     pub fn is_empty(&self) -> bool {
-        self.deleted.is_empty() && self.clock.is_none() && self.other_deleter.is_none()
+        self.deleted.is_empty() && !self.is_pooled && self.clock.is_none() && self.other_deleter.is_none()
     }
 
     /// A passage that is edited without a pause never proves prompt. So its trace forgets the deletes that a checkpoint has, as
@@ -118,11 +149,12 @@ impl Trace {
         self.clock = self.clock.max(other.clock);
         self.most_at_once = self.most_at_once.max(other.most_at_once);
         self.other_deleter = self.other_deleter.or(other.other_deleter);
+        self.is_pooled |= other.is_pooled;
         self.older = self.older.take().or_else(|| other.older.clone());
     }
 
     pub fn has_replaced(&self) -> bool {
-        self.clock.is_some() && !self.deleted.is_empty()
+        self.clock.is_some() && (self.is_pooled || !self.deleted.is_empty())
     }
 
     /// Whether one of them has deleted more than a word, as no typing does.
@@ -130,13 +162,21 @@ impl Trace {
         self.most_at_once > A_WORD
     }
 
+    /// How their change has met those of its deletes that are in the [`Pool`].
+    pub fn crossing_in_the_pool(&self, theirs: &Arrival) -> Option<Crossing> {
+        theirs.in_the_pool.filter(|_| self.is_pooled)
+    }
+
     /// An edit names only live characters.
     pub fn crossing(&self, theirs: &Arrival) -> Crossing {
         let by_clock =
             if theirs.clock.is_some() && theirs.clock <= self.clock { Crossing::Blind } else { Crossing::Unproved };
-        let inside = theirs.change.edits.iter().filter(|it| it.names().any(|ids| self.deleted.touches(ids)));
-        let by_names =
-            inside.map(|it| if matches!(it, Edit::Delete { .. }) { Crossing::SameText } else { Crossing::Inside });
-        by_names.max().unwrap_or(by_clock)
+        crossing_by_names(theirs.change, &self.deleted).max(self.crossing_in_the_pool(theirs)).unwrap_or(by_clock)
     }
+}
+
+/// None unless the `change` names some of the `deleted` characters.
+fn crossing_by_names(change: &Change, deleted: &Version) -> Option<Crossing> {
+    let inside = change.edits.iter().filter(|it| it.names().any(|ids| deleted.touches(ids)));
+    inside.map(|it| if matches!(it, Edit::Delete { .. }) { Crossing::SameText } else { Crossing::Inside }).max()
 }

@@ -10,7 +10,7 @@
 //!
 //! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
-use super::crossing::{Arrival, Crossing, Trace};
+use super::crossing::{Arrival, Crossing, Pool, Trace};
 use super::early::{self, Early};
 use super::passage::{Origins, Run, stand_in_a_row};
 use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
@@ -204,15 +204,19 @@ impl Own {
             return false;
         }
         let named = || self.seal.all_runs().map(|run| run.ids).chain(self.trace.deleted.spans());
-        let is_near = self.sketch.get_or_insert_with(|| Sketch::of(named())).may_meet(&theirs.sketch)
-            && (theirs.begins_the_text() || theirs.names_any(named()));
+        let in_the_pool = self.trace.crossing_in_the_pool(theirs);
+        let is_near = in_the_pool.is_some()
+            || self.sketch.get_or_insert_with(|| Sketch::of(named())).may_meet(&theirs.sketch)
+                && (theirs.begins_the_text() || theirs.names_any(named()));
         self.crossing = self.crossing.max(if is_near { self.trace.crossing(theirs) } else { Crossing::Unproved });
         self.noted.take_if(|_| is_near);
         if is_near && now < self.last_key + LONGEST_TRANSIT && theirs.has_a_low_clock(&self.trace) {
             self.crossing = self.crossing.max(Crossing::Likely);
         }
         let found = self.seal.passage.runs.iter().filter(|run| !run.is_added()).map(|run| run.ids);
-        if is_near && theirs.deletes_any(found.chain(self.trace.deleted.spans())) {
+        if in_the_pool == Some(Crossing::SameText)
+            || is_near && theirs.deletes_any(found.chain(self.trace.deleted.spans()))
+        {
             self.trace.other_deleter = Some(theirs.change.span().start.stream);
         }
         // One of them may have typed that text anew, which breaks neither's seal. Only a paste amid typing is watched.
@@ -359,6 +363,7 @@ impl Own {
 pub struct Pending {
     pub seals: Vec<Own>,
     pub suspects: Suspects,
+    pub pool: Pool,
     /// How many lines the slot has, or [`UNKNOWN`].
     lines_saved: usize,
     /// Lines for the next save, most of which withdraw others.
@@ -475,7 +480,7 @@ impl Pending {
         let Some(change) = change else {
             return self.seals.iter_mut().for_each(|own| own.crossing = own.crossing.max(Crossing::Unproved));
         };
-        let (ids, theirs) = (change.span(), Arrival::of(change));
+        let (ids, theirs) = (change.span(), Arrival::of(change, &self.pool));
         // One seal is enough to have a sentence read.
         let (mut in_the_sentence, mut has_met_a_passage) = (None, false);
         for own in &mut self.seals {
@@ -487,6 +492,7 @@ impl Pending {
             } else if own.note_arrival(now, &theirs) && !own.is_late && own.last_key + LONGEST_TRANSIT <= now {
                 let Seal { passage, demand, .. } = &own.seal;
                 if theirs.names_any(passage.all_runs().map(|run| run.ids).chain(own.trace.deleted.spans()))
+                    || own.trace.crossing_in_the_pool(&theirs).is_some()
                     || passage.left.is_none() && theirs.begins_the_text()
                 {
                     self.suspects.add(&own.seal, ids.start);
@@ -510,6 +516,7 @@ impl Pending {
             own.note_checkpoint(index, is_cut(own.seal.edit));
             own.trace.note_checkpoint(own.seal.edit, &is_cut);
         }
+        self.pool.note_checkpoint(&is_cut);
         for seal in self.suspects.convict(is_cut) {
             let meant = self.take(|_, own| own.wording().key() == seal.key()).pop().map(Own::into_wording);
             self.seals.push(Own { meant, ..Own::new(seal, now, now, true) });

@@ -269,3 +269,20 @@ fn a_conflict_that_has_grown_gets_a_mark_for_the_new_part_only() {
     });
     assert_grows_at_most(2, costs);
 }
+
+#[test]
+fn a_flood_of_scattered_edits_takes_no_more_memory_as_it_goes_on() {
+    let (rng, mut fleet) = (&mut rng(), shore_and_ship(&"x".repeat(1200)));
+    let mut heap_after = |edits: usize| {
+        let replace = |_| {
+            let at = rng.random_range(0..1200);
+            edit(&mut fleet, SHIP, [(at, 1, "".into()), (rng.random_range(0..1200), 0, "y".into())]);
+            fleet.run_for(SECOND / 100);
+            fleet.heap_bytes(SHIP) as u64
+        };
+        (0..edits).map(replace).max().unwrap()
+    };
+    let heaps = [heap_after(3000), heap_after(9000)];
+    assert_grows_at_most(2, heaps);
+    assert!(heaps[1] < 4 << 20, "{heaps:?}");
+}

@@ -245,7 +245,7 @@ impl Author {
         let goes_back = matches!(intent, Intent::Undoing(_) | Intent::Restoring);
         let may_bring_back = goes_back || changed.0.iter().any(|it| it.old.len() + it.new.len() > 1);
         let replaces = changed.0.iter().any(|it| !it.old.is_empty() && !it.new.is_empty());
-        let may_bring_back = may_bring_back && !is_inside && !read.notes.is_empty();
+        let may_bring_back = may_bring_back && !is_inside && !(read.notes.is_empty() && met.is_empty());
         let sitting = near.iter().find_map(|&at| pending.seals[at].noted.as_ref());
         let sitting = sitting.filter(|_| changed.deletes_at_most_a_key());
         let mut noted = sitting.map(|it| it.to_vec()).unwrap_or_default();
@@ -283,7 +283,8 @@ impl Author {
                 Intent::Undoing(_) => Word::Undoes(&as_meant),
                 _ => Word::Vouches(&as_meant),
             };
-            let Sealed { mut new, continued, removed, dormant } = sealing.after(text, ids, seen, &published, word);
+            let Sealed { mut new, continued, removed, dormant, parts } =
+                sealing.after(text, ids, seen, &published, word);
             for seal in new.iter_mut().filter(|_| !last_seen.is_empty()) {
                 seal.follows.extend(&last_seen);
                 seal.bounds.names_the_seen = true;
@@ -298,16 +299,18 @@ impl Author {
                     let spared = (0..met.len()).filter(|at| met[*at].is_fence() && !fenced.removed.contains(at));
                     let standing = published.iter().enumerate().filter(|(at, _)| removed.binary_search(at).is_err());
                     let standing = standing.map(|(_, seal)| *seal).chain(spared.map(|at| met[at])).chain(&new);
-                    let (lines, mut disputes) =
-                        dormant::wake(text, &changed, &read.notes, goes_back, standing.clone(), ids);
+                    let (lines, woken) = dormant::wake(text, &changed, &read.notes, goes_back, standing.clone(), ids);
+                    let (left, standing) = (parts.iter().chain(&fenced.notes).chain(&dormant), standing.chain(&woken));
+                    let mut disputes = dormant::follow_moves(text, &changed, left, goes_back, standing.clone(), ids);
                     let ended = read.notes.iter().map(|(_, it)| it);
                     let ended =
                         ended.filter(|it| matches!(aim, Aim::GoesBack) && it.seal.is_fence() && oldest_fence <= it.at);
                     if ended.clone().next().is_some() {
-                        let marked = standing.chain(&disputes).filter_map(|it| it.disputed(text)).collect();
+                        let marked = standing.filter_map(|it| it.disputed(text));
+                        let marked = marked.chain(disputes.iter().filter_map(|it| it.disputed(text))).collect();
                         disputes.extend(fences::put_back(text, &changed, ended, &marked, edit));
                     }
-                    new.extend(disputes);
+                    new.extend(woken.into_iter().chain(disputes));
                     lines
                 }
                 _ => BTreeSet::new(),
@@ -325,7 +328,7 @@ impl Author {
             pending.seals[count..].iter_mut().for_each(|own| own.noted = Some(noted.clone()));
             pending.follow_own(text);
             let altered = altered.into_iter().map(|note| note.left_by(edit, seen));
-            let notes = altered.chain(self.begun.due(text, doc, dormant)).chain(fenced.notes).collect();
+            let notes = altered.chain(self.begun.due(text, doc, dormant)).chain(parts).chain(fenced.notes).collect();
             let notes = dormant::news(&read.notes, &mut woken, notes);
             let removed = removed.into_iter().map(|at| unfenced[at]).chain(fenced.removed);
             (removed.map(|at| lines[at]).collect(), disputed, woken, notes)

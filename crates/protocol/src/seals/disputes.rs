@@ -7,6 +7,7 @@
 use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
+use super::fencing::{self, MOST_NOTED_CUTS, SHORTEST_NOTED_CUT};
 use super::kept::UNCUT;
 use super::nearby::choices_of_each;
 use super::notes::{self, Cause, Note};
@@ -127,6 +128,23 @@ fn unproved_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> Vec<Stri
     denied.difference(&written).map(|&at| words[at].1.clone()).collect()
 }
 
+/// Of those parts of the conflict in this `extent` that the edit deletes with all of their sentences.
+fn notes_of_parts(text: Text, changed: &Changed, extent: &Range<usize>, edit: Id) -> Vec<Note> {
+    let note = |old: &Range<usize>| {
+        let (start, end) = (old.start.max(extent.start), old.end.min(extent.end));
+        let (words, count) = (text.slice(start..end), |it: &str| it.chars().count());
+        let part = end - count(words.trim_start())..start + count(words.trim_end());
+        let note = (!part.is_empty()).then(|| fencing::note(text, part.clone(), edit))?;
+        let [before, after] = [old.start..part.start, part.end..old.end].map(|it| text.slice(it).len());
+        (note.lens[0] <= before && note.lens[2] <= after).then_some(note)
+    };
+    let cuts = changed.touching(extent).iter().map(|it| &it.old);
+    cuts.filter(|it| it.len() >= SHORTEST_NOTED_CUT && !covers(it, extent))
+        .take(MOST_NOTED_CUTS)
+        .filter_map(note)
+        .collect()
+}
+
 fn share_a_word(old: &str, new: &str) -> bool {
     let new = BTreeSet::from_iter(new.split_whitespace());
     old.split_whitespace().any(|word| new.contains(word))
@@ -155,6 +173,8 @@ pub struct Touched {
     mark: Option<Seal>,
     /// All that it takes to show it again.
     note: Option<Note>,
+    /// The same for the whole sentences that the edit cuts out of it, which may be pasted elsewhere.
+    pub parts: Vec<Note>,
     /// Unless the edit deletes nothing of it, or is one more key that does.
     cut: Option<Cause>,
     /// It is one of many that one stretch deletes. Only the first of those has `words` and `new`, which are that stretch's.
@@ -217,6 +237,7 @@ impl Touched {
                 mark: needs_a_mark.then(|| mark(text, start..end, &marked.without(&deleted), parties[0].edit)),
                 note: (is_settling || !changed.types_a_key())
                     .then(|| note(clash, sides.clone()).of_the_first_cut(is_first)),
+                parts: notes_of_parts(text, changed, &clash.extent, parties[0].edit),
                 cut: if is_settling { Some(Cause::Choice) } else { cut },
                 is_a_key,
                 ids,

@@ -4,6 +4,7 @@
 //! the passage and its sentence only by checksums. Its sides quote deleted text, so they go after a month, or with an erasure.
 
 use super::changed::Changed;
+use super::crossing::overlap;
 use super::disputes::dispute;
 use super::kept::{KEPT_SECONDS, OwnWordings, UNCUT};
 use super::notes::Note;
@@ -38,6 +39,23 @@ pub fn wake<'a>(
     let edit = ids.start.plus(ids.len - 1);
     let lines = found.iter().filter(|it| it.is_whole).map(|it| it.line).collect();
     (lines, found.into_iter().map(|it| dispute(text, it.place, it.note.sides().into(), edit, UNCUT)).collect())
+}
+
+/// A dispute for each passage that the edit with these `ids` has moved. It has deleted those, which `left` these notes, and typed
+/// them again.
+pub fn follow_moves<'a>(
+    text: Text,
+    changed: &Changed,
+    left: impl Iterator<Item = &'a Note>,
+    goes_back: bool,
+    standing: impl Iterator<Item = &'a Seal>,
+    ids: Span,
+) -> Vec<Seal> {
+    let left = left.filter(|it| it.lens[1] > 0 && changed.0.iter().any(|it| it.new.len() > 1));
+    let left = Vec::from_iter(left.map(|note| (ids.start, note.clone())));
+    let (_, mut disputes) = wake(text, changed, &left, goes_back, standing, ids);
+    disputes.retain(|it| it.disputed(text).is_some_and(|place| text.ids(place).iter().all(|&it| overlap(it, ids))));
+    disputes
 }
 
 /// Those of the `new` notes that say more than the later ones, and than the `notes` that are not `gone`. What they outdate goes.

@@ -19,9 +19,9 @@ const CHARACTERS_FOR_A_SEAL: usize = 512;
 const TIMES_THE_EDIT: usize = 8;
 /// For each again, it may leave so many notes, besides two for each of its stretches.
 const NOTES_FOR_A_SEAL: usize = 16;
-/// So much text may be pasted elsewhere, and its first few cuts in a fence leave a note.
-const SHORTEST_NOTED_CUT: usize = 12;
-const MOST_NOTED_CUTS: usize = 8;
+/// So much text may be pasted elsewhere, and its first few cuts in a conflict leave a note.
+pub const SHORTEST_NOTED_CUT: usize = 12;
+pub const MOST_NOTED_CUTS: usize = 8;
 
 /// What an edit is for.
 #[derive(Clone, Copy)]
@@ -185,7 +185,8 @@ fn without_added_lines(text: Text, changed: &Changed, range: Range<usize>) -> Ra
     new
 }
 
-fn note(text: Text, place: Range<usize>, edit: Id) -> Note {
+/// It has no sides.
+pub fn note(text: Text, place: Range<usize>, edit: Id) -> Note {
     Note::of(text, place.clone(), dispute(text, place.start..place.start, Vec::new(), edit, UNCUT))
 }
 

@@ -5,7 +5,7 @@
 
 use super::changed::{Changed, Stretch};
 use super::disputes::Touched;
-use super::notes::Note;
+use super::notes::{Cause, Note};
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, START, Seal, Verdict, may_affect};
 use super::text::{IdSet, Stretches, Text, covers, widened};
@@ -96,6 +96,8 @@ pub struct Sealed {
     pub removed: Vec<usize>,
     /// The conflicts that it has settled, or begun to delete.
     pub dormant: Vec<Note>,
+    /// The sentences that it has cut out of conflicts which stay.
+    pub parts: Vec<Note>,
 }
 
 impl Sealing {
@@ -233,9 +235,12 @@ impl Sealing {
         };
         let is_anew = matches!(occasion, Occasion::Undo | Occasion::Settlement);
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
-        let mut dormant = Vec::new();
-        for conflict in conflicts {
+        let (mut dormant, mut cut_out) = (Vec::new(), Vec::new());
+        for mut conflict in conflicts {
+            let parts = std::mem::take(&mut conflict.parts);
             let (seals, disputes, note) = conflict.after(text, published, edit, seen);
+            let is_chosen = note.as_ref().is_some_and(|it| it.cause == Cause::Choice);
+            cut_out.extend(parts.into_iter().filter(|_| !is_chosen).map(|it| it.left_by(edit, seen)));
             dormant.extend(note);
             removed.extend(seals);
             new.extend(disputes);
@@ -336,7 +341,13 @@ impl Sealing {
         let swaps = swaps.into_iter().filter(|(lines, _)| text.is_line_start(lines.end));
         new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
         removed.sort_unstable();
-        Sealed { new, continued: continued.into_iter().map(|it| (it.at, it.range)).collect(), removed, dormant }
+        Sealed {
+            new,
+            continued: continued.into_iter().map(|it| (it.at, it.range)).collect(),
+            removed,
+            dormant,
+            parts: cut_out,
+        }
     }
 }
 

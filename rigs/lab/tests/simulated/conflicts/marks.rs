@@ -2,6 +2,7 @@
 
 use super::crossings::apart;
 use super::*;
+use driftline_text::Splice;
 
 const STEPS: &str = "Never open valve three.\nCheck the oil.\nSet the idle to 700.\n";
 
@@ -211,4 +212,53 @@ fn so_does_one_in_a_text_that_has_no_stop_or_line_break() {
     }
     restore(&mut fleet, READER, &format!("{head}58 {tail}"));
     assert_eq!(shown(&mut fleet, READER), [["58", "48", "55"]]);
+}
+
+/// Moves these `words` to the end, in one edit or in two.
+fn move_to_the_end(fleet: &mut Fleet, words: &str, is_one_edit: bool) {
+    let now = fleet.read(SHORE, Fleet::LOG).unwrap();
+    let cut = Splice { position: now.text.find(words).unwrap(), deleted: words.len(), inserted: "".into() };
+    let paste = Splice { position: now.text.len() - words.len(), deleted: 0, inserted: words.into() };
+    if is_one_edit {
+        assert!(fleet.edit(SHORE, &now, vec![cut, paste]));
+    } else {
+        fleet.delete(SHORE, words);
+        put_at_the_end(fleet, SHORE, words);
+    }
+    meet(fleet);
+}
+
+#[test]
+fn a_line_that_is_moved_keeps_its_conflict_and_so_does_a_restore_across_the_move() {
+    const LINE: &str = "Set 58 psi.\n";
+    for is_one_edit in [true, false] {
+        let mut fleet = corrected_apart(|fleet| fleet.append(READER, STEPS));
+        move_to_the_end(&mut fleet, LINE, is_one_edit);
+        assert_eq!(fleet.text(SHIP), [STEPS, LINE].concat());
+        assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+
+        let now = fleet.read(MATE, Fleet::LOG).unwrap();
+        let cut = Splice { position: STEPS.len(), deleted: LINE.len(), inserted: "".into() };
+        assert!(fleet.restore_version(
+            MATE,
+            &now,
+            vec![cut, Splice { position: 0, deleted: 0, inserted: LINE.into() }]
+        ));
+        meet(&mut fleet);
+        assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+    }
+}
+
+#[test]
+fn a_line_that_is_moved_out_of_a_wide_conflict_stays_marked() {
+    const OLD: &str = "Set the pump to 45 psi.\nDrain the tank.\nShut the hatch.\n";
+    for is_one_edit in [true, false] {
+        let mut fleet = apart(&["Begin.\n", OLD, STEPS].concat(), |fleet| {
+            fleet.splice(SHIP, 7..7 + OLD.len(), "Set the pump to 55 psi.\nFill the tank.\nLock the hatch.\n");
+            fleet.splice(SHORE, 7..7 + OLD.len(), "Set the pump to 48 psi.\nFlush the tank.\nOpen the hatch.\n");
+        });
+        move_to_the_end(&mut fleet, "Flush the tank.\n", is_one_edit);
+        let conflicts = shown(&mut fleet, READER);
+        assert!(matches!(&conflicts[..], [_, moved] if moved[0] == "Flush the tank."), "{conflicts:?}");
+    }
 }

@@ -19,6 +19,7 @@ mod version;
 mod tests;
 
 pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
+pub use coded::LONG_TEXT_BYTES;
 pub use gathered::Uncoded;
 pub use journal::{JournalReader, JournalWriter};
 pub use packing::{pack, unpack};

@@ -617,13 +617,11 @@ fn have_missed_each_other(ours: &Seal, cut: Index, seal: &Seal) -> bool {
         && !(ours.demand.only_adds() && !ours.was_typed() && ours.passage.added().any(|ids| names(seal, ids)))
 }
 
-/// Whether the edit of `theirs` seems to have brought back what that of `ours` deleted.
-pub fn may_have_undone(text: Text, theirs: &Seal, ours: &Seal) -> bool {
-    !theirs.demand.only_adds()
-        && may_have_crossed(ours, UNCUT, theirs)
-        && Gone::of(text, ours).is_some_and(|gone| {
-            theirs.place(text).is_some_and(|place| gone.dispute_with(text, theirs, &place).is_some())
-        })
+/// Whether the edit of one of the `rivals` seems to have brought back what that of `ours` deleted.
+pub fn may_have_undone<'a>(text: Text, rivals: impl Iterator<Item = &'a Seal>, ours: &Seal) -> bool {
+    let Some(gone) = Gone::of(text, ours) else { return false };
+    let mut crossed = rivals.filter(|it| !it.demand.only_adds() && may_have_crossed(ours, UNCUT, it));
+    crossed.any(|theirs| theirs.place(text).is_some_and(|place| gone.dispute_with(text, theirs, &place).is_some()))
 }
 
 /// Whether `ours` has only deleted, and the new text of `theirs` stands right where it did.

@@ -16,6 +16,7 @@ use super::sealing::{Sealed, Sealing, Word, ids_near, needs_distant_seals};
 use super::searching::settled;
 use super::sittings::Sentences;
 use super::text::{Text, touch};
+use super::verdicts::Verdicts;
 use super::{copies, delivered, disputes, dormant, entering, fences};
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
@@ -232,7 +233,9 @@ impl Author {
             && changed.replaces_one()
             && look_at(env, documents, doc, |text| copies::ticks_a_box(text, &changed, &patches.splices))?;
         let intent = if is_tick { Intent::Restoring } else { intent };
-        let Met { lines, seals: met, fencing, is_inside } = meet(env, documents, doc, read, &changed, aim)?;
+        let verdicts = Verdicts::on(&read.seals);
+        let Met { lines, seals: met, fencing, is_inside } =
+            meet(env, documents, doc, (read, &verdicts), &changed, aim)?;
         let unfenced = Vec::from_iter((0..met.len()).filter(|at| fencing.spared.binary_search(at).is_err()));
         let published = Vec::from_iter(unfenced.iter().map(|&at| met[at]));
         let is_near = |(_, own): &(usize, &Own)| changed.0.iter().any(|it| own.may_touch(&it.old));
@@ -257,7 +260,7 @@ impl Author {
         let before = |text: Text| {
             Sealing::before(text, Changed(changed.0.clone()), &own, &published, matches!(intent, Intent::Settling(_)))
         };
-        let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
+        let sealing = look_at(env, documents, doc, |text| text.remembering(&verdicts).focus(around.old, before))?;
         let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now && !own.is_held());
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
             env.now + TYPING_PAUSE
@@ -585,7 +588,7 @@ fn meet<'a>(
     env: &mut Env,
     documents: &mut Documents,
     doc: DocId,
-    read: &'a Published,
+    (read, verdicts): (&'a Published, &Verdicts),
     changed: &Changed,
     aim: Aim,
 ) -> Result<Met<'a>, Rejection> {
@@ -605,18 +608,22 @@ fn meet<'a>(
     } else {
         read.counting_near(env, documents, doc, &ids)
     };
-    let is_in_a_conflict =
-        !seals.is_empty() && look_at(env, documents, doc, |text| needs_distant_seals(text, changed, &seals))?;
+    let is_in_a_conflict = !seals.is_empty()
+        && look_at(env, documents, doc, |text| needs_distant_seals(text.remembering(verdicts), changed, &seals))?;
     if is_in_a_conflict && seals.len() < read.seals.len() {
         (lines, seals) = read.counting(documents, doc);
     }
     let mut fencing = Fencing::default();
     if is_in_a_conflict || !fences.is_empty() || seals.len() >= env.thresholds.crowded_seals {
-        fencing = look_at(env, documents, doc, |text| Fencing::before(text, changed, &seals, aim, false))?;
+        fencing = look_at(env, documents, doc, |text| {
+            Fencing::before(text.remembering(verdicts), changed, &seals, aim, false)
+        })?;
     }
     if fencing.needs_all_seals {
         (lines, seals) = read.counting(documents, doc);
-        fencing = look_at(env, documents, doc, |text| Fencing::before(text, changed, &seals, aim, true))?;
+        fencing = look_at(env, documents, doc, |text| {
+            Fencing::before(text.remembering(verdicts), changed, &seals, aim, true)
+        })?;
     }
     Ok(Met { lines, seals, fencing, is_inside: false })
 }

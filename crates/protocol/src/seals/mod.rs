@@ -68,6 +68,7 @@ mod suspects;
 mod tests;
 mod text;
 mod twins;
+mod verdicts;
 mod wording;
 
 pub use author::{Intent, Issuer};

@@ -7,6 +7,7 @@ use super::seal::{Demand, Seal, may_affect};
 use super::text::{IdSet, Meter, Text};
 use crate::api::{Rejection, Revision};
 use crate::change::DocId;
+use crate::codec::LONG_TEXT_BYTES;
 use crate::documents::{self, Documents, Shift, shows};
 use crate::env::Env;
 use crate::first::First;
@@ -205,8 +206,14 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
     let Editor { env, documents, recovery } = editor;
     let companion = documents.intern(env, &documents.identity(doc).of_seals());
     let lines = Vec::from_iter(add.iter().map(line::write));
-    env.counts.add("bytes of seals", lines.iter().map(|it| it.len() as u64).sum());
-    match hidden::replace(env, documents, recovery, companion, &remove, &lines) {
+    let bytes = lines.iter().map(|it| it.len() + 1).sum::<usize>();
+    // A link packs a longer text as it comes, and takes half as many bytes again for it.
+    let result = match bytes > LONG_TEXT_BYTES && add.len() > 1 && remove.is_empty() {
+        true => Err(Rejection::TooLarge),
+        false => hidden::replace(env, documents, recovery, companion, &remove, &lines),
+    };
+    result.iter().for_each(|_| env.counts.add("bytes of seals", bytes as u64));
+    match result {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
             let (first, second) = add.split_at(add.len().div_ceil(2));
             let (some, rest) = (remove.iter().take(remove.len() / 2), remove.iter().skip(remove.len() / 2));

@@ -16,6 +16,9 @@ use driftline_text::{Id, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+/// So many characters are read at a time, where the first few nearly always decide.
+const STEP: usize = 100;
+
 /// A seal of which every character is deleted.
 pub struct Gone<'a> {
     pub seal: &'a Seal,
@@ -71,7 +74,6 @@ impl<'a> Gone<'a> {
         let is_a_restored_section = || anew.demand == Demand::Settled && text.slice(place.clone()).lines().count() > 1;
         let [had_start, had_end] = self.seal.has_text_ends();
         let shares_an_end = had_start && anew.passage.left.is_none() || had_end && anew.bounds.has_cut_the_end;
-        let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));
         let has_its_words = || {
             let new =
                 String::from_iter(anew.passage.added().flat_map(|ids| text.stretches(ids)).map(|it| text.slice(it)));
@@ -86,8 +88,9 @@ impl<'a> Gone<'a> {
             || is_a_restored_section() || shares_an_end && !anew.demand.only_adds() || has_its_words();
         let mut added = anew.passage.added().flat_map(|ids| text.stretches(ids));
         let is_after_its_text = |at| {
+            let parts = (place.end..at).step_by(STEP).map(|start| start..at.min(start + STEP));
             place.end < at
-                && text.authors(place.end..at).iter().all(|it| [anew.author(), self.seal.author()].contains(it))
+                && parts.flat_map(|it| text.authors(it)).all(|it| [anew.author(), self.seal.author()].contains(&it))
                 && (anew.bounds.has_cut_the_end || has_its_words())
         };
         let is_at = |at| {
@@ -98,6 +101,7 @@ impl<'a> Gone<'a> {
         if added.next().is_none() && !is_overruled || !self.at.map_or_else(is_likely_there, is_at) {
             return None;
         }
+        let had = String::from_iter(self.seal.all_runs().filter_map(|run| run.text.as_deref()));
         let mut sides = vec![Side { author: Some(self.seal.author()), text: format!("…{had}…"), is_partial: true }];
         // A seal that has been mended has the other's lines in it.
         let mut own = anew.clone();
@@ -118,7 +122,6 @@ impl<'a> Gone<'a> {
 
 /// The `place` of `seal`, with all that its author has since typed right after it. Whatever its edit deleted lay beyond that.
 fn with_what_follows(text: Text, seal: &Seal, place: Range<usize>) -> Range<usize> {
-    const STEP: usize = 200;
     let (first, mut end) = (first_edit(seal), place.end);
     loop {
         let later = text

@@ -279,7 +279,8 @@ impl Review {
             // It may be gone because a rival has typed its text anew, and is then the only sign of that.
             let has_a_rival = seals.iter().any(|seal| !is_crew(seal.author()) && !seal.demand.only_adds());
             let may_be_undone = |own: &Seal| {
-                has_a_rival && seals.iter().any(|it| !is_crew(it.author()) && answers::may_have_undone(text, it, own))
+                has_a_rival
+                    && answers::may_have_undone(text, seals.iter().copied().filter(|it| !is_crew(it.author())), own)
             };
             let is_at_odds =
                 !clashes.is_empty() || has_a_rival && seals.iter().any(|it| is_gone(it) && may_be_undone(it));

@@ -265,6 +265,10 @@ impl Seal {
     }
 
     pub fn judge(&self, text: Text) -> Verdict {
+        text.verdicts.map_or_else(|| self.judge_anew(text), |known| known.get(self, || self.judge_anew(text)))
+    }
+
+    fn judge_anew(&self, text: Text) -> Verdict {
         let passage = &self.passage;
         let is_undone = passage.runs.iter().any(|run| {
             run.origin == Origin::Pasted && (run.ids.end() == self.edit.plus(1) || self.demand == Demand::Settled)

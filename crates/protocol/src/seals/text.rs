@@ -1,5 +1,6 @@
 //! All that a seal may know of a document: its live characters, by the ids that they were saved under.
 
+use super::verdicts::Verdicts;
 use crate::config::Thresholds;
 use crate::documents::Renumberings;
 use crate::first::First;
@@ -38,15 +39,21 @@ pub struct Text<'a> {
     /// That part is all of it, so whatever the window lacks is deleted.
     is_all_in_window: bool,
     meter: Option<&'a Meter>,
+    pub verdicts: Option<&'a Verdicts<'a>>,
 }
 
 impl<'a> Text<'a> {
     pub fn new(document: &'a Document, renumberings: &'a Renumberings) -> Text<'a> {
-        Text { document, renumberings, window: &[], is_all_in_window: false, meter: None }
+        Text { document, renumberings, window: &[], is_all_in_window: false, meter: None, verdicts: None }
     }
 
     pub fn metered(self, meter: &'a Meter) -> Text<'a> {
         Text { meter: Some(meter), ..self }
+    }
+
+    /// The `verdicts` must be for this state of the text alone.
+    pub fn remembering(self, verdicts: &'a Verdicts<'a>) -> Text<'a> {
+        Text { verdicts: Some(verdicts), ..self }
     }
 
     /// For work that does not go through this type.

@@ -23,6 +23,7 @@ mod tape;
 
 pub use context::CodingContext;
 pub use driftline_text::coding::{Coder, Reader, Writer};
+pub use letters::LONG_TEXT_BYTES;
 pub use sequence::{Next, Sequence};
 pub use size::Size;
 pub use tape::Tape;

@@ -4,8 +4,11 @@
 
 use super::{HOUR, SECOND};
 use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::scenario::Scenario;
+use driftline_lab::sim;
 use driftline_text::Splice;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::sync::atomic::AtomicU64;
 
 pub const SHORE: usize = 0;
 pub const SHIP: usize = 1;
@@ -271,18 +274,8 @@ fn a_conflict_that_has_grown_gets_a_mark_for_the_new_part_only() {
 }
 
 #[test]
-fn a_flood_of_scattered_edits_takes_no_more_memory_as_it_goes_on() {
-    let (rng, mut fleet) = (&mut rng(), shore_and_ship(&"x".repeat(1200)));
-    let mut heap_after = |edits: usize| {
-        let replace = |_| {
-            let at = rng.random_range(0..1200);
-            edit(&mut fleet, SHIP, [(at, 1, "".into()), (rng.random_range(0..1200), 0, "y".into())]);
-            fleet.run_for(SECOND / 100);
-            fleet.heap_bytes(SHIP) as u64
-        };
-        (0..edits).map(replace).max().unwrap()
-    };
-    let heaps = [heap_after(3000), heap_after(9000)];
-    assert_grows_at_most(2, heaps);
-    assert!(heaps[1] < 4 << 20, "{heaps:?}");
+fn a_flood_of_scattered_edits_leaves_one_copy_of_their_deletes() {
+    let scenario = Scenario::parse(include_str!("../../../../../scenarios/flood.toml")).unwrap();
+    let report = sim::run(&scenario, 1, &AtomicU64::new(0));
+    assert!(report.passed, "{report}");
 }

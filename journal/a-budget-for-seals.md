@@ -51,6 +51,6 @@ The index of published seals (`seals/index.rs`) took the place of a scan through
 
 ## Not done
 
-- **A bounded number of seals for an absence.** They are still most of the bytes above the floor. To hold them back until contact would let a brief one deliver the text without them. One line for each edited stretch would mark all of that for any rival's edit inside. Neither was built.
+- **A bounded number of seals for an absence.** They are still most of the bytes above the floor. To hold them back until contact would let a brief one deliver the text without them. One line for each edited stretch would mark all of that for any rival's edit inside. The first was [built later](the-bytes-of-seals.md#a-peer-that-nobody-hears), for a peer that is alone.
 - **Sides and notes as background work.** A save still works those out for the conflicts that it touches, each of under 64 seals.
 - **To keep a fenced passage** publishes one seal that names all of it, and the next edit there covers that with its own. Each is as large as the passage, once.

@@ -28,6 +28,7 @@ pub struct Seals {
     pub reader: Reader,
     /// When this peer last reached a majority of the voters.
     last_contact: Option<Time>,
+    was_cut_off: bool,
     /// When any document's seals last changed.
     last_change: Time,
 }
@@ -51,10 +52,12 @@ impl Seals {
         self.author.deadline().min(self.reviews.deadline()).min(self.stand_in.deadline())
     }
 
-    /// Whether this peer, which `is_cut_off` or not, has been so for longer than a link stalls.
+    /// Whether this peer, which `is_cut_off` or not, has been so for longer than a link stalls. One that has slept through that
+    /// time and wakes in contact is away for this one call, so that its pending edits are late.
     pub fn is_away(&mut self, now: Time, is_cut_off: bool) -> bool {
+        let has_been_away = std::mem::replace(&mut self.was_cut_off, is_cut_off) && self.was_away(now);
         self.last_contact = if is_cut_off { self.last_contact } else { Some(now) };
-        self.was_away(now)
+        has_been_away || self.was_away(now)
     }
 
     /// The same, by the contact that it last had.

@@ -262,3 +262,9 @@ fn a_line_that_is_moved_out_of_a_wide_conflict_stays_marked() {
         assert!(matches!(&conflicts[..], [_, moved] if moved[0] == "Flush the tank."), "{conflicts:?}");
     }
 }
+
+#[test]
+fn an_edit_is_late_though_its_laptop_sleeps_through_the_absence() {
+    let tally = fuzz::run_corrections(80400032, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -30,7 +30,7 @@ Over half is what *later* edits write, because these typists go on editing insid
 | And a delete in a long conflict quotes no sides for a seal whose passage it has taken | 32 | 19 | 10 | 118 |
 
 The last has a price: in a conflict of over 80 characters, the wording of a passage that has been deleted is no longer listed. It was partial, and could not be chosen. The other seals now stay, so their sides remain whole.
-Text with no white space counted as one word, however long. So in `surge-without-hubs` five deletes had quoted 97,000 bytes, which was 89% of its seals in the first 150 s.
+Text with no white space counted as one word, however long. So in `surge-without-hubs` five deletes had quoted 97,000 bytes, which was 89% of its seals in the first 150 s. Its disputes now take 400.
 
 ## A peer that nobody hears
 
@@ -40,7 +40,8 @@ Text with no white space counted as one word, however long. So in `surge-without
 | A net change of the companion | Needs a checkpoint that has those edits, so it helps only on the way down. |
 | **The seal stays pending until the text can leave** | Chosen (`seals/holding.rs`). Later edits take it over as they do any pending seal. |
 
-Simulated `blackout-quick` then published 7,950 seals for 13,230, and its `delay_p99` went from 26.8 s to 23.5, and its bytes an edit from 9.5 to 8.7. Only half of that outage is long enough to hold any.
+Simulated `blackout-quick` then publishes 10,100 seals for 13,200, in 270,000 bytes for 402,000. The first half of that outage is too short to hold any.
+Its `delay_p99` went from 26.8 s to 23.2, and its bytes an edit from 9.5 to 8.5, but that build had other changes too.
 At most 2,000 are held, at some kilobytes each. A crew holds none, since a shipmate must see a seal to take it over.
 
 Three things went wrong on the way:
@@ -55,6 +56,7 @@ On 600 real peers, seals had 4% of the samples in calm, 10% in the blackout of a
 **They are not why a peer that is cut off works harder.** 37% of its samples went through the edits that its clients await, which the lab adds to for as long as the outage lasts.
 
 An edit in a conflict judged each seal nearby up to five times, and now does so once (`seals/verdicts.rs`). A review read who had written all the text between each two seals, and now stops at the first stranger.
+Together those took the counted steps of `blackout-quick` from 1,150 million to 300. They were not measured apart.
 
 ## What stands in the way
 

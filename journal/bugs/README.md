@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-848 mended, 54 partly mended, 95 open, and 11 that no program can mend.
+851 mended, 54 partly mended, 93 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -16,7 +16,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | wrong | open | `the_first_seeds_pass` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | see its file |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | open | see its file |
-| [A garbled line that is moved in one edit, or in part, loses its conflict](a-moved-line-loses-its-conflict.md) | wrong | open | see its file |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | open | see its file |
@@ -40,7 +39,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [A fleet with no fast site is still behind long after a surge](a-fleet-without-a-hub-lags-after-a-surge.md) | hang | open | see its file |
-| [Under a flood of edits, their author's memory keeps growing](a-flood-fills-its-authors-memory.md) | hang | open | see its file |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | open | `connectors.py renamed_folder_never_comes_by_parcel` |
@@ -337,12 +335,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A guest that is cut off in its first catch-up answers searches from the little that has come](a-guest-cut-off-midway-finds-nothing.md) | wrong | mended | `a_guest_whose_host_goes_away_midway_lists_nothing_until_the_rest_has_come` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
+| [An edit went unsealed if its laptop slept through the absence](a-laptop-slept-through-its-absence.md) | wrong | mended | `an_edit_is_late_though_its_laptop_sleeps_through_the_absence` |
 | [`mirror --put-back` put a line under another heading](a-line-was-put-back-under-another-heading.md) | wrong | mended | `a_line_is_put_back_under_its_own_heading` |
 | [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
 | [A document shows another document's photograph, and settling two versions of a file breaks its links](a-log-showed-another-cameras-photograph.md) | wrong | mended | `two_cameras_that_use_one_name_keep_their_own_links` |
 | [After damage, a time before the history began gave its oldest text](a-lost-era-backdated-a-text.md) | wrong | mended | `lives_that_once_failed_hold` |
 | [Mirroring a git clone brought back deleted and renamed documents](a-mirrored-clone-revived-documents.md) | wrong | mended | `a_clone_with_no_bases_revives_no_document_in_silence` |
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
+| [A garbled line that was moved in one edit, or in part, lost its conflict](a-moved-line-loses-its-conflict.md) | wrong | mended | `a_line_that_is_moved_keeps_its_conflict_and_so_does_a_restore_across_the_move` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A quiet day in a rotated log gave its oldest archive a false conflict](a-quiet-day-spoilt-the-oldest-archive.md) | wrong | mended | `the_empty_archives_of_quiet_days_move_up_like_any_others` |
@@ -670,6 +670,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
 | [After a full disk, `mirror` took a logger's new file for a trashed document's](a-base-outlasted-its-removed-file.md) | hang | mended | `days_that_once_went_wrong_go_well` |
 | [A tablet's second try to sign in was taken for a double tap](a-corrected-sign-in-was-taken-for-a-double-tap.md) | hang | mended | `a quick second tap on Sign in counts if the digits were corrected in between` |
+| [Under a flood of edits, their author's memory kept growing](a-flood-fills-its-authors-memory.md) | hang | mended | `a_flood_of_scattered_edits_leaves_one_copy_of_their_deletes` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A long turn passed for a sleep, and began every feed again](a-long-turn-began-every-feed-again.md) | hang | mended | `a_peer_that_stands_still_is_sent_nothing_again_and_is_not_fresh_until_it_is_told_so` |

@@ -199,10 +199,12 @@ impl Offers {
         // welcome is turned down if the parent has answered by then.
         let grace = match (self.orphaned_since, place.parent) {
             (Some(orphaned_since), Some(Parent { session, .. })) => {
-                // A parent becomes suspect only after a lag. If our link worked by then, it has had that already.
+                // A parent becomes suspect only after the greater lag. If our link worked by then, it has had that already, and
+                // the first probe goes out while the lesser runs.
+                let lesser = session.their_lag().min(session.lag() - session.their_lag());
+                let had = session.lag() - lesser.saturating_sub(session.probe_interval(now));
                 let was_answered_at_once = heard.first_at <= orphaned_since + heard.rtt + TIME_TO_SOLICIT;
-                let served =
-                    if was_answered_at_once && session.is_suspect() { session.likely_lag() } else { Duration::ZERO };
+                let served = if was_answered_at_once && session.is_suspect() { had } else { Duration::ZERO };
                 session.patience(now).saturating_sub(2 * heard.rtt + served).min(LONGEST_WAIT_FOR_SILENT)
             }
             _ => Duration::ZERO,

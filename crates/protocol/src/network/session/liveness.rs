@@ -145,10 +145,6 @@ impl Liveness {
         (self.lag, self.likely_lag) = (ours + theirs, ours.max(theirs));
     }
 
-    pub fn likely_lag(&self) -> Duration {
-        self.likely_lag
-    }
-
     /// Another peer has lost the other end too, so there is no need to wait for more probes.
     pub fn give_up(&mut self, now: Time) {
         if let State::Overdue { stalls_at } = &mut self.state {

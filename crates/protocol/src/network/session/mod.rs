@@ -167,11 +167,6 @@ impl Session {
         self.our_lag + self.their_lag
     }
 
-    /// How much of that a link has been given by the time that it is suspect.
-    pub fn likely_lag(&self) -> Duration {
-        self.liveness.likely_lag()
-    }
-
     /// Has a link that [is failing](Self::is_failing) count as stalled.
     pub fn give_up(&mut self, now: Time) {
         self.liveness.give_up(now);

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-851 mended, 54 partly mended, 93 open, and 11 that no program can mend.
+851 mended, 55 partly mended, 92 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -49,7 +49,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [If one laptop unpacks and another packs, files or a restored camp stay behind](laptops-that-share-the-post-stall-it.md) | hang | open | `connectors.py one_unpacks_and_another_packs` |
-| [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | hang | open | see its file |
 | [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | hang | open | see its file |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | hang | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
@@ -119,6 +118,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | partly mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
+| [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | hang | partly mended | `a_claim_on_what_the_leader_holds_alive_waits_for_the_cut_and_is_denied` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | hang | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | hang | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |

@@ -29,7 +29,7 @@ It saved 1,252,713 edits, and answered 117 with `base-too-old`. The median peer 
 | All return | about 10 | 10.1 | 43.9 | 26 | 50 | 136 | 49%, 19%, 1%, 62% | 0.32 |
 
 The limit is reasoned: a site's open documents lack some 300 kB after the blackout, at 44 kB/s. In the return the hubs are busy or queued for two thirds of the time, while stations and ships wait for input for 80% of theirs.
-98% of the slowest pairs are those of a receiver that was out. So the hubs' work for each child comes next. Why a tenth of the peers wait 87 s in the first return is not traced.
+98% of the slowest pairs are those of a receiver that was out. So the hubs' work for each child comes next. [A later trace](when-all-return-at-once.md#the-tenth-that-waited-87-s) says why a tenth of the peers wait 87 s in the first return.
 
 ## Does the peak collapse without the rule?
 

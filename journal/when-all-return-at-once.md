@@ -19,7 +19,7 @@ The open documents of the slowest sites come to 780 kB, which is 18 s of their l
 
 ## The tenth that waited 87 s
 
-They had the document open when the edit was made, just as their link failed, and closed it during the outage. The pair still counts, and the document had gone to the back of some 3,000.
+This was traced in the quick fleet with nine sites out for six minutes, where three of them waited 40 s. They had the document open when the edit was made, just as their link failed, and closed it during the outage. The pair still counts, and the document had gone to the back of some 3,000.
 The same happens to one that is closed in the first seconds of a return, and then all its 19,000 edits count. One such document made the whole slowest hundredth of the quick fleet.
 It now goes first among those that nobody has open, since it is also the likeliest to be opened again.
 
@@ -60,12 +60,18 @@ The quick fleet with one hub for 29 sites, at half a core, until 40 s after the 
 |---|--:|--:|--:|--:|
 | No recordings | 11.8 s | 19.9 s | 20.6 s | 241 |
 | Recordings | 10.4 | 17.4 | 18.6 | 74 |
-| … and the longest open document first (kept) | 9.7 | 16.7 | 17.8 | 63 |
+| … and the longest open document first (not kept: see below) | 9.7 | 16.7 | 17.8 | 63 |
 | … or a tenth of the queue of deferred changes (kept, for its memory) | 10.4 | 17.3 | 18.8 | 73 |
 | … or recordings from 8 kB, not 32 (7% more bytes in bulk; not kept) | 10.4 | 17.5 | 19.2 | 77 |
+| … or the longest first, with as much going live as ever (not kept) | 10.4 | 18.3 | 24.5 | 77 |
 | … or the text ahead of its seals (not kept) | 8.3 | 13.1 | 14.2 | 62 |
 
 In those 40 s a site received 1,200 kB with recordings, and 860 without. The simulator charges less than half of what coding took on the real hubs.
+
+Another fleet had four ships of 26 return in a surge, to a hub of half a core. Its `delay_p99` was 4.9 s without recordings, 5.0 s with them, and 5.5 s with the longest document first. So the cheapest goes first, as before.
+Children with chosen folders have few documents in common, and get no recordings.
+
+A replay now keeps an eighth of a long journal at a time. A simulated hub had held 14 MiB of them for 30 children. What it holds now was not measured.
 
 ## The text ahead of its seals
 

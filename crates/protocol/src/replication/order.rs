@@ -39,14 +39,19 @@ impl Feed {
         seals.or_else(|| self.take(doc))
     }
 
-    /// A document lets its seals go first only once, or busy seals could hold it up for ever.
     fn next_ordinary(&mut self, turn: &FeedContext) -> Option<DocId> {
         let busiest =
             (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(heat(self.queue[at], turn)));
         let at = busiest.unwrap_or(0);
-        let doc = *self.queue.get(at)?;
+        self.take_ordinary(at, self.owed_seals(*self.queue.get(at)?, &turn.cx.docs))
+    }
+
+    /// The document at this place of the queue, or its `seals`. It lets those go first only once, or busy seals could hold it up
+    /// for ever.
+    fn take_ordinary(&mut self, at: usize, seals: Option<DocId>) -> Option<DocId> {
+        let doc = self.queue[at];
         let has_waited = self.behind_its_seals[TransferLane::Ordinary as usize] == Some(doc);
-        let seals = self.owed_seals(doc, &turn.cx.docs).filter(|_| !has_waited).and_then(|seals| self.take(seals));
+        let seals = seals.filter(|_| !has_waited).and_then(|seals| self.take(seals));
         self.behind_its_seals[TransferLane::Ordinary as usize] = seals.and(Some(doc));
         // It may be among the wanted as well, and in transit.
         seals.or_else(|| self.queue.remove(at))
@@ -97,4 +102,13 @@ fn heat(doc: DocId, turn: &FeedContext) -> u32 {
         false if turn.upward => docs.demand.heat(text),
         false => 0,
     }
+}
+
+#[test]
+fn the_ordinary_queue_moves_on_though_its_next_document_is_among_the_wanted_too() {
+    let [text, seals] = [DocId(0), DocId(1)];
+    let mut feed = Feed::default();
+    (feed.queue, feed.wanted_queue) = ([text, seals].into(), vec![text]);
+    assert_eq!([(); 2].map(|()| feed.take_ordinary(0, Some(seals))), [Some(seals), Some(text)]);
+    assert!(feed.queue.is_empty() && feed.wanted_queue == [text]);
 }

@@ -38,6 +38,17 @@ It now goes first among those that nobody has open, since it is also the likelie
 
 **Wrong guess:** that a net change is the smaller. Where thirty sites have typed apart, it takes 2.9 to 3.3 bytes an edit, and the link's coder 2.6. It also repeats whatever has come already.
 
+Real `bad-day.toml` on twelve hosts, once each. The later build has the changes above and cheaper seals, among others, but no recordings. So it does not say what each gained.
+
+| | 1c7febd1 | ebf6ce81 |
+|---|--:|--:|
+| `delay_p99` | 41.5 s | 28.1 s |
+| Bytes an edit | 8.17 | 7.09 |
+| `all_p99` | 2.3 min | **3.3 min** |
+| Largest hub | 172 MiB | **199 MiB** |
+
+The two that rose are likely the price of replays in place of net changes, on hubs whose threads were full. That was not measured apart.
+
 ## Recordings
 
 On real hubs, 64% of the first half minute went on coding the same changes for each child: 30% as they came, and 34% from the journals. A hub's uplink carries what two cores can code.
@@ -71,7 +82,7 @@ In those 40 s a site received 1,200 kB with recordings, and 860 without. The sim
 Another fleet had four ships of 26 return in a surge, to a hub of half a core. Its `delay_p99` was 4.9 s without recordings, 5.0 s with them, and 5.5 s with the longest document first. So the cheapest goes first, as before.
 Children with chosen folders have few documents in common, and get no recordings.
 
-A replay now keeps an eighth of a long journal at a time. A simulated hub had held 14 MiB of them for 30 children. What it holds now was not measured.
+A replay now keeps an eighth of a long journal at a time. A simulated hub had held 14 MiB of them for 30 children. A real one now held 0.9 MiB at its peak.
 
 ## The text ahead of its seals
 
@@ -83,3 +94,5 @@ That is the same price for which [it was taken out before](seals-in-a-long-retur
 - For its first six seconds the hub sends next to nothing. It takes in all that its children bring, open or not, in turns of up to 2.5 s.
 - Seals are half of the bytes of the open documents, and go first.
 - A document that only one or two children have open is coded for each, which is a fifth of those bytes.
+- A hub keeps the ids that each child in debt has, with a hole for every burst of typing. That was some 40 MiB of a real hub's 160. The last id of each stream in each owed document would do, if a change that is issued again could be told apart.
+- A document that was closed in the outage goes first only once. If an edit to it reaches the hub after that, as one does from another site that was out, it goes to the back. That is a guess at the few pairs that still take minutes.

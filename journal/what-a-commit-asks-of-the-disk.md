@@ -71,7 +71,7 @@ The changes were not timed apart. Letting packets pass cannot shorten a save, so
 ## What is left
 
 **`save_p99` still misses by far.** In the surge it swings between 20 and 400 ms from one second to the next, while up to 250 threads wait for a core and the disk is near its most.
-We once caught half of the C program's 600 waiting in the kernel's throttle for written-back pages, which `O_DIRECT` passes. That is the next thing to try on real peers.
+We once caught half of the C program's 600 waiting in the kernel's throttle for written-back pages, which `O_DIRECT` passes. [On real peers that was the cure](writing-past-the-cache.md).
 
 With a busy host, the same build gave a `delay_p99` of 3.6 and 5.6 s. Every figure here follows the host more than the build.
 

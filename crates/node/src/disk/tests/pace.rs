@@ -92,3 +92,23 @@ fn a_page_that_waits_for_its_round_is_not_read_from_the_file() {
     table.file.read(end, &mut read).unwrap();
     assert_eq!((read == written, drive::READS.get() - before), (true, 0));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_commit_writes_its_pages_to_each_file_at_once_past_the_cache() {
+    use std::os::unix::fs::OpenOptionsExt;
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path().join("data");
+    let mut logs = FileDisk::open(&data).map(drop).and_then(|()| Logs::open(&data, &BadPages::default())).unwrap();
+    let writes = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
+        counts.split_once("syscw:")?.1.split_whitespace().next()?.parse::<usize>().ok()
+    };
+    let is_possible = File::options().write(true).custom_flags(libc::O_DIRECT).open(data.join(LOGS[0])).is_ok();
+    let Some(before) = writes().filter(|_| is_possible) else { return eprintln!("skipped: this system cannot") };
+    logs.append(0, &[7; 20 * pages::PAGE_BYTES]);
+    logs.commit(0).unwrap();
+    // The pages and the slot of each file, and one slot again if its second has changed.
+    assert!(writes().unwrap() - before <= 5, "{:?} after {before}", writes());
+    assert_eq!(frames(&data)[0].frames, [7; 20 * pages::PAGE_BYTES]);
+}

@@ -27,9 +27,21 @@ The slabs gain 2%, which is within the noise, for 300 lines of unsafe code. They
 **Wrong guess:** that an allocator's share of a profile is what another would save. It takes the first miss on memory that its caller would miss next.
 A first trial had given jemalloc 16%. That had one site for each allocator, and so measured how much each site's users happened to type.
 
+## Large blocks
+
+glibc was told to map each block of over 128 kB apart, and a batch's buffers in the surge are that large. The same fleet, twice, with other limits:
+
+| | Page faults of a peer | Peak resident, MiB |
+|---|--:|--:|
+| 128 kB | 19,500 to 21,100 | 51.5 to 52.8 |
+| **512 kB** | 14,500 to 16,200 | 49.8 to 51.6 |
+| 1 MB, and 2 MB kept at the heap's end | 11,200 to 12,800 | 49.9 to 51.5 |
+
+Processor times differed by less than their noise. We took the middle one, since no hub was measured, and a hub's heap has more to fragment. The runs of 600 below had the last.
+
 ## What was kept
 
-None was timed by itself. Each share is of the whole machine's samples in the surge of `peak-short`, before the change.
+None of these was timed by itself. Each share is of the whole machine's samples in the surge of `peak-short`, before the change.
 
 | Change | The share that it is aimed at |
 |---|--:|

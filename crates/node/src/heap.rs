@@ -26,11 +26,12 @@ pub fn peak_bytes() -> usize {
 
 /// Has all threads share one heap, and keeps large blocks out of it. Call it before any thread is started.
 ///
-/// By default glibc gives each thread a heap of its own, so the resident size is the sum of their peaks.
+/// By default glibc gives each thread a heap of its own, so the resident size is the sum of their peaks. A large block's
+/// pages are faulted in each time, so the buffers of one batch of changes must not count as large.
 pub fn keep_compact() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     for (option, value) in
-        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 128 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
+        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 512 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
     {
         // SAFETY: no other thread is allocating yet.
         let _only_a_hint = unsafe { libc::mallopt(option, value) };

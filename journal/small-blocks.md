@@ -52,7 +52,7 @@ None of these was timed by itself. Each share is of the whole machine's samples 
 | A version guesses twice where a stream is. Alone, a search among 900 streams takes 420 ns for 800 out of the cache, and 40 for 38 in it. | 3.4% |
 
 With the slabs and other work, one whole `peak-short` took 5,919 s where b07357ca took 6,619, in turns on 32 idle cores. [Writing past the cache](writing-past-the-cache.md) came afterwards,
-and took a further 12% off a shorter run.
+and took a further 11% off a shorter run.
 
 ## Not taken
 

@@ -46,3 +46,11 @@ Simulated, once each.
 | Lean | 46.0 | 0.96 |
 
 With 128 streams, which stands for a fleet with four times as many authors, it took 0.93 bytes. So the cost is within the noise of that scenario.
+A smaller fleet, whose hubs have 35 children, took 2.94 bytes against 2.81, though with short turns too.
+
+A number's odds also had 24 places that nothing used, of 82. They are gone, and the bytes are the same. That was not measured by itself.
+
+## What stands in the way
+
+Odds that every context has, whatever it has carried, were about 12 MiB of a hub's heap in simulated `hub-of-93.toml`, before that last change. A child has two contexts, and a third while it is sent bulk.
+A real hub's shipmate takes 80 to 90 MiB with no children, so a hub cannot reach 96 by its links alone.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-852 mended, 55 partly mended, 92 open, and 11 that no program can mend.
+853 mended, 55 partly mended, 92 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -929,6 +929,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship's old request to return undid a later removal, while the ship was switched off](old-request-undid-a-removal.md) | promise | mended | `a_request_to_return_that_was_held_up_undoes_no_later_removal` |
 | [A folder that was once mirrored made conflicts of plain imports for ever](once-mirrored-folder-stayed-so.md) | promise | mended | `a_folder_that_is_no_longer_mirrored_is_a_plain_export` |
 | [A laptop that was removed long ago was stranded by a shipmate's return](once-removed-member-is-stranded.md) | promise | mended | `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` |
+| [One disturbed train kept a slow site a hub](one-disturbed-train-kept-a-slow-hub.md) | promise | mended | `sites_that_are_told_nothing_or_far_too_much_are_as_live_as_those_told_the_truth` |
 | [One peer kept its markers after cleanup](one-peer-keeps-its-markers.md) | promise | mended | `a_view_that_is_built_thin_just_before_a_purge_ends_with_no_markers` |
 | [One flipped bit lost an order, all people, or the certificate](orders-people-and-the-certificate-had-no-spare.md) | promise | mended | `orders_people_and_the_certificate_outlive_a_flipped_bit` |
 | [With a flipped bit in `format`, another version's data was changed](other-format-changed-past-a-flipped-bit.md) | promise | mended | `another_versions_data_is_left_alone_though_its_format_file_is_damaged` |

@@ -96,6 +96,10 @@ pub struct Fuzz {
     // The only seeds in which work takes time. Off, since each takes seconds and has few kinds of fault. Run it after a change to what
     // a peer does when it is behind. See journal/a-processor-for-the-simulator.md.
     loads: bool,
+    /// Has a fleet with no hub paste more than a tree can carry, while its sites come and go.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "fences", "logs", "loads", "parcels", "readers", "folders", "bad_disks", "deletions", "shrink"])]
+    // Off, since each seed takes seconds. Run it after a change to chains or supply links. See journal/using-every-uplink.md.
+    surges: bool,
     /// Has camps with no link sync by parcels, which are lost, repeated, reordered and spoilt.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "logs", "readers", "folders", "bad_disks", "shrink"])]
     // The only seeds with parcels. Off, since it takes the place of the usual faults. Run it after a change to `replication/parcels` or
@@ -190,6 +194,7 @@ impl Fuzz {
             _ if self.deletions => fuzz::run_deletions,
             _ if self.crossings => fuzz::run_crossings,
             _ if self.fences => fuzz::run_fences,
+            _ if self.surges => fuzz::run_surges,
             _ if self.loads => fuzz::run_loads,
             _ if self.logs => fuzz::run_logs,
             _ if self.parcels => fuzz::run_parcels,

@@ -12,6 +12,7 @@ use super::links::SideLink;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Offer, site_hash};
 use super::session::Terms;
+use super::suppliers::may_supply;
 use super::twins::Twins;
 use super::wire::{Control, EarlyJoin, End, Join, Purpose, SessionId, Welcome};
 use crate::identity::{Key, Profile};
@@ -126,8 +127,12 @@ impl Handshake {
         neighbours.refresh_branch(now);
         let peer = neighbours.topology.member(&from).map(|member| member.id);
         let role = match purpose {
-            Purpose::Side(_) if peer.is_none() || neighbours.topology.me().is_none() => return None,
-            Purpose::Side(folders) => Role::Side(SideLink { folders: folders.clone(), is_ours: false }),
+            Purpose::Side(_) | Purpose::Supply if peer.is_none() || neighbours.topology.me().is_none() => return None,
+            Purpose::Side(folders) => {
+                Role::Side(SideLink { folders: folders.clone(), is_ours: false, is_supply: false })
+            }
+            Purpose::Supply if !may_supply(neighbours, &from) => return None,
+            Purpose::Supply => Role::Side(SideLink { folders: Default::default(), is_ours: false, is_supply: true }),
             Purpose::Child | Purpose::InsistentChild => Role::Child,
         };
         // Of two that ask each other, the lower key gives way. If both refused, they might do so again and again.
@@ -175,6 +180,7 @@ impl Handshake {
         // An early join that is granted after all must open the same session.
         let nonce = self.early.take().filter(|early| early.0 == key).map_or(nonce, |(_, nonce)| nonce);
         let purpose = match role {
+            Role::Side(SideLink { is_supply: true, .. }) => Purpose::Supply,
             Role::Side(_) => Purpose::Side(neighbours.topology.folders.clone()),
             _ if offer.is_full => Purpose::InsistentChild,
             _ => Purpose::Child,

@@ -29,6 +29,8 @@ pub struct SideLink {
     pub folders: FolderHashes,
     /// This end has opened it, and so decides whether it is still needed.
     pub is_ours: bool,
+    /// It was opened to [catch up](super::suppliers), and both ends hold every folder.
+    pub is_supply: bool,
 }
 
 /// One neighbour, as the network sees it: a session, and its place in the tree.

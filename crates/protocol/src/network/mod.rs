@@ -32,6 +32,7 @@ mod session;
 mod shipmates;
 mod side_links;
 mod slowness;
+mod suppliers;
 mod traffic;
 mod twins;
 mod unanswered;
@@ -44,6 +45,7 @@ pub use event::{Event, LinkId, LinkStatus};
 pub use gauge::Uplink;
 pub(crate) use links::FAST_LINK_KBIT;
 pub use session::Channel;
+pub(crate) use suppliers::{end_supply_link, found_suppliers, is_supply_link, seek_suppliers};
 pub use traffic::Traffic;
 pub use upkeep::CatchUp;
 pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
@@ -622,7 +624,7 @@ pub(crate) fn count_signatures(network: &mut Network, measure: fn(&[u8]) -> usiz
     network.neighbours.signature_bytes = Some(measure);
 }
 
-/// Whether it joins two sites that hold only some folders, outside the tree.
+/// Whether it joins two sites outside the tree.
 pub fn is_side_link(network: &Network, link: LinkId) -> bool {
     network.neighbours.links.get(link).is_some_and(|link| link.side.is_some())
 }

@@ -67,7 +67,10 @@ impl SideLinks {
 pub fn end_needless(now: Time, neighbours: &mut Neighbours) -> Time {
     let ends_at = |link: &Link| {
         let side = link.side.as_ref()?;
-        let is_needless = side.is_ours && !is_needed(neighbours, &link.key, &side.folders);
+        let is_needless = match side.is_supply {
+            true => link.session.is_stalled(),
+            false => side.is_ours && !is_needed(neighbours, &link.key, &side.folders),
+        };
         let silent_at = link.session.is_stalled().then(|| link.session.heard_at() + ENDS_AFTER_SILENCE);
         Some((if is_needless { now } else { silent_at? }, link.id))
     };

@@ -292,6 +292,8 @@ pub enum Purpose {
     InsistentChild,
     /// One end of a side link, with these folders.
     Side(FolderHashes),
+    /// One that catches up through the receiver, beside its parent.
+    Supply,
 }
 
 /// A join that rides on a solicitation. It counts only if the receiver has lost the sender's parent too.

@@ -20,7 +20,7 @@ use crate::change::{Change, DocId};
 use crate::codec::{ChangeEncoder, Coding, Prediction};
 use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
-use crate::network::{Channel, FAST_LINK_KBIT, LinkId, MAX_PACKET_BYTES, Network};
+use crate::network::{Channel, FAST_LINK_KBIT, LinkId, MAX_PACKET_BYTES, Network, is_strained};
 use crate::store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -50,6 +50,7 @@ const LOW_PRIORITY_BYTES_PER_BYTE_SENT: usize = 3;
 const LOW_PRIORITY_CAPACITIES: usize = 10;
 /// A change that is this many times what may gather would hold up the other open documents for seconds.
 const HUGE_CHANGE_CAPACITIES: usize = 4;
+const STRAINED_CAPACITIES: usize = 30;
 /// A link that shares its coder defers nothing until two fifths of a second have gathered, or so many full batches.
 const IN_STEP_BYTES_PER_KBIT: usize = 50;
 const IN_STEP_BATCHES: usize = 4;
@@ -427,8 +428,10 @@ impl Batcher {
 
     /// Whether it must let others pass even if someone is waiting for it.
     pub fn is_huge(&self, change: &Outgoing, network: &Network) -> bool {
+        // On strained links bulk waits for minutes, and all that followed in that document would wait with it.
+        let capacities = if is_strained(network) { STRAINED_CAPACITIES } else { HUGE_CHANGE_CAPACITIES };
         self.is_large(change)
-            && change.unpacked_bytes > (HUGE_CHANGE_CAPACITIES * self.capacity(network)) as u64
+            && change.unpacked_bytes > (capacities * self.capacity(network)) as u64
             && self.low_channel() == Channel::Bulk
     }
 

@@ -135,6 +135,8 @@ pub struct Feed {
     pub(super) in_flight: BasesInFlight,
     /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
+    /// Owed documents that get no turn, since they are in the [stripes](super::stripes) of other links.
+    pub(super) left_to_others: Vec<DocId>,
     /// The documents that this peer cannot mend for the neighbour, and has offered a remnant of instead.
     pub(super) remnants: BTreeMap<DocId, Offer>,
     pub(super) relays: BTreeMap<DocId, Relay>,
@@ -357,7 +359,7 @@ impl Feed {
     pub fn check_invariants(&self) {
         let under_way = self.transfers.iter().flatten().map(|transfer| &transfer.doc);
         let queued = self.wanted_queue.iter().chain(&self.queue).chain(&self.long_queue);
-        let listed = BTreeSet::from_iter(queued.chain(&self.parked).chain(under_way));
+        let listed = BTreeSet::from_iter(queued.chain(&self.parked).chain(&self.left_to_others).chain(under_way));
         assert!(
             self.owed.keys().all(|doc| listed.contains(doc)),
             "every owed document is on a list, and so gets its turn"

@@ -17,6 +17,7 @@ use super::old_copies::OldCopiesAsked;
 use super::old_streams::talk::Talk;
 use super::overlap::{FolderRequests, Overlap};
 use super::presumption::Presumption;
+use super::stripes::Striped;
 use super::suspects::LinkClaims;
 use super::trust::Trust;
 use crate::change::{DocId, Index};
@@ -84,6 +85,8 @@ pub struct Link {
     /// The neighbour has asked to return since it last subscribed. It would drop all that the feed brought.
     pub(super) has_left_its_feed: bool,
     pub intake: Intake,
+    /// None while all documents pass.
+    pub(super) striped: Option<Box<Striped>>,
     pub(super) custody: Custody,
     /// Whether its subscription lacked a stable edit, or one of its own. None once it has those.
     pub(super) subscribed_short: Option<bool>,
@@ -140,6 +143,7 @@ impl Link {
             echo_debt: EchoDebt::default(),
             long: LongMessages::open(id, key, cx),
             feed: None,
+            striped: None,
             has_left_its_feed: false,
             their_question: None,
             intake: Intake::new(medium == Medium::Local),
@@ -219,6 +223,7 @@ impl Link {
     /// Whether both feeds run, and neither has anything to send that it can.
     pub fn is_idle(&self) -> bool {
         self.intake.is_idle()
+            && self.striped.is_none()
             && !self.batcher.has_any_in_transit()
             && self.feed.as_ref().is_some_and(|feed| feed.announced && !feed.has_backlog())
     }

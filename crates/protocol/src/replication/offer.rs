@@ -10,12 +10,14 @@ use super::passed::Passed;
 use super::patience::{Price, Reader};
 use super::stretch::Stretch;
 use crate::codec::Predictions;
-use crate::network::{Channel, Network, is_metered_link};
+use crate::network::{Channel, Network, is_metered_link, is_strained};
 use driftline_text::Span;
 
 /// Unpacked, with room for a few sentences. Towards the root, nobody says what is open, and such a change is taken to be
 /// typing that someone is waiting for.
 const TYPED_BYTES: u64 = 1024;
+/// On strained links, a large change goes live only while less than so many seconds' worth is unacknowledged.
+const STRAINED_CAPACITIES: usize = 4;
 
 /// Some of the stretches of a run: a bit for each, the first lowest.
 pub type Picks = u128;
@@ -94,6 +96,11 @@ fn route(link: &Link, change: &Outgoing, (is_wanted, is_rationed): (bool, bool),
     } else if is_in_transit {
         // Were it to follow its document's bulk, so would the next, for as long as anyone types.
         false
+    } else if link.batcher.is_large(change) && is_strained(cx.network) {
+        // Pastes would keep the live channel full for minutes, and starve the owed documents, the council and the tree's news.
+        let unheard = cx.network.undelivered(link.id(), Channel::Live);
+        ((unheard.end - unheard.start) as usize) < STRAINED_CAPACITIES * link.batcher.live_capacity(cx.network)
+            && link.feed.as_ref().is_some_and(|feed| !feed.owes_a_wanted_document())
     } else if link.batcher.is_large(change) {
         !cx.network.is_congested(link.id())
     } else {

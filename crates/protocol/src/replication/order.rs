@@ -10,6 +10,7 @@ use crate::catch_up::cost;
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::naming::{is_hidden, seals_of};
+use crate::network::is_strained;
 use std::cmp::Reverse;
 
 impl Feed {
@@ -33,7 +34,10 @@ impl Feed {
         let is_free = |doc: &DocId| !turn.batcher.low_priority.is_in_transit(*doc);
         let free = || self.wanted_queue.iter().copied().filter(is_free);
         let begun = self.behind_its_seals[TransferLane::Wanted as usize];
-        let doc = free().find(|&doc| Some(doc) == begun).or_else(|| free().min_by_key(|&doc| rank(doc)))?;
+        // On strained links the queue never empties, so the last in rank would never get a turn. There the oldest debt goes first.
+        let oldest = || is_strained(turn.cx.network).then(|| free().min_by_key(|&doc| wanted_as(docs, doc) != doc))?;
+        let doc =
+            free().find(|&doc| Some(doc) == begun).or_else(oldest).or_else(|| free().min_by_key(|&doc| rank(doc)))?;
         let seals = self.owed_seals(doc, docs).filter(is_free).and_then(|seals| self.take(seals));
         self.behind_its_seals[TransferLane::Wanted as usize] = seals.and(Some(doc));
         seals.or_else(|| self.take(doc))
@@ -62,6 +66,10 @@ impl Feed {
         self.wanted_queue.contains(&doc) && self.behind_its_seals[TransferLane::Wanted as usize] != Some(doc)
     }
 
+    pub fn owes_a_wanted_document(&self) -> bool {
+        !self.wanted_queue.is_empty() || self.transfers[TransferLane::Wanted as usize].is_some()
+    }
+
     fn owed_seals(&self, doc: DocId, documents: &Documents) -> Option<DocId> {
         documents.catalog.find(&seals_of(documents.identity(doc))).filter(|seals| self.owed.contains_key(seals))
     }
@@ -69,7 +77,7 @@ impl Feed {
     /// None if it is in neither of the first two queues.
     fn take(&mut self, doc: DocId) -> Option<DocId> {
         match self.wanted_queue.iter().position(|&queued| queued == doc) {
-            Some(at) => Some(self.wanted_queue.swap_remove(at)),
+            Some(at) => Some(self.wanted_queue.remove(at)),
             None => self.queue.remove(self.queue.iter().position(|&queued| queued == doc)?),
         }
     }

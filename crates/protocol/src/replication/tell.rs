@@ -140,8 +140,11 @@ impl Feed {
         };
         let fresh =
             if count > 0 && !turn.upward { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
-        let is_stuck =
-            count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
+        let is_stuck = count > 0
+            && !is_arriving
+            && !self.has_backlog()
+            && self.left_to_others.is_empty()
+            && turn.upstream.is_none_or(Freshness::is_stuck);
         let flow = match turn.upstream.map_or(Some(&[][..]), Freshness::stuck_on) {
             _ if !is_stuck => Flow::Moving,
             Some(above) if count <= MOST_NAMED && !joining && !falls_short && !turn.upward => {

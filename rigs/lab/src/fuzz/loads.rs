@@ -4,6 +4,7 @@
 //! pass, each processor must be nearly idle well before the end.
 
 use crate::chance::generator;
+use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::sim;
 use rand::Rng;
@@ -20,18 +21,23 @@ const RATE_PER_CORE: std::ops::Range<f64> = 400.0..2500.0;
 const MOST_EDITS: f64 = 25_000.0;
 
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>) {
-    let text = draw(seed);
-    let scenario = Scenario::parse(&text).expect("it was drawn by the format's rules");
-    // A worker of the fuzzer's pool would take up further seeds while it waits for the simulator's.
-    let ran = std::thread::scope(|scope| scope.spawn(|| sim::run(&scenario, 1, &AtomicU64::new(0))).join());
-    let mut report = ran.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    if trace {
-        println!("{text}\n{report}");
-    }
+    let mut report = run_drawn(&draw(seed), trace);
     let longest = report.figures.longest_turn.unwrap_or_default();
     report.counts.insert("fuzz: a turn of over 2 s", (longest > 2.0).into());
     report.counts.insert("fuzz: a turn of over 45 s", (longest > 45.0).into());
     (report.failures, report.counts)
+}
+
+/// Its trace is the scenario, and the report.
+pub(super) fn run_drawn(text: &str, trace: bool) -> Report {
+    let scenario = Scenario::parse(text).expect("it was drawn by the format's rules");
+    // A worker of the fuzzer's pool would take up further seeds while it waits for the simulator's.
+    let ran = std::thread::scope(|scope| scope.spawn(|| sim::run(&scenario, 1, &AtomicU64::new(0))).join());
+    let report = ran.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    if trace {
+        println!("{text}\n{report}");
+    }
+    report
 }
 
 /// As a scenario file has it.

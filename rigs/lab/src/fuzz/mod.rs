@@ -13,6 +13,7 @@ mod readers;
 mod removal_races;
 mod settlements;
 mod storm;
+mod surges;
 mod versions;
 mod voyages;
 mod writing;
@@ -122,6 +123,11 @@ pub fn run_fences(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for slow processors under load. Its trace is the scenario that it drew, and the report.
 pub fn run_loads(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || loads::run(seed, trace))
+}
+
+/// Like [`run_loads`], for fleets with no hub whose links are full.
+pub fn run_surges(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || surges::run(seed, trace))
 }
 
 /// Like [`run_seed`], for entries that are added to one log.

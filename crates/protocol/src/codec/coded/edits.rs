@@ -207,9 +207,15 @@ impl CodingContext {
     }
 }
 
+/// Text counts by its code points, since zstd makes two fifths more of a script that has several bytes to each. The coder of seals
+/// has a limit in bytes.
+fn is_long(text: &str) -> bool {
+    text.chars().nth(LONG_TEXT_BYTES).is_some() || seal_lines::are_seals(text)
+}
+
 fn kind_of(edit: &Edit, caret: Id) -> u8 {
     match edit {
-        Edit::Insert { text, .. } if text.len() > LONG_TEXT_BYTES => LONG_TEXT,
+        Edit::Insert { text, .. } if text.len() > LONG_TEXT_BYTES && is_long(text) => LONG_TEXT,
         Edit::Insert { text, .. } if text.len() > 1 && text.chars().nth(1).is_some() => PASSAGE,
         Edit::Insert { anchor, .. } if *anchor == Some(caret) => TYPE,
         Edit::Insert { .. } => TYPE_ELSEWHERE,

@@ -26,7 +26,7 @@ impl Arrears {
         Arrears { bits: if survey.is_strained { u64::MAX } else { 0 }, grace: Duration::ZERO }
     }
 
-    /// Takes a sample, and the time that it `took`.
+    /// Takes a sample, the time that it `took`, and a survey of the sites that are here now.
     pub fn call_for_chains(&mut self, sample: Sample, took: Duration, survey: &Survey, topology: &Topology) -> bool {
         if topology.has_hubs() {
             (self.bits, self.grace) = Default::default();

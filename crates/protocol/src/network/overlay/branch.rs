@@ -317,6 +317,11 @@ impl Branch {
         now - self.returned_at >= takes && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
     }
 
+    /// When this peer started or came back to the fleet, if it may still be catching up from that.
+    pub fn recent_return(&self, now: Time) -> Option<Time> {
+        (now - self.returned_at < SETTLES_IN).then_some(self.returned_at)
+    }
+
     /// Whether the news for a neighbour is worth a packet of its own on any link.
     pub fn is_pressing(&self, news_sent: &NewsSent, listener: Listener) -> bool {
         let news_count = if listener.is_parent { self.upward } else { self.downward };

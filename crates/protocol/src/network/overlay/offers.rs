@@ -28,6 +28,8 @@ const OUT_OF_TURN: Duration = Duration::from_millis(1500);
 const UNPLANNED: Duration = Duration::from_secs(2);
 /// The offer's path runs through the parent that we lost. Either that is stale, or only our own link to it is broken.
 const THROUGH_THE_LOST: Duration = Duration::from_secs(2);
+/// News takes this long down each full link of a chain. Orphans that went by stale offers would join each other's tails in a ring.
+const STRAINED_HOP: Duration = Duration::from_secs(4);
 /// The parent answers. If its tree is cut off, its root gets this long to find the way back first.
 const DESERTION: Duration = Duration::from_secs(3);
 /// One of us does not take the other for a member, and its roster is the newer.
@@ -239,9 +241,11 @@ impl Offers {
             return None;
         } else if lineage.tree.beats(ours) {
             let mut ancestors = lineage.path.iter().rev().skip(1);
-            let is_through_lost = is_orphaned && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
+            let lost_above = ancestors.position(|&ancestor| Some(ancestor) == self.lost).filter(|_| is_orphaned);
+            let each_hop = flaw(place.topology.survey().is_strained, STRAINED_HOP);
             let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
-            flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
+            lost_above.map_or(Duration::ZERO, |hops| THROUGH_THE_LOST + each_hop * hops as u32)
+                + desertion.unwrap_or_default()
         } else if lineage.tree.root == ours.root {
             return is_better_place(place, heard).then_some(MATE);
         } else {
@@ -323,6 +327,6 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
         topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && topology.is_at_top(member);
     let is_ready =
         if parent.is_crowded { place.is_behind || !offer.is_behind } else { offer.is_settled && !offer.is_behind };
-    let is_needed = place.is_misplaced() && topology.is_planned_parent(member);
+    let is_needed = place.is_misplaced() && topology.is_planned_parent(member) && offer.is_settled;
     (is_ready || is_too_thin || is_needed) && !offer.is_full && is_better
 }

@@ -185,6 +185,34 @@ impl Plan {
         (children < self.capacity(seat, self.share)).then_some((up / (children as u64 + 1), Reverse(seat)))
     }
 
+    /// The same plan, but that the `lost` sites are leaves. Only their children move, each to the highest seat with space. None if
+    /// there is too little.
+    pub fn without(&self, lost: impl Fn(usize) -> bool) -> Option<Plan> {
+        let is_lost = |seat: usize| lost(self.seats[seat].site);
+        let root = (0..self.seats.len()).find(|&seat| !is_lost(seat)).filter(|&it| self.seats[it].up > 0)?;
+        let stays = |seat: &usize| !is_lost(*seat) && self.seats[*seat].parent.is_some_and(|parent| !is_lost(parent));
+        let mut orphans = Vec::from_iter((0..self.seats.len()).rev().filter(|seat| *seat != root && !stays(seat)));
+        orphans.sort_by_key(|&seat| !is_lost(seat));
+        // Each seat of the new plan, as its old one and its new parent.
+        let (mut order, mut seats, mut layers) = (vec![(root, None)], Vec::new(), Vec::new());
+        while let Some(&(old, parent)) = order.get(seats.len()) {
+            let (at, first_child) = (seats.len(), order.len());
+            if layers.last().is_none_or(|layer: &Range<usize>| layer.end == at) {
+                layers.push(at..first_child);
+            }
+            let up = if is_lost(old) { 0 } else { self.seats[old].up };
+            order.extend(self.children(old).filter(stays).map(|child| (child, Some(at))));
+            let places = (up / self.share.max(1)).min(self.widest) as usize + usize::from(at == 0);
+            let adopted = places.saturating_sub(order.len() - first_child).min(orphans.len());
+            order.extend(orphans.drain(orphans.len() - adopted..).rev().map(|orphan| (orphan, Some(at))));
+            seats.push(Seat { site: self.seats[old].site, up, parent, children: order.len() - first_child });
+        }
+        let mut seat_of = self.seat_of.clone();
+        seats.iter().enumerate().for_each(|(at, seat)| seat_of[seat.site] = at);
+        let fits = orphans.is_empty() && self.hubs == 0 && layers.len() < MAX_DEPTH / 2;
+        fits.then_some(Plan { seats, seat_of, layers, ..*self })
+    }
+
     /// What each child can be sent, in bits a second.
     pub fn share(&self) -> u64 {
         self.share
@@ -337,6 +365,22 @@ fn median(rates: impl Iterator<Item = u64>) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn mending_a_plan_moves_only_the_lost_site_and_its_children() {
+        let site = |up| Site { can_relay: true, is_metered: false, up, down: 150_000 };
+        let sites = [vec![site(320_000); 3], vec![site(150_000); 15]].concat();
+        let plan = Plan::new(&sites, None, Load { rate: 120_000, allows_chains: true });
+        for lost in 0..sites.len() {
+            let mended = plan.without(|site| site == lost).unwrap();
+            let stays = |&site: &usize| site != lost && plan.parent(site) != Some(lost);
+            assert!((0..sites.len()).filter(stays).all(|site| mended.parent(site) == plan.parent(site)), "{lost}");
+            assert_eq!(mended.planned_children(lost), 0);
+            assert!((3..sites.len()).all(|site| mended.planned_children(site) <= 1));
+            (0..sites.len()).for_each(|site| assert!(!mended.candidates(site).contains(&site)));
+        }
+        assert!(plan.without(|site| site < 12).is_none());
+    }
 
     #[test]
     fn among_700_sites_a_hub_has_more_children_than_fit_its_memory_only_if_nobody_else_can_relay() {

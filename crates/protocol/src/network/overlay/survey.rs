@@ -13,6 +13,9 @@ pub struct Survey {
     pub is_strained: bool,
     /// Sites that are to be given no children.
     pub away: PeerSet,
+    /// Sites that have gone while the fleet is strained. The plan is only [mended](super::plan::Plan::without) around these: each
+    /// move would then have a site's old and new neighbours send it the same backlog.
+    pub lost: PeerSet,
     /// The site that stays the root, unless another is faster.
     pub root: Option<PeerId>,
 }

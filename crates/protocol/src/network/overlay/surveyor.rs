@@ -22,6 +22,8 @@ const EASING: [(usize, u32); 2] = [(10, 2), (150, 3)];
 const AWAY_AFTER: Duration = Duration::from_secs(90);
 /// When a third of the sites have lost their parents, the places that they find for themselves are poor.
 const MANY_AWAY_AFTER: Duration = Duration::from_secs(15);
+/// A chain's orphans are a whole branch, but they take longer to be heard of again.
+const STRAINED_AWAY_AFTER: Duration = Duration::from_secs(30);
 /// By then a site that is back has settled, and will be taken as a parent.
 const BACK_AFTER: Duration = Duration::from_secs(60);
 
@@ -70,12 +72,20 @@ impl Surveyor {
         let kbit = (sample.bytes * 8 / took.as_millis().max(1) as u64).try_into().unwrap_or(u32::MAX);
         (0..(took.as_secs() / SAMPLE_EVERY.as_secs()).min(SAMPLES as u64)).for_each(|_| self.note(kbit));
         let old = topology.survey();
-        let mut kept = Survey { load_kbit: self.load_kbit(old.load_kbit), ..old.clone() };
-        kept.is_strained = self.arrears.call_for_chains(sample, took, &kept, topology);
-        if kept.is_strained {
-            kept.load_kbit = kept.load_kbit.max(old.load_kbit);
+        let (away, root) = (self.away(now, topology, branch), Some(topology.site_name()));
+        let mut fresh =
+            Survey { load_kbit: self.load_kbit(old.load_kbit), away, lost: PeerSet::default(), root, ..*old };
+        fresh.is_strained = self.arrears.call_for_chains(sample, took, &fresh, topology);
+        if fresh.is_strained != old.is_strained {
+            // Nearly everyone moves in any case.
+            return fresh;
         }
-        let fresh = Survey { away: self.away(now, topology, branch), root: Some(topology.site_name()), ..kept };
+        let mut kept = Survey { load_kbit: fresh.load_kbit, ..old.clone() };
+        if fresh.is_strained {
+            fresh.load_kbit = fresh.load_kbit.max(old.load_kbit);
+            kept.load_kbit = fresh.load_kbit;
+            fresh.away.iter().filter(|&site| !old.away.contains(site)).for_each(|site| kept.lost.insert(site));
+        }
         let tempted_since = self.tempted_since.take().unwrap_or(now);
         if fresh.away == kept.away {
             return kept;
@@ -111,9 +121,11 @@ impl Surveyor {
         let since = |site| self.absent_since.get(&site).copied().unwrap_or(now);
         self.absent_since = absent.iter().map(|&(site, _)| (site, since(site))).collect();
         let orphans: usize = absent.iter().map(|&(_, children)| children).sum();
-        // In a chain, one child is a whole branch.
-        let are_many = 3 * orphans > topology.site_count() || topology.survey().is_strained && orphans > 1;
-        let patience = if are_many { MANY_AWAY_AFTER } else { AWAY_AFTER };
+        let patience = match topology.survey().is_strained {
+            true => STRAINED_AWAY_AFTER,
+            false if 3 * orphans > topology.site_count() => MANY_AWAY_AFTER,
+            false => AWAY_AFTER,
+        };
         let is_away = |site, since| now - since >= patience || topology.survey().away.contains(site);
         self.absent_since.iter().filter(|&(&site, &since)| is_away(site, since)).map(|(&site, _)| site).collect()
     }

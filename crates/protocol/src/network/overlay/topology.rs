@@ -224,7 +224,9 @@ impl Topology {
             |&(name, site): &(PeerId, Site)| Site { can_relay: site.can_relay && !survey.away.contains(name), ..site };
         let root = self.sites.iter().position(|&(name, _)| Some(name) == survey.root);
         let load = Load { rate: u64::from(survey.load_kbit) * 1000, allows_chains: survey.is_strained };
-        Plan::sparing_the_metered(&Vec::from_iter(self.sites.iter().map(present)), root, load)
+        let plan = Plan::sparing_the_metered(&Vec::from_iter(self.sites.iter().map(present)), root, load);
+        let is_lost = |site: usize| survey.lost.contains(self.sites[site].0);
+        (survey.lost.len() > 0).then(|| plan.without(is_lost)).flatten().unwrap_or(plan)
     }
 
     /// The plan's own candidates come first. Then come those for when all the fast sites have failed, and those for when the
@@ -232,8 +234,13 @@ impl Topology {
     fn plan_candidate_sites(&self) -> Vec<usize> {
         let fast = self.plan.fast_sites().map(|site| self.sites[site].0);
         let away = fast.chain(self.survey.away.iter()).collect();
-        let without_fast = self.plan_for(&Survey { away, ..self.survey.clone() });
-        let with_all = self.plan_for(&Survey { away: PeerSet::default(), root: None, ..self.survey.clone() });
+        let without_fast = self.plan_for(&Survey { away, lost: PeerSet::default(), ..self.survey.clone() });
+        let with_all = self.plan_for(&Survey {
+            away: PeerSet::default(),
+            lost: PeerSet::default(),
+            root: None,
+            ..self.survey.clone()
+        });
         // A fast site that is back is about to be at the top again, so its place as a leaf is not worth a move.
         let is_back = self.survey.away.contains(self.site_name()) && with_all.fast_sites().any(|it| it == self.site);
         let mut all = if is_back { Vec::new() } else { self.plan.candidates(self.site) };
@@ -524,6 +531,40 @@ impl Topology {
     /// How many children at other sites this peer takes before it sends callers elsewhere.
     pub fn max_remote_children(&self) -> usize {
         self.sites.get(self.site).map_or(0, |(_, site)| self.plan.most_children(self.site, site.up))
+    }
+
+    /// One peer each of as many idle leaves as would fill this site's downlink. None if the `parent` can fill half of it.
+    pub fn suppliers_beside(&self, parent: &Key, contact: &PeerSet) -> Vec<Key> {
+        let Some(parent) = self.member(parent) else { return Vec::new() };
+        let (up, down) = (|site: usize| self.sites[site].1.up, self.sites[self.site].1.down);
+        let is_planned = usize::from(self.is_planned_parent(parent));
+        let others = (self.plan.planned_children(parent.site) - is_planned) as u64;
+        let spare = up(parent.site).saturating_sub(others * u64::from(self.survey.load_kbit) * 1000);
+        let spare = spare.max(up(parent.site) / (others + 1));
+        let is_idle = |site| ![self.site, parent.site].contains(&site) && self.plan.planned_children(site) == 0;
+        let mut leaves = Vec::from_iter(self.members.iter().filter(|it| {
+            // The stripes are equal, so a far slower one would hold up the rest.
+            let is_able = it.has_address && !it.is_partial && !it.is_metered && !is_far_faster(spare, up(it.site));
+            is_able && is_idle(it.site) && contact.contains(it.id) && is_far_faster(down, spare)
+        }));
+        leaves.dedup_by_key(|it| it.site);
+        // Sites that return together begin at different leaves.
+        let first = self.site % leaves.len().max(1);
+        leaves.rotate_left(first);
+        let mut filled = spare;
+        leaves.retain(|it| {
+            filled += up(it.site);
+            filled - up(it.site) / 2 <= down
+        });
+        leaves.iter().map(|it| it.key).collect()
+    }
+
+    /// The first of this peer's `path`, if it can take in far more than the `parent` can.
+    pub fn root_as_a_shortcut(&self, parent: &Key, path: &[PeerId]) -> Option<Key> {
+        let (root, parent) = (self.member_by_id(*path.first()?)?, self.member(parent)?);
+        let down = |member: &RankedMember| self.sites[member.site].1.down;
+        let is_able = root.has_address && !root.is_partial && !root.is_metered && self.is_at_top(root);
+        (is_able && is_far_faster(down(root), down(parent))).then_some(root.key)
     }
 
     /// Whether that peer can be dialled, and has the uplink for a child.

@@ -390,14 +390,15 @@ fn known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes() {
 #[test]
 fn with_no_hub_a_ship_that_is_back_fills_its_downlink_from_several_neighbours() {
     let scenario = r#"
-        duration = "4m"
+        duration = "16m"
         settle = "4m"
-        events = [{ at = "10s", do = "outage", who = ["ship.5"], for = "200s" }]
+        events = [{ at = "10s", do = "outage", who = ["ship.5"], for = "15m" }]
         sites = [{ name = "ship", count = 6, peers = 1, up_kbit = 96, down_kbit = 480 }]
         documents = { count = 12, median = 60000 }
-        load = { rate = 4, skew = 0, open = 12, span = 1000, grow = 2, alphabet = "unicode", mix = { type = 1, paste = 1 } }
+        load = { rate = 1, skew = 0, open = 12, span = 1000, grow = 2, alphabet = "unicode", mix = { type = 1, paste = 1 } }
     "#;
     let report = run(scenario, 1);
     assert!(report.passed && report.counts.contains_key("documents striped"), "{report}");
-    assert!(report.figures.delay_p99 < Some(32.0), "{report}");
+    // It takes 51 s through the parent alone.
+    assert!(report.figures.delay_p99.is_some_and(|delay| delay < 45.0), "{report}");
 }

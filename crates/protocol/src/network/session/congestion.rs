@@ -13,7 +13,7 @@ use super::collapse::Collapse;
 use super::growth::Growth;
 use super::outbox::Feedback;
 use super::pace::{Pacer, TurnLength};
-use super::path::{Path, Sample};
+use super::path::{LONGEST_ROUTE, Path, Sample};
 use super::terms::Terms;
 use crate::identity::ASSUMED_KBIT;
 use crate::network::wire::{Arrival, MAX_PACKET_BYTES, OVERHEAD_BYTES};
@@ -280,8 +280,10 @@ impl Congestion {
         if let Some(first) = self.queued_since.filter(is_lasting) {
             return Some((Signal::Queue(queue), first.sent_at, sample.rate_since(&first)));
         }
-        // Between two thin sites a full packet is slow onto both their links, and that is no queue.
-        let is_queued = queue > self.noise() + self.pacer.time_for(FULL_PACKET_BYTES);
+        // Between two thin sites a full packet is slow onto both their links, and that is no queue. Their second satellite passes
+        // for another sender's packets, but for no more than it could be.
+        let may_be_the_route = self.path.others_queue() <= LONGEST_ROUTE;
+        let is_queued = queue > self.noise() + self.pacer.time_for(FULL_PACKET_BYTES) * u32::from(may_be_the_route);
         let is_full = is_queued && queue + self.path.others_queue() > self.slight_queue();
         let is_overflow = feedback.lost_packets > 0 && is_full && self.queued_since.is_none();
         if is_overflow && self.was_backlogged_at(self.last_round.sent_from) {

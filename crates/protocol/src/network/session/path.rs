@@ -8,7 +8,7 @@ use crate::time::Time;
 use std::time::Duration;
 
 /// A route through one satellite takes no longer. More than this may be a queue that was there before the session.
-const LONGEST_ROUTE: Duration = Duration::from_millis(800);
+pub const LONGEST_ROUTE: Duration = Duration::from_millis(800);
 
 /// The arrival of one packet.
 #[derive(Clone, Copy)]

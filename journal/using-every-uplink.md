@@ -56,7 +56,7 @@ The scenario was cut to eight or nine minutes, with four to settle. Each row has
 | A short live channel, the oldest debt first, and fewer seals | 86 | 92 |
 | A plan that is mended, and no paste of under 30 s deferred | 66 | |
 | Orphans wait out stale offers, and own edits go straight to the root | 65, and 70 on another seed | |
-FINALROW
+| Long text counts by code points before it goes to zstd, and the day's other changes. **Whole** | **48, passes** | |
 
 By itself, on the last row but one:
 
@@ -71,7 +71,10 @@ By itself, on the last row but one:
 | Odds within a code point: bytes a pasted character | 1.41 | 1.38 |
 | Supply links: a ship of 96 and 480 kbit/s that is back after 15 minutes, in two builds | 51 s | 38 s |
 
-OTHERS
+| Other fleets, with all of that day's changes | Before | After |
+|---|--:|--:|
+| `surge-among-equals`: `delay_p99`; `all_p99` | 62 s; 299 s | 25 s; 58 s |
+| `short/no-hubs`, which is never strained: `delay_p99` | 5.0 s | 5.5 s |
 
 ## What failed
 

@@ -74,6 +74,7 @@ By itself, on the last row but one:
 | Other fleets, with all of that day's changes | Before | After |
 |---|--:|--:|
 | `surge-among-equals`: `delay_p99`; `all_p99` | 62 s; 299 s | 25 s; 58 s |
+| `mesh`, five minutes: `delay_p99` | 14.3 s | 8.6 s |
 | `short/no-hubs`, which is never strained: `delay_p99` | 5.0 s | 5.5 s |
 
 ## What failed

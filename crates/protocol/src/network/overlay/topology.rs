@@ -226,7 +226,7 @@ impl Topology {
         let load = Load { rate: u64::from(survey.load_kbit) * 1000, allows_chains: survey.is_strained };
         let plan = Plan::sparing_the_metered(&Vec::from_iter(self.sites.iter().map(present)), root, load);
         let is_lost = |site: usize| survey.lost.contains(self.sites[site].0);
-        (survey.lost.len() > 0).then(|| plan.without(is_lost)).flatten().unwrap_or(plan)
+        (!survey.lost.is_empty()).then(|| plan.without(is_lost)).flatten().unwrap_or(plan)
     }
 
     /// The plan's own candidates come first. Then come those for when all the fast sites have failed, and those for when the

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-853 mended, 55 partly mended, 92 open, and 11 that no program can mend.
+854 mended, 55 partly mended, 91 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -38,7 +38,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | see its file |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
-| [A fleet with no fast site is still behind long after a surge](a-fleet-without-a-hub-lags-after-a-surge.md) | hang | open | see its file |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | open | `connectors.py renamed_folder_never_comes_by_parcel` |
@@ -671,6 +670,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a full disk, `mirror` took a logger's new file for a trashed document's](a-base-outlasted-its-removed-file.md) | hang | mended | `days_that_once_went_wrong_go_well` |
 | [A tablet's second try to sign in was taken for a double tap](a-corrected-sign-in-was-taken-for-a-double-tap.md) | hang | mended | `a quick second tap on Sign in counts if the digits were corrected in between` |
 | [A feed spun on a document that was in two queues](a-feed-spun-on-a-document-in-two-queues.md) | hang | mended | `the_ordinary_queue_moves_on_though_its_next_document_is_among_the_wanted_too` |
+| [A fleet with no fast site is still behind long after a surge](a-fleet-without-a-hub-lags-after-a-surge.md) | hang | mended | `a_load_that_no_branching_tree_can_carry_makes_chains_for_as_long_as_it_lasts` |
 | [Under a flood of edits, their author's memory kept growing](a-flood-fills-its-authors-memory.md) | hang | mended | `a_flood_of_scattered_edits_leaves_one_copy_of_their_deletes` |
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |

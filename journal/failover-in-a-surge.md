@@ -14,7 +14,7 @@ The hubs had waited for a core for half of that time, so they had lags. The simu
 
 ## What was done
 
-A spare that welcomes an orphan of its own parent has a second witness, and counts its own link as stalled. Doubt begins after the greater of the two lags, while a peer with no witness still gives its parent both.
+A spare that welcomes an orphan of its own parent has a second witness, and counts its own link as stalled. Doubt begins after the greater of the two lags, while a peer with no witness still gives its parent both, less one probe's interval.
 A settled hub takes an orphan at once unless its lag is over 4 s.
 
 Simulated, one run each: four hubs and 24 sites. Seconds until the last hub, and the last orphan, has a new parent.

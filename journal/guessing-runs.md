@@ -39,6 +39,7 @@ Coding took no longer that we could measure, on a busy machine.
 - **Marking every run of a deleted range**, and not only its first, pushed more out of the table than it gained: 4.42 against 4.36.
 - **A parity that rides on the next packet** saves its header, but comes 200 ms later. To keep the delay it must cover four batches and not five, which costs more than the header. Not built.
 - **Shorter headers.** Our own 20 bytes are 0.2 an edit. Numbers that wrap would save half, and let a packet that is very late pass for a new one. Not built.
+- **Fewer probes into a long outage.** They are 0.6 bytes an edit of `bad-day`. Spacing them at a thousandth of the outage, up to a third of a round trip, would save 0.25 by arithmetic, and add 80 ms to every return. Not built.
 - **Ignoring backspaces when letters are guessed** would save about 0.14, as [before](link-coding.md), and only because the generator goes on with its word. Not taken.
 
 ## Smaller guesses

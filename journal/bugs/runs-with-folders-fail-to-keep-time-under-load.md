@@ -10,3 +10,7 @@ Once as `X3/crowd-shuts-nobody-out`: a new client's request timed out. No edit w
 
 **Cause.** Not traced. The load was 60 to 170 on 32 cores, and a run took three to six minutes where it should take one. That starvation is the whole cause is not shown.
 They are like [a slow return](mass-return-does-not-come-to-rest.md) and [a crowd on a busy peer](crowd-holds-up-a-busy-peer.md).
+
+**Measured since,** in 216 simulated fleets whose syncs suddenly take 3 to 70 s. A motion is decided after 12 syncs' time at the median with syncs of 3 or 11 s, after 25 with 22 s and after 40 with 33 s.
+With 44 s, a third decide nothing within an hour. Links fail before their ends have learnt their lags, and the tree forms again and again. A lag that jumps to its full length at the second stall, instead of doubling,
+changed those times by 10 to 20% either way, and was not kept. A peer whose packets wait for its disk would have to go on acknowledging.

@@ -451,11 +451,6 @@ impl Network {
         self.neighbours.branch.lineage().path.iter().nth_back(1).copied()
     }
 
-    /// Of this peer's tree. `None` for a guest.
-    pub fn root(&self) -> Option<PeerId> {
-        self.neighbours.branch.lineage().path.first().copied()
-    }
-
     /// Whether this link leads towards the root of a crew's tree.
     pub fn is_crews_uplink(&self, link: LinkId) -> bool {
         self.upkeep.crew.link == Some(link)
@@ -502,11 +497,6 @@ impl Network {
         self.neighbours.worst_lag()
     }
 
-    /// The most that this peer or any that it hears has lately been late, also if their link has failed since.
-    pub fn slowness(&self, now: Time) -> Duration {
-        self.neighbours.slowness.at(now).max(self.lag())
-    }
-
     /// Sends a message to any member by way of the tree. It is dropped if the way is blocked.
     pub fn route(&mut self, to: PeerId, bytes: Vec<u8>) {
         routing::send(&mut self.neighbours, to, bytes);
@@ -524,15 +514,6 @@ impl Network {
             self.neighbours.links.transmit(now, self.turn, &mut self.neighbours.traffic, &mut out);
         }
         self.lag.note_due(self.deadline().max(now));
-    }
-
-    /// For a turn whose packets must wait. If that lasts, it says so to the members that are waiting for one.
-    pub fn tell_late(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
-        let Some(late) = self.lag.excuse(now) else { return };
-        let Neighbours { links, controls, topology, .. } = &self.neighbours;
-        let waiting = BTreeSet::from_iter(links.iter().map(|link| link.key).chain(controls.iter().map(|it| it.0)));
-        let members = waiting.into_iter().filter(|key| topology.member(key).is_some());
-        members.for_each(|key| out(key, Control::Late(late).encode()));
     }
 
     /// When to call again if no input comes.
@@ -642,4 +623,23 @@ pub(crate) fn set_laggards(network: &mut Network, laggards: PeerSet) {
 /// Whether either end's site is metered.
 pub fn is_metered_link(network: &Network, link: LinkId) -> bool {
     network.neighbours.links.get(link).is_some_and(|link| link.session.is_metered())
+}
+
+/// Of this peer's tree. `None` for a guest.
+pub fn root(network: &Network) -> Option<PeerId> {
+    network.neighbours.branch.lineage().path.first().copied()
+}
+
+/// The most that this peer or any that it hears has lately been late, also if their link has failed since.
+pub fn slowness(network: &Network, now: Time) -> Duration {
+    network.neighbours.slowness.at(now).max(network.lag())
+}
+
+/// For a turn whose packets must wait. If that lasts, it says so to the members that are waiting for one.
+pub fn tell_late(network: &mut Network, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
+    let Some(late) = network.lag.excuse(now) else { return };
+    let Neighbours { links, controls, topology, .. } = &network.neighbours;
+    let waiting = BTreeSet::from_iter(links.iter().map(|link| link.key).chain(controls.iter().map(|it| it.0)));
+    let members = waiting.into_iter().filter(|key| topology.member(key).is_some());
+    members.for_each(|key| out(key, Control::Late(late).encode()));
 }

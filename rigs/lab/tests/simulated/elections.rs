@@ -261,13 +261,19 @@ fn the_root_gets_a_seat_back_and_the_lead_with_it() {
 #[test]
 fn a_root_that_has_lasted_takes_the_lead_from_a_voter_beneath_it() {
     let mut fleet = equal_sites(6, 6);
-    fleet.seat(0, &[1, 2, 3, 4]);
-    fleet.seat(0, &[0, 1, 2, 3, 4]);
-    fleet.pause(0);
-    fleet.run_for(MINUTE / 6);
-    fleet.start(0);
-    fleet.run_for(20 * MINUTE);
-    assert_eq!(leader(&mut fleet), Some(0));
+    fleet.seat(0, &[1, 2, 3, 4, 5]);
+    fleet.isolate(&[1]);
+    fleet.append(2, ", ice");
+    fleet.run_for(MINUTE);
+    fleet.heal();
+    fleet.run_for(2 * MINUTE);
+    // The next in rank becomes the root, with no election.
+    fleet.stop(0);
+    fleet.run_for(5 * MINUTE);
+    assert_eq!(fleet.inspect(1, |it| it.network().parent()), Some(None));
+    assert_ne!(leader(&mut fleet), Some(1));
+    fleet.run_for(15 * MINUTE);
+    assert_eq!(leader(&mut fleet), Some(1));
     let elections = count(&mut fleet, "leader-elected");
     fleet.run_for(60 * MINUTE);
     assert_eq!(count(&mut fleet, "leader-elected"), elections);

@@ -9,7 +9,7 @@ use crate::clients::retry::Attempt;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::FORKS;
-use crate::replication::{Link, Replication, is_through};
+use crate::replication::{Link, Replication, is_through, takes_changes};
 use crate::seals::{self, Audience, Contact, Editor, Intent, Issuer, Settlement};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -87,7 +87,8 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
 pub(super) fn note_audience(peer: &mut Peer) {
     let Peer { env, replica: Replica { documents, seals, .. }, council, links, network, .. } = &*peer;
     let is_only_voter = council.ledger().zip(documents.me()).is_some_and(|(ledger, me)| ledger.voters() == [me]);
-    let audience = if is_only_voter || links.iter().any(|link| link.takes_changes(network, documents.progress.read())) {
+    let audience = if is_only_voter || links.iter().any(|link| takes_changes(link, network, documents.progress.read()))
+    {
         Audience::Listening
     } else if seals.was_away(env.now) && !links.iter().any(|link| network.is_alive(link.id())) {
         Audience::Nobody

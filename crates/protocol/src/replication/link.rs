@@ -193,11 +193,6 @@ impl Link {
         self.parents_copies.contains(&doc) && self.is_heard(network)
     }
 
-    /// Whether changes may leave on it before any more is heard, once this peer has `read` so far.
-    pub(crate) fn takes_changes(&self, network: &Network, read: Index) -> bool {
-        self.feed.as_ref().is_some_and(|feed| feed.read <= read) && self.is_heard(network)
-    }
-
     pub(super) fn is_heard(&self, network: &Network) -> bool {
         self.trust.passes_documents() && !self.awaits_admission() && network.is_alive(self.id())
     }
@@ -357,4 +352,9 @@ pub fn is_through(link: &Link, network: &Network) -> bool {
         && link.feed.as_ref().is_some_and(Feed::owes_nothing)
         && link.batcher.batch_bytes() == 0
         && network.undelivered(link.id(), Channel::Live).is_empty()
+}
+
+/// Whether changes may leave on the `link` before any more is heard, once this peer has `read` so far.
+pub fn takes_changes(link: &Link, network: &Network, read: Index) -> bool {
+    link.feed.as_ref().is_some_and(|feed| feed.read <= read) && link.is_heard(network)
 }

@@ -34,7 +34,7 @@ pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
         Verdict::Intact(extent) if seal.is_answer => Some(extent),
         _ => None,
     };
-    let unjudged = seals.iter().filter(|seal| !text.verdicts.is_some_and(|known| known.has(seal))).count();
+    let unjudged = seals.iter().filter(|&&seal| !text.verdicts.is_some_and(|known| known.has(seal))).count();
     let mut parts = text.for_judging(unjudged, |text| {
         Vec::from_iter(seals.iter().enumerate().filter_map(|(at, seal)| Some((extent_of(text, seal)?, at))))
     });

@@ -7,13 +7,11 @@
 use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
 use super::conflicts::{self, Clash};
-use super::fencing::{self, MOST_NOTED_CUTS, SHORTEST_NOTED_CUT};
 use super::kept::UNCUT;
 use super::nearby::choices_of_each;
 use super::notes::{self, Cause, Note};
 use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
-use super::sealing::{LONGEST_CHOSEN, NEAR};
 use super::text::{Stretches, Text, common_words, covers, ends_word, hull};
 use super::{fences, wording};
 use crate::api::{self, Side};
@@ -30,6 +28,13 @@ const LONGEST_SIDE_OF_A_REMNANT: usize = 64;
 /// and that would read more characters than these.
 const MOST_COMPARED: usize = 256 << 10;
 const FEW_IN_A_STRETCH: usize = 8;
+/// In characters. Such a conflict keeps every side, whatever is deleted from it.
+const SHORT_CONFLICT: usize = 80;
+/// A longer conflict is not settled by an edit that only deletes or only inserts.
+pub const LONGEST_CHOSEN: usize = 4000;
+/// So much text may be pasted elsewhere, and its first few cuts in a conflict leave a note.
+pub const SHORTEST_NOTED_CUT: usize = 12;
+pub const MOST_NOTED_CUTS: usize = 8;
 
 pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
     if sides.is_empty() && fences::is_scattered(text, &range) {
@@ -40,6 +45,11 @@ pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, 
         side.is_partial = true;
     }
     Seal::new(text, range, &Origins::default(), Demand::Disputed(sides), edit, seen)
+}
+
+/// It has no sides.
+pub fn bare_note(text: Text, place: Range<usize>, edit: Id) -> Note {
+    Note::of(text, place.clone(), dispute(text, place.start..place.start, Vec::new(), edit, UNCUT))
 }
 
 /// Keeps all of `extent` marked, together with the disputes that name the `marked` characters already.
@@ -134,7 +144,7 @@ fn notes_of_parts(text: Text, changed: &Changed, extent: &Range<usize>, edit: Id
         let (start, end) = (old.start.max(extent.start), old.end.min(extent.end));
         let (words, count) = (text.slice(start..end), |it: &str| it.chars().count());
         let part = end - count(words.trim_start())..start + count(words.trim_end());
-        let note = (!part.is_empty()).then(|| fencing::note(text, part.clone(), edit))?;
+        let note = (!part.is_empty()).then(|| bare_note(text, part.clone(), edit))?;
         let [before, after] = [old.start..part.start, part.end..old.end].map(|it| text.slice(it).len());
         (note.lens[0] <= before && note.lens[2] <= after).then_some(note)
     };
@@ -348,12 +358,14 @@ impl Touched {
                 it.extent == new && sides.iter().all(|side| left.contains(side))
             };
             let is_within = before.is_empty() && after.is_empty() && text.to_word_ends(new.clone()) == new;
-            let is_a_word = (1..=NEAR).contains(&new.len()) && ![&merged, &now].iter().any(|it| it.contains(ends_word));
+            let is_a_word =
+                (1..=SHORT_CONFLICT).contains(&new.len()) && ![&merged, &now].iter().any(|it| it.contains(ends_word));
             // In a longer conflict, a wording goes with its passage. To carry it would quote all the rest once for each side.
             let is_lost = |seal: &&Seal| {
                 !seal.only_marks()
                     && seal.judge(text) == Verdict::Spent
-                    && (new.len() <= NEAR || new.len() <= LONGEST_CHOSEN && seal.passage.place(text).is_some())
+                    && (new.len() <= SHORT_CONFLICT
+                        || new.len() <= LONGEST_CHOSEN && seal.passage.place(text).is_some())
             };
             let has_lost_a_side = is_a_word && !left.is_empty() && !left.iter().any(has_all_sides)
                 || !is_a_key && is_left && parties.iter().any(is_lost);

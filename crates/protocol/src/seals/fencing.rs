@@ -3,9 +3,8 @@
 
 use super::changed::{Changed, Stretch};
 use super::conflicts::{self, Clash};
-use super::disputes::dispute;
+use super::disputes::{MOST_NOTED_CUTS, SHORTEST_NOTED_CUT, bare_note};
 use super::fences::{self, SLACK};
-use super::kept::UNCUT;
 use super::notes::{Cause, Note};
 use super::seal::{Seal, Verdict};
 use super::sealing::{NEAR, longest_touched, seals_near, with_all_that_join};
@@ -19,9 +18,6 @@ const CHARACTERS_FOR_A_SEAL: usize = 512;
 const TIMES_THE_EDIT: usize = 8;
 /// For each again, it may leave so many notes, besides two for each of its stretches.
 const NOTES_FOR_A_SEAL: usize = 16;
-/// So much text may be pasted elsewhere, and its first few cuts in a conflict leave a note.
-pub const SHORTEST_NOTED_CUT: usize = 12;
-pub const MOST_NOTED_CUTS: usize = 8;
 
 /// What an edit is for.
 #[derive(Clone, Copy)]
@@ -131,7 +127,7 @@ impl Fencing {
             let may_end = !was_blank && (was.len() <= size || matches!(aim, Aim::Settles(_)) && size > 0);
             Fenced {
                 fences: standing.iter().filter(|(_, it)| covers(&range, it)).map(|(at, _)| *at).collect(),
-                last_state: may_end.then(|| note(text, was, edit)),
+                last_state: may_end.then(|| bare_note(text, was, edit)),
                 was_blank,
                 range,
             }
@@ -185,15 +181,10 @@ fn without_added_lines(text: Text, changed: &Changed, range: Range<usize>) -> Ra
     new
 }
 
-/// It has no sides.
-pub fn note(text: Text, place: Range<usize>, edit: Id) -> Note {
-    Note::of(text, place.clone(), dispute(text, place.start..place.start, Vec::new(), edit, UNCUT))
-}
-
 /// Of the `marked` text that the edit deletes.
 fn notes_of_cuts(text: Text, changed: &Changed, marked: &Stretches, edit: Id) -> Vec<Note> {
     let cuts = changed.0.iter().filter_map(|Stretch { old, .. }| {
         hull(marked.touching(old).iter().map(|it| it.start.max(old.start)..it.end.min(old.end)))
     });
-    cuts.filter(|it| it.len() >= SHORTEST_NOTED_CUT).take(MOST_NOTED_CUTS).map(|it| note(text, it, edit)).collect()
+    cuts.filter(|it| it.len() >= SHORTEST_NOTED_CUT).take(MOST_NOTED_CUTS).map(|it| bare_note(text, it, edit)).collect()
 }

@@ -2,6 +2,7 @@
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row, stand_in_order};
 use super::text::{IdSet, LINE_REACH, Text, hull, widened};
+pub use super::verdicts::Verdict;
 use super::{entries, sections};
 use crate::api::Side;
 use crate::change::Index;
@@ -56,23 +57,6 @@ impl Demand {
 
 /// See [`Seal::key`].
 pub type Key = (Id, Option<Id>);
-
-/// What a reader makes of a seal.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// Its passage stands here, as its author meant.
-    Intact(Range<usize>),
-    /// This stretch has what became of its passage.
-    Broken(Range<usize>),
-    /// Its passage is gone, or someone who had seen the edit has undone it.
-    Spent,
-}
-
-impl Verdict {
-    pub fn extent(self) -> Option<Range<usize>> {
-        if let Verdict::Intact(extent) | Verdict::Broken(extent) = self { Some(extent) } else { None }
-    }
-}
 
 /// What a seal says of the text beyond its passage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,7 +4,7 @@
 //! that was made without seeing a seal can break it.
 
 use super::changed::{Changed, Stretch};
-use super::disputes::Touched;
+use super::disputes::{LONGEST_CHOSEN, Touched};
 use super::notes::{Cause, Note};
 use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Bounds, Demand, START, Seal, Verdict, may_affect};
@@ -22,8 +22,6 @@ const MOST_RUNS: usize = 32;
 const MOST_RUNS_IN_A_LINE: usize = 256;
 /// An edit is held only against the seals that name a character within this many of it.
 pub const NEAR: usize = 80;
-/// A longer conflict is not settled by an edit that only deletes or only inserts.
-pub const LONGEST_CHOSEN: usize = 4000;
 const MOST_FOLLOWED: usize = 8;
 /// Lines that are added one by one in one place all name the same neighbour, so each edit there is held against all their seals.
 /// Once an author has so many, its next edit takes them over, and gives them nearer neighbours.

@@ -253,7 +253,7 @@ fn only_many_seals_get_a_stream_of_their_own() {
     fleet.run_for(Duration::from_secs(3600));
     let streams_after = |edits| {
         for _ in 0..edits {
-            fleet.splice(SHIP, 0..0, "Pack ice. ");
+            fleet.splice(SHIP, 0..0, "Pack ice.\n");
             fleet.run_for(Duration::from_secs(5));
         }
         fleet.inspect(SHIP, |it| it.have().streams().filter(|it| it.author() == SHIP as u16).count()).unwrap()

@@ -96,3 +96,15 @@ That is the same price for which [it was taken out before](seals-in-a-long-retur
 - A document that only one or two children have open is coded for each, which is a fifth of those bytes.
 - A hub keeps the ids that each child in debt has, with a hole for every burst of typing. That was some 40 MiB of a real hub's 160. The last id of each stream in each owed document would do, if a change that is issued again could be told apart.
 - A document that was closed in the outage goes first only once. If an edit to it reaches the hub after that, as one does from another site that was out, it goes to the back. That is a guess at the few pairs that still take minutes.
+
+## Other fleets
+
+The later builds have other changes of the same day too. All passed their gates.
+
+| | `delay_p99` at 1c7febd1 | With recordings | Bytes an edit, likewise | |
+|---|--:|--:|--:|--:|
+| The quick fleet, with a longer time to settle in the second | 81 s | 17.5 s | 8.6 | 8.1 |
+| `passes`, cut to 8.5 hours | 37.2 s | 37.0 s | 22.2 | 21.1 |
+| A fall from broadband to thin links, on 84 peers | 4.3 min | 3.5 min | 13.9 | 13.8 |
+
+`heal`, `half-returns` and `no-checkpoints` were not run.

@@ -42,8 +42,8 @@ From profiles of the real target, and of 1,500 simulated peers with its past. Sh
 
 | Work | Share | Now |
 |---|--:|---|
-| Listing every address anew, in quadratic time | 11% | Linear, and not at all for a removal or a return |
-| Writing `contacts.json` and its spare, with their syncs on the peer's thread | 11% | The same. A new order of the contacts waits for the next change or start. |
+| Listing every address anew, in quadratic time | 15% | Linear, and not at all for a removal or a return |
+| Writing `contacts.json` and its spare, with their syncs on the peer's thread | 7% | The same. A new order of the contacts waits for the next change or start. |
 | Copying the roster and the history, and encoding the roster, to check the signatures | 10% | Lines and their encodings are shared, and the history is lent |
 | Hashing 3,000 claims piece by piece | in that | In blocks of 32 KiB, which BLAKE3 takes 16 chunks at a time |
 | Seating children in the plans of the tree | under 2% | By a heap |

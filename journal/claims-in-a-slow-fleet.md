@@ -12,7 +12,7 @@ The lock-out itself cannot change: one voter may apply an entry before its upgra
 
 | Option | Verdict |
 |---|---|
-| A holder waits while a rival's versions keep coming, as only large returns did | Kept. Denied claims, each an entry for the whole fleet, fell from 20 to 2 or fewer. Alone it did not end the kills: the 1,147 are with it. |
+| A holder waits while a rival's versions keep coming, as only large returns did | Kept. Denied claims, each an entry for the whole fleet, fell from 20 to none in most runs. Alone it did not end the kills: the 1,147 are with it. |
 | The leader holds back a claim on ids that it has alive under an earlier one | Kept. It decides nothing: the cut then has them, and the claim is denied as ever. |
 | The same for any id that the leader has | Lost. The council's fuzzer could no longer make a claim race a cut, and so no longer caught the lack of `fresh-votes`. |
 | The wait grows with the fleet's lag, and a returning peer's claim takes in the documents that are behind | Kept. |

@@ -326,10 +326,10 @@ fn a_refresh_does_not_follow_a_marker_past_text_that_another_carrier_has_put_bef
     let mut old = new.clone();
     let unit = old.insert(id(2, 0), 6, " kn").unwrap();
     let speed = old.insert(id(3, 0), 6, "40").unwrap();
-    new.delete(id(1, 6), 5, 1).unwrap();
+    let delete = old.delete(id(4, 0), 5, 1).unwrap();
 
-    let mut carrying = Carrying { carried: version(&[&unit, &speed]), ..Carrying::default() };
-    new.reanchor(&old, &[unit], &carrying).unwrap();
+    let mut carrying = Carrying { carried: version(&[&unit, &speed, &delete]), ..Carrying::default() };
+    new.reanchor(&old, &[delete, unit], &carrying).unwrap();
     carrying.is_private = true;
     new.reanchor(&old, &[speed], &carrying).unwrap();
     assert_eq!(new.text(), "wind 40 kn");

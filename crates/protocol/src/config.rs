@@ -231,8 +231,8 @@ impl Thresholds {
         limits: Limits::TINY,
     };
 
-    /// The most changes that go into one segment: somewhat more keystrokes than `segment_bytes` hold.
-    pub fn segment_changes(&self) -> usize {
+    /// After so many edits a segment ends: somewhat more keystrokes than `segment_bytes` hold. A late edit may have it decoded whole.
+    pub fn segment_edits(&self) -> usize {
         (self.segment_bytes / 20).max(1) as usize
     }
 }

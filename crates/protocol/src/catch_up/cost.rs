@@ -41,7 +41,7 @@ pub fn most_replayed(documents: &Documents, doc: DocId, thresholds: &Thresholds)
     let meta = &documents.catalog[doc];
     if meta.has_segments {
         // A net change would cut a short segment, and short ones cost more for each edit.
-        return thresholds.replay_changes.max(thresholds.segment_changes() / 4);
+        return thresholds.replay_changes.max(thresholds.segment_edits() / 4);
     }
     let markers = if documents.is_large(doc, thresholds) { meta.base.markers } else { 0 };
     thresholds.replay_changes.max((markers / MARKERS_PER_REPLAYED) as usize)

@@ -58,7 +58,7 @@ pub fn awaits_preparation(env: &mut Env, documents: &mut Documents, doc: DocId) 
     let Some(segments) = Segments::load(&mut env.store, doc).ok().filter(|_| !records.is_empty()) else { return false };
     let named = journal::outside_anchors(&mut env.store, doc, &cut);
     let mut loan = segments.manifest.lend(&mut env.store, named);
-    let (hash, mut maker) = (blake3::hash(&records), SegmentMaker::new(index, env.thresholds.segment_changes()));
+    let (hash, mut maker) = (blake3::hash(&records), SegmentMaker::new(index, env.thresholds.segment_edits()));
     let prepare = move || {
         let mut rest = &records[..];
         std::iter::from_fn(|| read_change(&mut rest).ok()).for_each(|change| maker.take(change));

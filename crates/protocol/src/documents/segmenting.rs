@@ -100,7 +100,7 @@ pub fn needs_segments(env: &Env, documents: &Documents, doc: DocId) -> bool {
 pub fn stage_after(env: &mut Env, documents: &mut Documents, doc: DocId, since: &Checkpoint) -> Option<Staged> {
     let (root, mut segments) = (load_root(env, documents, doc)?, segments_or_none_yet(env, documents, doc)?);
     let (meta, held) = (&documents.catalog[doc], segments.manifest.count());
-    let mut maker = SegmentMaker::new(since.index, env.thresholds.segment_changes());
+    let mut maker = SegmentMaker::new(since.index, env.thresholds.segment_edits());
     journal::for_each(&mut env.store, doc, |span| since.cut.covers(span), |change| maker.take(change));
     segments.extend(&mut env.store, maker.finish());
     Some(Staged { doc, root, is_new: meta.base.at == Index(0), is_listed: meta.has_segments, held, segments })
@@ -185,7 +185,7 @@ fn add_segments(env: &mut Env, documents: &mut Documents, doc: DocId, root: &Doc
     let (at, old) = (documents.level(doc).clone(), documents.catalog[doc].base);
     chapters::tell_of_compaction(env, documents, doc, None);
     let mut segments = segments_or_none_yet(env, documents, doc)?;
-    let (held, mut maker) = (segments.manifest.count(), SegmentMaker::new(at.index, env.thresholds.segment_changes()));
+    let (held, mut maker) = (segments.manifest.count(), SegmentMaker::new(at.index, env.thresholds.segment_edits()));
     let mut prepared_cut = Default::default();
     if let Some(Prepared { cut, segments: mut new, summaries }) = take_prepared(env, documents, doc) {
         new.iter_mut().for_each(|it| it.info.at = at.index);

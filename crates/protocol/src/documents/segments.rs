@@ -49,26 +49,29 @@ pub(super) struct NewSegment {
 /// Turns changes into segments as they are read from a journal, which may be days long.
 pub(super) struct SegmentMaker {
     at: Index,
-    most_changes: usize,
+    most_edits: usize,
     changes: Vec<Change>,
+    edits: usize,
     made: Vec<NewSegment>,
 }
 
 impl SegmentMaker {
     /// For changes that checkpoint `at` covers.
-    pub fn new(at: Index, most_changes: usize) -> SegmentMaker {
-        SegmentMaker { at, most_changes, changes: Vec::new(), made: Vec::new() }
+    pub fn new(at: Index, most_edits: usize) -> SegmentMaker {
+        SegmentMaker { at, most_edits, changes: Vec::new(), edits: 0, made: Vec::new() }
     }
 
     pub fn take(&mut self, change: Change) {
-        if self.changes.len() == self.most_changes {
+        if self.edits >= self.most_edits {
             self.end_segment();
         }
+        self.edits += change.edits.len();
         self.changes.push(change);
     }
 
     fn end_segment(&mut self) -> Segment {
         let changes = std::mem::take(&mut self.changes);
+        self.edits = 0;
         let basis = changes.iter().map(|change| change.basis).fold(self.at, Index::min);
         let segment = Segment::of(changes.iter().flat_map(|change| &change.edits));
         drop(changes);
@@ -255,4 +258,15 @@ fn segments_stay_while_a_list_cannot_be_read() {
     store.delete(Kind::Segments.slot(0));
     delete_unlisted(&mut store);
     assert!(store.numbers(Kind::Segment).is_empty());
+}
+
+#[test]
+fn changes_of_many_edits_make_no_larger_segments_than_keys_do() {
+    let (mut document, mut maker) = (Document::new(), SegmentMaker::new(Index(1), 100));
+    let mut ids = (0..).map(|counter| driftline_text::Id { stream: driftline_text::StreamId(1), counter });
+    for _ in 0..10 {
+        let edits = ids.by_ref().take(50).map(|id| document.insert(id, 0, "a").unwrap()).collect();
+        maker.take(Change { basis: Index(0), edits });
+    }
+    assert_eq!(maker.finish().len(), 5);
 }

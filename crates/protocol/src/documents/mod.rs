@@ -58,6 +58,7 @@ mod manifest;
 mod notes;
 mod own_changes;
 pub mod packing;
+mod preparation;
 mod preparing;
 mod presence;
 pub mod preview;

@@ -4,33 +4,20 @@
 //! otherwise does all by itself.
 
 use super::journal;
+use super::preparation::Preparation;
 use super::segments::{NewSegment, SegmentMaker, Segments};
 use super::state::Documents;
 use super::summaries::Summaries;
 use crate::change::DocId;
 use crate::codec::read_change;
 use crate::env::{DocEvent, Env};
-use crate::job::Pending;
 use crate::ledger::Checkpoint;
-use crate::time::Time;
 use driftline_text::Version;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// For how long a result is kept for whoever asked for it.
 const KEPT_FOR: Duration = Duration::from_secs(60);
-
-#[derive(Default)]
-pub struct Preparations(BTreeMap<DocId, Preparation>);
-
-struct Preparation {
-    cut: Arc<Version>,
-    /// Of the journal's changes within that cut.
-    hash: blake3::Hash,
-    result: Pending<(Vec<NewSegment>, Summaries)>,
-    done: Option<Time>,
-}
 
 /// The segments that stand for a journal's changes within `cut`.
 pub(super) struct Prepared {
@@ -41,7 +28,7 @@ pub(super) struct Prepared {
 
 /// Whether the document's compaction had better wait until [`DocEvent::DeltaReady`]. It sets a job going if that is worthwhile.
 pub fn awaits_preparation(env: &mut Env, documents: &mut Documents, doc: DocId) -> bool {
-    if let Some(preparation) = documents.preparations.0.get(&doc) {
+    if let Some(preparation) = documents.preparations.get(&doc) {
         return preparation.done.is_none();
     }
     let (meta, Checkpoint { index, cut }) = (&documents.catalog[doc], documents.level(doc).clone());
@@ -51,7 +38,7 @@ pub fn awaits_preparation(env: &mut Env, documents: &mut Documents, doc: DocId) 
     if !is_worthwhile || meta.is_damaged() || meta.journal.is_empty() || meta.base.at >= index {
         return false;
     }
-    if documents.preparations.0.values().any(|it| it.done.is_none()) {
+    if documents.preparations.values().any(|it| it.done.is_none()) {
         return true;
     }
     let records = journal::records_within(&mut env.store, doc, &cut);
@@ -68,23 +55,23 @@ pub fn awaits_preparation(env: &mut Env, documents: &mut Documents, doc: DocId) 
     };
     env.counts.bump("compaction prepared as a job");
     let result = env.effects.queue_job(size, prepare);
-    documents.preparations.0.insert(doc, Preparation { cut, hash, result, done: None });
+    documents.preparations.insert(doc, Preparation { cut, hash, result, done: None });
     true
 }
 
 /// Call it in each poll.
 pub fn review_preparations(env: &mut Env, documents: &mut Documents) {
-    for preparation in documents.preparations.0.values_mut().filter(|it| it.done.is_none() && it.result.is_done()) {
+    for preparation in documents.preparations.values_mut().filter(|it| it.done.is_none() && it.result.is_done()) {
         preparation.done = Some(env.now);
         env.effects.raise(DocEvent::DeltaReady);
     }
-    documents.preparations.0.retain(|_, it| it.done.is_none_or(|done| env.now - done < KEPT_FOR));
+    documents.preparations.retain(|_, it| it.done.is_none_or(|done| env.now - done < KEPT_FOR));
 }
 
 /// For a compaction that is under way. A job that has not ended is left to run, since others wait for its end.
 pub(super) fn take_prepared(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Prepared> {
-    documents.preparations.0.get(&doc)?.done?;
-    let Preparation { cut, hash, result, .. } = documents.preparations.0.remove(&doc)?;
+    documents.preparations.get(&doc)?.done?;
+    let Preparation { cut, hash, result, .. } = documents.preparations.remove(&doc)?;
     let is_current = documents.level(doc).cut.includes(&cut)
         && blake3::hash(&journal::records_within(&mut env.store, doc, &cut)) == hash;
     env.counts.bump(if is_current { "prepared compaction used" } else { "prepared compaction outdated" });

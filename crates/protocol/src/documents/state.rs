@@ -4,7 +4,7 @@ use super::catalog::Catalog;
 use super::demand::Demand;
 use super::holding::Holding;
 use super::inventory::Inventory;
-use super::preparing::Preparations;
+use super::preparation::Preparation;
 use super::preview::Previews;
 use super::progress::Progress;
 use super::renumberings::Renumberings;
@@ -20,6 +20,7 @@ use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::naming::Identity;
 use driftline_text::{Span, Version};
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 /// The owner of all that a peer keeps in memory about its documents. The texts are in the store.
@@ -28,7 +29,7 @@ use std::ops::Deref;
 pub struct Documents {
     pub(super) own_changes: super::OwnChanges,
     pub(super) parts: Parts,
-    pub(super) preparations: Preparations,
+    pub(super) preparations: BTreeMap<DocId, Preparation>,
     /// Spares two allocations for each change journalled.
     pub(super) buffers: [Vec<u8>; 2],
 }

@@ -1,0 +1,27 @@
+# Segments off the thread
+
+**The problem.** With ten million markers, a removed laptop's saves still waited for seconds, and so did the hub's. We had [guessed](thin-old-copies.md) that the last turn was the longest, in which edits are issued again.
+A profile showed otherwise. Four fifths of the laptop's thread went into `Segments::thin`, once for each step that arrived. A text of 50 kB that was typed key by key has some 100,000 pieces, and each
+read of the base merged up to nine such summaries, in 0.3 s. The hub did that twice for one compaction, and coded the segment too.
+
+| Option | |
+|---|---|
+| Keep a summary of all the segments | Built. A read is one decoding. It is a cache under the same kind of key, so no format changes. It costs one more summary on disk. |
+| Add each new segment to that summary, and skip the groups | Not built. A late edit would then find no groups, and merge every segment. |
+| Stage the segments, and summarise them in a later turn | Not built. Slots that no list names would have to outlast commits and crashes. |
+| **Lend a job what it will probably need, and take its summaries if the base is still that one** | Built, for arriving steps and for compactions. If the job lacks a segment or comes too late, the thread does the work as before. |
+| End a segment by its edits | Built. It ended at 105,000 *changes*, so changes of 2,000 patches made segments many times as large, and a late edit decodes several whole. |
+
+A compaction may find a newer checkpoint than its job had, as always happens on a fast clock. It then uses the job's segments, and makes one more for the rest.
+A journal of over 8 MiB is still compacted on the thread, since a job would need it all in memory.
+
+## Figures
+
+`many_markers.py 10000000`, real peers, one run each. The machine had a load of 50 to 160 on 32 cores, so a turn took two to five times its processor time.
+
+FIGURES
+
+## What stands in the way
+
+- **A late edit widens the view on the thread,** on every peer that has it open. It decodes the segments around its author's checkpoint.
+- **The release of an old copy** is one turn of about 0.4 s of processor: the fleet's copy, the reissue, the view, history and the first look each read the document.

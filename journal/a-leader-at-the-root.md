@@ -63,6 +63,8 @@ At b07357ca `dark-hubs` took 18.5 s. We traced every proposal and decision in a 
 | Before | 11.0 | 11.2 | 11.0 | 11.1 | 19.1 |
 | After | 5.5 | 6.4 | 5.5 | 6.3 | 5.5 |
 
+With two hubs, 20 stations of one peer and five newcomers, two seeds went from 18.2 and 17.9 s to 11.6 and 11.2. That is not traced. So many sites need a second layer, which would double the hops.
+
 The whole of `dark-hubs` takes 6.5 s, and its newcomers 5.4. All of its slowest hundredth is now the hubs' own return after ten hours, 4.9 s at the median and 7.5 at most, which is not traced.
 
 **What is left** of a join is the floor of seven hops, 4.9 s, and half a second of sending. A lost packet on the way adds a round trip.

@@ -53,3 +53,5 @@ Measured afterwards, in the same way. The second link is from 60 sites of two pe
 | And a guess from the start of the word, odds for its second letter, and a short guess that learns only where the long one fails | 2.586 | 3.103 | 0.324 |
 
 Odds with twice the memory, and authors that are kept four times as long, were each a little worse.
+
+With all of this, and with fewer seals, the form with 60 sites takes 4.97 bytes an edit where it took 6.15. Headers and parities are now a third of that, and neither can shrink much without delay.

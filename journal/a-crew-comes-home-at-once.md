@@ -34,7 +34,7 @@ If its link then drops, another holder is locked out for a minute.
 - **That the answer is then fresh.** A request on a link that was down arrived later, with a crew that had gone. Such a link is told of no crew.
 - **That the busiest documents should come first.** Their seals then all stood ahead of the first text.
 
-The prototypes had failed voyages 78 and 119, with six switches on, of which four were for hubs. Those seeds now draw other histories, and were not traced. 450 fresh voyages passed on the way.
+The prototypes had failed voyages 78 and 119, with six switches on, of which four were for hubs. Both pass now, with other histories, and were not traced. 510 fresh voyages passed on the way.
 
 ## What an entry costs each peer
 

@@ -30,7 +30,7 @@ Simulated. The second to fifth options were measured together, before the leader
 | Changes withdrawn, in thousands | 82, 38, 42, 44 | 46, 38, 38, 44 |
 | `return_to_reported`, in seconds | 682, 532, 826, 750 | 836, 532, 490, 900 |
 
-Twelve later runs also issued no member's edit again. Seed 2 had taken 1,146 s before any of this.
+Twelve later runs also issued no member's edit again. Nor did three with the rule as it stands, which took 11.5, 15.6 and 12.5 min. Seed 2 had taken 1,146 s before any of this.
 
 ## What still stands in the way
 

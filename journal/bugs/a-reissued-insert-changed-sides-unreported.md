@@ -18,4 +18,4 @@ And the judge also says `moved` if an edit stands before its footing.
 So the order can still turn if a shipmate's delete comes home, and that shipmate is revoked before a checkpoint has it. The edit is then `moved`, unless the hidden text lay between its footing and its anchor.
 To tell that, the receipt would have to keep more than two ids, or the peer a list of what it has passed unseen. Both change what is stored.
 
-**Not rerun.** Later changes have given the seed another history. The tests script the same one.
+**The seed** passes, but later changes have given it another history. The tests script the same one.

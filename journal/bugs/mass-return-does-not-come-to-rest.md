@@ -13,4 +13,4 @@ Half an hour after the typing had stopped, on the peers' clocks, seven still had
 
 **Fix.** `scenarios/mass-return.toml` shows that way of it in the simulator. [Claims there no longer kill each other](../claims-in-a-slow-fleet.md).
 
-**What is left.** That scenario comes to rest, but takes 8 to 15 minutes, where its bound is under 7.
+**What is left.** That scenario comes to rest, but takes 8 to 16 minutes, where its bound is under 7.

@@ -31,3 +31,12 @@ Kinds that always come together cannot be told apart, so the fit gave predicting
 A turn, a packet and a request were raised by a guess at the driver's part, which the simulator does not run.
 
 **A wrong guess:** 200 ns for a step of seals. It is about 55.
+
+## The fuzzer
+
+`fuzz --loads` has found nothing in its first 22 seeds. Two faults were planted:
+
+| Planted | Outcome |
+|---|---|
+| A peer that puts hearing off drops those links | Four seeds passed. Only one came to that, once, so the seeds are too mild for it. |
+| A document with over 20 seals is reviewed four times a second, for ever | Seed 102 fails with a `busy_at_rest` of 1.0, and passes without the fault. Three others were stopped unfinished. |

@@ -38,3 +38,9 @@ Simulated, one run each. Other changes landed between the builds of each pair, s
 - Subscriptions. When 45 children come to a hub at once, the passes through its 10,000 documents take 80 ms.
 - Withdrawing, and the looks before a row. Issuing again has its own limit, of 10,000 changes.
 - A parcel, a `pack`, and a wait for the disk.
+
+## A starved hub on real peers
+
+`hub-of-93.toml`, once, with each hub stopped whenever it had used over half a core. The machine's load of 120 starved them more than that did: the limit held them for 0.5 s in all.
+Nothing was refused, 34 of 277,988 edits got `base_too_old`, `save_p99` was 0.2 s and `delay_p99` 36 s. **The run failed:** after its 30 s to settle, markers were left, and the ships lacked the last edits of the hub that had been down until the load ended.
+We did not see those arrive. Simulated with 0.3 of a core for every peer, it passes with 2.4 s.

@@ -19,7 +19,18 @@ A journal of over 8 MiB is still compacted on the thread, since a job would need
 
 `many_markers.py 10000000`, real peers, one run each. The machine had a load of 50 to 160 on 32 cores, so a turn took two to five times its processor time.
 
-FIGURES
+| Slowest save, s, and memory, MiB | Removed laptop | Hub | Load |
+|---|--:|--:|--:|
+| `removed`, before | 4.2, 53 | 3.4, 55 | 90 |
+| `--dark 170`, before | 3.7, 52 | 4.9, 267 | 60 to 90 |
+| `--dark 170`, with the summary of all and the jobs | 0.38, 60 | 0.85, 67 | 50 to 80 |
+| All stages in one run, the same build: `removed` | 4.7, 73 | 6.0, 116 | 165 |
+| `day` and `removed` in one run, with smaller segments too, and folders in memory: `removed` | 1.2, 60 | 1.7, 75 | 120 |
+
+The hub's gain in the dark is mostly that of two other fixes, [for keys](bugs/each-key-on-an-old-copy-read-all-of-it.md) and [for receipts](bugs/one-report-read-all-large-receipts.md). No change was measured by itself.
+
+**The last two runs fail the script's limit of 5 s.** Bystanders that widened a view for a late edit waited for up to 13 s in the first, and 5.0 s in the second. For `day` alone, smaller segments took that from 13 s to 2.6 s, at a lower load.
+The stages `stale`, `late` and `stalls` had no save over 0.6 s. None of this was run on an idle machine.
 
 ## What stands in the way
 

@@ -10,3 +10,6 @@
 
 **Cause,** from two profiles of five seconds. A hub spent 18% of its time building views again for late edits, 18% reviewing seals, and 17% making net changes. Its shipmate spent 39% on seals.
 We infer that long turns let links time out, and that each catch-up then brings more late edits and seals. A real second is 80 on that clock. Whether the same happens at true speed, with ten times the markers, has not been run.
+
+**At 0.12.0** eight real peers with ten documents, at 25 edits a second on a clock of 80, failed too. The machine's load was 140, and no peer got over 0.22 of a core. They saved 73,226 of 270,668 edits, and one had not caught up at the end.
+The same fleet passed in the simulator with an eightieth of a core each, with a `delay_p99` of 36 s. Seals were most of its work.

@@ -12,3 +12,7 @@ In the last two minutes of that the load had ended, and all peers together wrote
 At the end markers were left, and station.20.0 lacked a saved edit of ship.11.4 that the other peers had. It was probably still on its way. Nothing shows that it would have come.
 
 **Cause.** Not traced. Bytes that are never written suggest a large message, such as the ledger with the vessel's claims, that begins again each time a link times out.
+
+**It shows on one machine.** `scenarios/three-days-small.toml` has eight real peers at 16 edits a second, on a clock of 150. With a load of 100 to 140 on 32 cores, and an early build of 0.12.0, the vessel was admitted within nine real seconds.
+It was still `rejoining` five real minutes later, when the run ended. One base had by then had five claims granted, two overtaken and three retracted, and had begun 256 feeds in the whole run.
+The second laptop's count of documents left went back to about 2,000 every few seconds. So feeds begin again, but we did not learn why. The texts were not checked.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-854 mended, 55 partly mended, 91 open, and 11 that no program can mend.
+854 mended, 56 partly mended, 90 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -87,7 +87,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
 | [At a camp, people are not named in a document that has changed folder](people-are-not-named-in-a-moved-document.md) | promise | open | `recorded.py person_is_not_named_in_a_moved_document` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
-| [Saves wait for seconds behind a large return, a compaction or a pack](saves-stall-behind-long-work.md) | promise | open | see its file |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Two waits give no reason, and other small faults of the command line](small-faults-of-the-command-line.md) | promise | open | see its file |
 | [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
@@ -150,6 +149,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Fleet, Link, the report and the list of documents left out what mattered](page-left-out-reasons.md) | promise | partly mended | `a paused ship is named as soon as there are markers, though the council gives it time` |
 | [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
 | [With everyone in contact, a whole peer took more than four times its text](peers-outgrow-their-text.md) | promise | partly mended | `what_is_kept_for_reports_takes_under_a_hundred_bytes_an_edit` |
+| [Saves wait for seconds behind a large return, a compaction or a pack](saves-stall-behind-long-work.md) | promise | partly mended | `a_flood_of_backlogs_makes_no_long_turn_and_takes_the_same_time_in_every_replay` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | see its file |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |

@@ -56,7 +56,7 @@ The scenario was cut to eight or nine minutes, with four to settle. Each row has
 | A short live channel, the oldest debt first, and fewer seals | 86 | 92 |
 | A plan that is mended, and no paste of under 30 s deferred | 66 | |
 | Orphans wait out stale offers, and own edits go straight to the root | 65, and 70 on another seed | |
-| Long text counts by code points before it goes to zstd, and the day's other changes. **Whole** | **48, passes** | |
+| Long text counts by code points before it goes to zstd, and the day's other changes. **Whole** | **48 and 61 in two builds; both pass** | |
 
 By itself, on the last row but one:
 
@@ -92,7 +92,7 @@ By itself, on the last row but one:
 
 ## What stands in the way
 
-- **The goal of 25 s is missed.** The slowest hundredth is the root's return, both ways. Its own edits take some 25 s to reach the new root, and must then share downlinks that have a third to spare.
+- **The must of 60 s has no margin, and the goal of 25 s is missed.** The slowest hundredth is the root's return, both ways. Its own edits take some 25 s to reach the new root, and must then share downlinks that have a third to spare.
 - **No checkpoint is made during the surge,** since the voters hold ragged versions, and no leaf could hold one if it were. So the busiest document is replayed to the returning site: 700 kB, or 60 s of one uplink, where its text is 110 kB.
   A level for each document would cure that.
 - **A downlink has no priorities.** One neighbour's bulk takes half of it from another's open documents.
@@ -101,3 +101,8 @@ By itself, on the last row but one:
 - Sites with no address are leaves, and each chain ends in only one. A fleet with many gains little.
 
 `driftline-lab fuzz --surges` draws small fleets of this kind. Of its first 24 seeds, 23 formed chains and 15 divided their documents.
+
+None of this has been run on real peers.
+
+**A test that hangs on one byte.** With a byte more in the survey, `beside_tcp_each_gets_at_least_half_of_an_equal_share` left TCP 18.9 kbit/s of 88 behind a queue of 30 s, where it must have 22.
+That fleet is never strained. The survey now has that byte only under strain, but the share on such a link is evidently less sure than three seeds show.

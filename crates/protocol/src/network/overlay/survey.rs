@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// The root makes it, and it goes down the tree as news. A site is named by the first peer that it ever had.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Sent", into = "Sent")]
 pub struct Survey {
     /// What it takes to keep one child up to date.
     pub load_kbit: u32,
@@ -18,4 +19,19 @@ pub struct Survey {
     pub lost: PeerSet,
     /// The site that stays the root, unless another is faster.
     pub root: Option<PeerId>,
+}
+
+/// Only a strained fleet has lost sites, so no other pays for naming them.
+type Sent = (u32, Option<PeerSet>, PeerSet, Option<PeerId>);
+
+impl From<Survey> for Sent {
+    fn from(Survey { load_kbit, is_strained, away, lost, root }: Survey) -> Sent {
+        (load_kbit, is_strained.then_some(lost), away, root)
+    }
+}
+
+impl From<Sent> for Survey {
+    fn from((load_kbit, lost, away, root): Sent) -> Survey {
+        Survey { load_kbit, is_strained: lost.is_some(), away, lost: lost.unwrap_or_default(), root }
+    }
 }

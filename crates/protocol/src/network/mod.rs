@@ -45,7 +45,6 @@ pub use event::{Event, LinkId, LinkStatus};
 pub use gauge::Uplink;
 pub(crate) use links::FAST_LINK_KBIT;
 pub use session::Channel;
-pub(crate) use suppliers::{end_supply_link, found_suppliers, is_supply_link, seek_suppliers};
 pub use traffic::Traffic;
 pub use upkeep::CatchUp;
 pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
@@ -642,4 +641,25 @@ pub fn tell_late(network: &mut Network, now: Time, mut out: impl FnMut(Key, Vec<
     let waiting = BTreeSet::from_iter(links.iter().map(|link| link.key).chain(controls.iter().map(|it| it.0)));
     let members = waiting.into_iter().filter(|key| topology.member(key).is_some());
     members.for_each(|key| out(key, Control::Late(late).encode()));
+}
+
+/// See [`suppliers::seek`].
+pub(crate) fn seek_suppliers(network: &mut Network, now: Time) -> bool {
+    suppliers::seek(&mut network.upkeep.suppliers, now, &mut network.neighbours)
+}
+
+/// See [`suppliers::found`].
+pub(crate) fn found_suppliers(network: &Network) -> Option<(Vec<LinkId>, Vec<LinkId>)> {
+    suppliers::found(&network.upkeep.suppliers, &network.neighbours)
+        .filter(|_| network.upkeep.handshake.joining().is_none())
+}
+
+/// Whether either end has opened it to catch up.
+pub(crate) fn is_supply_link(network: &Network, link: LinkId) -> bool {
+    network.neighbours.links.get(link).is_some_and(suppliers::is_supply)
+}
+
+/// Does nothing to a link that has ended already.
+pub(crate) fn end_supply_link(network: &mut Network, link: LinkId) {
+    network.neighbours.end_link(link);
 }

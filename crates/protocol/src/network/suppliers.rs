@@ -7,7 +7,6 @@
 //! What the site wrote meanwhile would have to climb from those leaves, against the whole load. So if the root's downlink is far
 //! wider, one more link takes that straight there. The root sends no documents on it.
 
-use super::Network;
 use super::event::LinkId;
 use super::links::{Link, SideLink};
 use super::neighbours::Neighbours;
@@ -74,13 +73,12 @@ fn is_a_plain_leaf(neighbours: &Neighbours) -> bool {
         && branch.has_ancestors()
 }
 
-fn is_supply(link: &Link) -> bool {
+pub fn is_supply(link: &Link) -> bool {
     link.side.as_ref().is_some_and(|side| side.is_supply)
 }
 
 /// Call it while the parent is paying a debt. Returns whether a search has begun.
-pub(crate) fn seek_suppliers(network: &mut Network, now: Time) -> bool {
-    let (neighbours, suppliers) = (&mut network.neighbours, &mut network.upkeep.suppliers);
+pub fn seek(suppliers: &mut Suppliers, now: Time, neighbours: &mut Neighbours) -> bool {
     let (topology, occasion) = (&neighbours.topology, neighbours.branch.recent_return(now).zip(neighbours.parent()));
     let parent = neighbours.place().parent.filter(|parent| !parent.session.is_local());
     let is_due = occasion > suppliers.sought_for && !topology.has_hubs() && is_a_plain_leaf(neighbours);
@@ -97,23 +95,12 @@ pub(crate) fn seek_suppliers(network: &mut Network, now: Time) -> bool {
 }
 
 /// The supply links that this peer has opened: those to leaves, and any to the root. None while the search goes on.
-pub(crate) fn found_suppliers(network: &Network) -> Option<(Vec<LinkId>, Vec<LinkId>)> {
-    let Suppliers { unasked, awaited, willing, .. } = &network.upkeep.suppliers;
+pub fn found(suppliers: &Suppliers, neighbours: &Neighbours) -> Option<(Vec<LinkId>, Vec<LinkId>)> {
+    let Suppliers { unasked, awaited, willing, .. } = suppliers;
     let is_over = unasked.is_empty() && awaited.is_empty() && willing.is_empty();
     let is_ours = |link: &&Link| matches!(link.side, Some(SideLink { is_supply: true, is_ours: true, .. }));
-    let Neighbours { links, topology, .. } = &network.neighbours;
+    let Neighbours { links, topology, .. } = neighbours;
     let is_a_leaf =
         |id: &LinkId| links.get(*id).and_then(|it| topology.member(&it.key)).is_some_and(|it| !topology.is_at_top(it));
-    (is_over && network.upkeep.handshake.joining().is_none())
-        .then(|| links.iter().filter(is_ours).map(|link| link.id).partition(is_a_leaf))
-}
-
-/// Whether either end has opened it to catch up.
-pub(crate) fn is_supply_link(network: &Network, link: LinkId) -> bool {
-    network.neighbours.links.get(link).is_some_and(is_supply)
-}
-
-/// Does nothing to a link that has ended already.
-pub(crate) fn end_supply_link(network: &mut Network, link: LinkId) {
-    network.neighbours.end_link(link);
+    is_over.then(|| links.iter().filter(is_ours).map(|link| link.id).partition(is_a_leaf))
 }

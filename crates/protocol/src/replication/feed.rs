@@ -13,6 +13,7 @@ use super::message::Message;
 use super::old_copies::OldCopiesSent;
 use super::overlap::Overlap;
 use super::pairs::{is_among, wanted_as};
+use super::stripe::Striped;
 use super::their_parts::BasesInFlight;
 use super::withheld::Withholding;
 use super::witness::Witness;
@@ -344,6 +345,15 @@ impl Feed {
                 self.unpark();
             }
         }
+    }
+
+    /// For a new feed, whose link has a stripe.
+    pub(super) fn keep_to(&mut self, Striped { stripe, .. }: &Striped, documents: &Documents) {
+        let is_ours = |doc: &DocId| stripe.has(documents.identity(*doc));
+        self.left_to_others = documents.catalog.docs().filter(|doc| !is_ours(doc)).collect();
+        self.left_to_others.iter().for_each(|&doc| _ = self.owed.entry(doc).or_default());
+        self.wanted_queue.retain(is_ours);
+        [&mut self.queue, &mut self.marker_queue].into_iter().for_each(|queue| queue.retain(is_ours));
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -17,7 +17,7 @@ use super::old_copies::OldCopiesAsked;
 use super::old_streams::talk::Talk;
 use super::overlap::{FolderRequests, Overlap};
 use super::presumption::Presumption;
-use super::stripes::Striped;
+use super::stripe::Striped;
 use super::suspects::LinkClaims;
 use super::trust::Trust;
 use crate::change::{DocId, Index};

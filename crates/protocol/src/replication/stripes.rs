@@ -7,92 +7,34 @@
 //! When the stripes have been paid, or any link fails, the supply links end. The peer and its parent then subscribe again, and
 //! send each other whatever is still lacking.
 
-use super::access::DocAccess;
 use super::context::LinkContext;
-use super::feed::Feed;
+use super::hear::{hear_wanted, set_stripe};
 use super::link::Link;
-use super::message::{Garbage, Message};
+use super::message::Message;
+use super::stripe::{MOST_NAMED, Stripe};
 use super::trust::Trust;
-use crate::change::{DocId, Index};
+use crate::change::Index;
 use crate::documents::Documents;
-use crate::naming::{is_hidden, sealed_by};
+use crate::naming::is_hidden;
 use crate::network::{Channel, LinkId, end_supply_link, found_suppliers, seek_suppliers};
 use crate::time::Time;
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-/// So many wanted documents are dealt out by name. A hash would often give one link most of a few.
-const MOST_NAMED: usize = 32;
-
-/// The documents that pass on one link. The parent's is the first stripe.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Stripe {
-    number: u8,
-    count: u8,
-    /// The wanted documents, each with its stripe.
-    named: BTreeMap<String, u8>,
+fn give_stripe(link: &mut Link, stripe: Option<Stripe>, cx: &mut LinkContext) {
+    link.send(&Message::Stripe(stripe.clone()), cx);
+    set_stripe(link, stripe, &mut cx.docs).expect("it was made here");
 }
 
-impl Stripe {
-    /// Seals go with their document, and the other hidden documents by the parent.
-    fn has(&self, identity: &str) -> bool {
-        let identity = sealed_by(identity).unwrap_or(identity);
-        let by_hash =
-            || if is_hidden(identity) { 0 } else { blake3::hash(identity.as_bytes()).as_bytes()[0] % self.count };
-        self.number == self.named.get(identity).copied().unwrap_or_else(by_hash)
-    }
-}
-
-/// What a link knows of its stripe.
-pub struct Striped {
-    stripe: Stripe,
-    /// The neighbour has said that it has sent all that it has of the stripe.
-    pub(super) is_paid: bool,
-    /// This peer has said so.
-    has_paid: bool,
-}
-
-impl Feed {
-    /// For a new feed.
-    pub(super) fn keep_to(&mut self, Striped { stripe, .. }: &Striped, documents: &Documents) {
-        let is_ours = |doc: &DocId| stripe.has(documents.identity(*doc));
-        self.left_to_others = documents.catalog.docs().filter(|doc| !is_ours(doc)).collect();
-        self.left_to_others.iter().for_each(|&doc| _ = self.owed.entry(doc).or_default());
-        self.wanted_queue.retain(is_ours);
-        [&mut self.queue, &mut self.marker_queue].into_iter().for_each(|queue| queue.retain(is_ours));
-    }
-}
-
-impl Link {
-    /// Both ends do this, and so both subscribe again.
-    pub(super) fn set_stripe(&mut self, stripe: Option<Stripe>, docs: &mut DocAccess) -> Result<(), Garbage> {
-        if stripe.as_ref().is_some_and(|it| it.number >= it.count || it.named.len() > MOST_NAMED) {
-            return Err(Garbage);
-        }
-        for stripe in stripe.iter().filter(|it| it.number > 0) {
-            stripe.named.keys().filter(|name| stripe.has(name)).try_for_each(|name| self.hear_wanted(name, docs))?;
-        }
-        self.striped = stripe.map(|stripe| Box::new(Striped { stripe, is_paid: false, has_paid: false }));
-        self.intake.reset();
-        Ok(())
-    }
-
-    fn give_stripe(&mut self, stripe: Option<Stripe>, cx: &mut LinkContext) {
-        self.send(&Message::Stripe(stripe.clone()), cx);
-        self.set_stripe(stripe, &mut cx.docs).expect("it was made here");
-    }
-
-    /// Says once that this end's part of the stripe has arrived.
-    pub(super) fn tell_if_stripe_is_paid(&mut self, cx: &mut LinkContext) {
-        let Some((striped, feed)) = self.striped.as_mut().filter(|it| !it.has_paid).zip(self.feed.as_ref()) else {
-            return;
-        };
-        let is_sent = feed.announced && !feed.left_to_others.is_empty() && !feed.has_backlog();
-        if is_sent && !self.batcher.has_any_in_transit() && cx.network.room(self.batcher.link, Channel::Live) > 0 {
-            striped.has_paid = true;
-            self.send(&Message::StripePaid, cx);
-        }
+/// Says once that this end's part of the stripe has arrived.
+pub(super) fn tell_if_stripe_is_paid(link: &mut Link, cx: &mut LinkContext) {
+    let Some((striped, feed)) = link.striped.as_mut().filter(|it| !it.has_paid).zip(link.feed.as_ref()) else {
+        return;
+    };
+    let is_sent = feed.announced && !feed.left_to_others.is_empty() && !feed.has_backlog();
+    if is_sent && !link.batcher.has_any_in_transit() && cx.network.room(link.batcher.link, Channel::Live) > 0 {
+        striped.has_paid = true;
+        link.send(&Message::StripePaid, cx);
     }
 }
 
@@ -144,7 +86,7 @@ impl Striping {
                 }
                 cx.docs.counts().bump(if paid == links.len() { "stripes paid" } else { "stripes given up" });
                 links[1..].iter().chain(&*shortcuts).for_each(|&id| end_supply_link(cx.network, id));
-                all.iter_mut().filter(|link| link.id() == links[0]).for_each(|parent| parent.give_stripe(None, cx));
+                all.iter_mut().filter(|link| link.id() == links[0]).for_each(|parent| give_stripe(parent, None, cx));
                 *self = Striping::Off;
             }
         }
@@ -161,11 +103,11 @@ impl Striping {
         let named = BTreeMap::from_iter(names.zip(numbers));
         for link in all {
             if let Some(number) = links.iter().position(|&id| id == link.id()) {
-                link.give_stripe(Some(Stripe { number: number as u8, count, named: named.clone() }), cx);
+                give_stripe(link, Some(Stripe { number: number as u8, count, named: named.clone() }), cx);
             } else if shortcuts.contains(&link.id()) {
                 // Only the end that has a stripe subscribes.
                 link.send(&Message::Stripe(Some(Stripe { number: 0, count: 1, named: BTreeMap::new() })), cx);
-                named.keys().for_each(|name| _ = link.hear_wanted(name, &mut cx.docs));
+                named.keys().for_each(|name| _ = hear_wanted(link, name, &mut cx.docs));
                 cx.docs.counts().bump("own edits sent straight to the root");
             }
         }

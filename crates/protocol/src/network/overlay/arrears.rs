@@ -4,13 +4,24 @@
 //! last. So the root adds up what a branching tree could not have carried, and changes over once that backlog costs as much
 //! time as the hops would. The wrong choice then costs at most twice the delay of the right one.
 
-use super::{Sample, Survey, Topology};
+use super::{Survey, Topology};
 use std::time::Duration;
 
 /// Over two satellite links, with the wait for a batch.
 const HOP_SECONDS: u64 = 1;
 /// Chains outlast a silence of this long.
 const LULL_SECONDS: u64 = 30;
+
+/// The bytes that keeping one child up to date has needed.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    /// It errs on the high side, since a tree that is a little too deep costs little.
+    pub bytes: u64,
+    /// It errs on the low side.
+    pub least_bytes: u64,
+    /// Some member in contact is behind.
+    pub has_laggards: bool,
+}
 
 /// The backlog that the narrowest branching tree would have.
 pub struct Arrears {

@@ -16,10 +16,11 @@ mod survey;
 mod surveyor;
 mod topology;
 
+pub use arrears::Sample;
 pub use branch::{Advice, Branch, Listener, News, NewsHeard, NewsSent};
 pub use discovery::Discovery;
 pub use offers::Offers;
 pub use place::{Parent, Place};
 pub use survey::Survey;
-pub use surveyor::{Sample, Surveyor};
+pub use surveyor::Surveyor;
 pub use topology::Topology;

@@ -3,7 +3,7 @@
 //! Every edit passes the root, and it knows who is in contact, so it alone makes the [`Survey`]. A new one may have everyone
 //! move, so the root changes it only for what has lasted.
 
-use super::arrears::Arrears;
+use super::arrears::{Arrears, Sample};
 use super::{Branch, Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
 use crate::time::Time;
@@ -26,17 +26,6 @@ const MANY_AWAY_AFTER: Duration = Duration::from_secs(15);
 const STRAINED_AWAY_AFTER: Duration = Duration::from_secs(30);
 /// By then a site that is back has settled, and will be taken as a parent.
 const BACK_AFTER: Duration = Duration::from_secs(60);
-
-/// The bytes that keeping one child up to date has needed.
-#[derive(Clone, Copy)]
-pub struct Sample {
-    /// It errs on the high side, since a tree that is a little too deep costs little.
-    pub bytes: u64,
-    /// It errs on the low side.
-    pub least_bytes: u64,
-    /// Some member in contact is behind.
-    pub has_laggards: bool,
-}
 
 pub struct Surveyor {
     sampled_at: Time,

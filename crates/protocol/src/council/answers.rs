@@ -5,6 +5,7 @@
 
 use super::message::Message;
 use super::turn::Turn;
+use crate::identity::PeerId;
 use crate::ledger::Policy;
 use crate::time::Time;
 use std::time::Duration;
@@ -19,6 +20,16 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// are waiting for, ahead of their documents.
 pub(super) fn pause(policy: Policy) -> Duration {
     policy.remove_after.map_or(LONGEST_PAUSE, |limit| LONGEST_PAUSE.min(limit / 2))
+}
+
+/// How long a record settles the matter for a member that [another answers for](super::proxies).
+pub(super) fn proxy_pause(policy: Policy) -> Duration {
+    (pause(policy) / 2).max(Duration::from_secs(1))
+}
+
+/// Whether the ledger has no record that recent for this member.
+pub(super) fn needs_proxy(turn: &Turn, peer: PeerId) -> bool {
+    turn.ledger.silence().last_answer(peer).is_none_or(|at| turn.age.since(at) >= proxy_pause(turn.ledger.policy()))
 }
 
 /// A member's side of that.

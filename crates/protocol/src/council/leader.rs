@@ -54,6 +54,8 @@ pub(super) struct Leader {
     pub seconding: Option<Seconding>,
     /// The members that have said so, until that is proposed.
     pub catching_up: BTreeSet<PeerId>,
+    /// Those of whom a proxy has said so.
+    pub answered_for: BTreeSet<PeerId>,
     /// Where the ledger stood when an operator last listened for a sign of life.
     pub doubted_at: Option<Index>,
     answers_at: Time,
@@ -79,6 +81,7 @@ impl Leader {
             checkpoints: Checkpoints::default(),
             seconding: None,
             catching_up: BTreeSet::new(),
+            answered_for: BTreeSet::new(),
             doubted_at: None,
             answers_at: turn.now,
             first: consensus.log().last().index,
@@ -197,15 +200,19 @@ impl Leader {
 
     fn propose_answers(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
         self.catching_up.retain(|&peer| turn.ledger.silence().awaits_answer(peer));
-        if self.catching_up.is_empty() || self.awaits(Subject::Answers) {
+        // A proxy repeats itself until it reads the record. A repeat that crossed that would excuse a whole pause more.
+        self.answered_for.retain(|&peer| turn.ledger.silence().awaits_answer(peer) && answers::needs_proxy(turn, peer));
+        let peers = &self.catching_up | &self.answered_for;
+        if peers.is_empty() || self.awaits(Subject::Answers) {
             return;
         }
-        let is_at_stake = turn.ledger.silence().to_remove(turn.age).iter().any(|peer| self.catching_up.contains(peer));
+        let is_at_stake = turn.ledger.silence().to_remove(turn.age).iter().any(|peer| peers.contains(peer));
         if is_at_stake || turn.is_due(self.answers_at) {
             self.answers_at = turn.now + answers::pause(turn.ledger.policy());
             turn.counts.bump("policy-answer");
-            let peers = std::mem::take(&mut self.catching_up).into_iter().collect();
-            self.propose(turn, consensus, Subject::Answers, Record::CatchingUp(peers));
+            self.catching_up.clear();
+            self.answered_for.clear();
+            self.propose(turn, consensus, Subject::Answers, Record::CatchingUp(peers.into_iter().collect()));
         }
     }
 

@@ -62,14 +62,14 @@ impl Proxies {
         let Some(excused) = policy.remove_after.map(|limit| limit.saturating_mul(EXCUSED_LIMITS)) else { return };
         // The last answer that the leader records may be this much older than the last that it gets.
         let excused = excused.saturating_add(answers::pause(policy));
-        let pause = (answers::pause(policy) / 2).max(Duration::from_secs(1));
+        let pause = answers::proxy_pause(policy);
         let warned =
             self.present.iter().filter(|&(&peer, &at)| turn.age.since(at) < excused && silence.awaits_answer(peer));
         let mut warned = Vec::from_iter(warned.map(|(&peer, _)| peer));
         if warned.is_empty() {
             return;
         }
-        warned.retain(|&peer| silence.last_answer(peer).is_none_or(|at| turn.age.since(at) >= pause));
+        warned.retain(|&peer| answers::needs_proxy(turn, peer));
         if warned.is_empty() {
             turn.wake(turn.now + pause);
         } else if turn.is_due(self.answer_at) {

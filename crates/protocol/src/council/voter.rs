@@ -203,7 +203,7 @@ impl Voter {
             (Message::MotionBatch(batch), _, Some(leader)) if batch.from == from => leader.hold(turn, batch),
             (Message::CatchingUp, _, Some(leader)) => _ = leader.catching_up.insert(from),
             (Message::CarriedBatch(batch), _, Some(leader)) => leader.hold(turn, batch),
-            (Message::AnswerFor(peers), _, Some(leader)) => leader.catching_up.extend(peers),
+            (Message::AnswerFor(peers), _, Some(leader)) => leader.answered_for.extend(peers),
             (Message::Vote(vote), _, Some(leader)) => {
                 self.consensus.witnesses.note_read(from, vote.read);
                 leader.checkpoints.count(turn, from, vote)

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-854 mended, 56 partly mended, 90 open, and 11 that no program can mend.
+855 mended, 56 partly mended, 90 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -798,6 +798,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
+| [An answer for a camp was recorded twice, and put off its removal](an-answer-for-a-camp-recorded-twice.md) | promise | mended | `a_camp_that_answers_by_parcel_may_be_silent_four_times_as_long` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
 | [Three assumptions about Windows and macOS were wrong](assumptions-about-windows-and-macos.md) | promise | mended | see its file |

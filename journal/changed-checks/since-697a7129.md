@@ -1,6 +1,6 @@
 # Changed checks from 697a7129 to 2bb82ab5
 
-By an independent reader, who wrote none of these changes. All verdicts come from reading: nothing was built or run.
+By an independent reader, who wrote none of these changes. All verdicts come from reading: nothing was built or run. [The remedies](#remedies-applied) came later.
 
 ## What is stored, or carried in a parcel
 
@@ -18,7 +18,7 @@ Nothing that version 0.11.0 wrote is read differently.
 
 ## Weaker
 
-No limit or seed of a scenario has changed. Each of these covers less than it did.
+No limit or seed of a scenario has changed. Each of these covered less than it had.
 
 | Check | Declared? | What now passes | Remedy |
 |---|---|---|---|
@@ -27,6 +27,18 @@ No limit or seed of a scenario has changed. Each of these covers less than it di
 | `a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers` | [Yes](a-preview-that-saved-nothing.md) | A document with one long delete that waits behind the backlog. That is the very case whose handling has changed. | Run both set-ups through `assert_comes_home_first`, and demand a preview only of the scraps. |
 | `a_claim_does_not_foresee_a_move`, for two tests | [Yes](a-claim-on-admission.md) | The added early delete alone satisfies `has_passed`. The ten timed moments may all leave the passage in place, and then only the general promises are checked. | Where the passage has not moved, demand the whole text, and that no report says `moved`. |
 | `only_many_seals_get_a_stream_of_their_own` | [Yes](a-lone-ship-writes-lines-for-many-seals.md). The new set-up is sound. | Many held seals of words that go into the text's stream when they are released. | Add a case that holds the seals of 45 separate passages, and demands two streams after `heal`. |
+
+## Remedies applied
+
+Three are applied as written. Two made a demand that the docs contradict, and have another in its place. All five pass, and the product is unchanged. None was tried against a planted fault.
+
+| Check | Now |
+|---|---|
+| The commit that is taken back | As written: `drive::before_run` writes the pages before the one that fails. |
+| The rival that is left alone | As written. What it demanded of ids that have come stays in `recovery/rivals.rs`, as a test of its own. |
+| The stranded document | As written. |
+| The move that a claim does not foresee | It demands the whole text. But "no report says `moved`" failed at all ten moments, [rightly](../../docs/protocol.md#reports): the deleted fog is the ice's anchor and the hail's footing. So it demands just those two reports, as `neighbour-gone` and `footing-gone`. The passage does stay in place at all ten. |
+| The held seals | "Two streams" failed, with one. The limit counts changes to seals, as docs/protocol.md says, and held seals are released together. That stream is there to spare gaps, so `many_held_seals_leave_one_gap_in_their_text` demands that all 45 are published after `heal`, and leave one gap in the text's ids. |
 
 ## As strict, or stricter
 

@@ -67,15 +67,11 @@ mod tests {
     }
 
     #[test]
-    fn a_rival_is_left_alone_for_just_as_long_as_its_changes_keep_coming() {
+    fn what_a_rival_has_brought_is_not_left_to_it() {
         let mut rivals = Rivals::default();
         rivals.note_claim(at(100), PeerId(1), &ids(100), Duration::ZERO);
-        let waits = [(130, 10), (169, 10), (170, 10)].map(|(seconds, have)| {
-            rivals.follow(at(seconds), &ids(have), |_| false);
-            Some(at(seconds)) < rivals.patient_until(&ids(11), Duration::ZERO)
-        });
-        assert_eq!(waits, [true, true, false]);
-        assert_eq!(rivals.patient_until(&ids(10), Duration::ZERO), None);
+        rivals.follow(at(130), &ids(10), |_| false);
+        assert_eq!([10, 11].map(|end| rivals.patient_until(&ids(end), Duration::ZERO)), [None, Some(at(170))]);
     }
 
     #[test]

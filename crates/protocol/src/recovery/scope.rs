@@ -62,6 +62,7 @@ fn spans(ids: &Version) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::identity::PeerId;
     use driftline_text::{Span, StreamId};
 
     /// The two take turns.
@@ -78,5 +79,18 @@ mod tests {
             scope.ready.len()
         });
         assert_eq!(claimed, [1, 2]);
+    }
+
+    #[test]
+    fn a_rival_is_left_alone_for_just_as_long_as_its_changes_keep_coming() {
+        let (mut rivals, at) = (Rivals::default(), |seconds| Time::default() + Duration::from_secs(seconds));
+        rivals.note_claim(at(100), PeerId(1), &doc(0)[0].1, Duration::ZERO);
+        let claimed = [(100, 1), (130, 10), (169, 10), (170, 10)].map(|(seconds, have)| {
+            rivals.follow(at(seconds), &Version::from_iter([Span::new(StreamId(1), 0..have)]), |_| false);
+            let mut scope = Scope { ready: doc(0), behind: doc(1) };
+            scope.leave_to(at(seconds), Duration::ZERO, &rivals);
+            scope.ready.len()
+        });
+        assert_eq!(claimed, [0, 0, 0, 1]);
     }
 }

@@ -9,7 +9,7 @@ use driftline_protocol::api::Outcome;
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
-use driftline_text::{Splice, StreamId};
+use driftline_text::{Splice, StreamId, Version};
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
@@ -261,6 +261,30 @@ fn only_many_seals_get_a_stream_of_their_own() {
     assert_eq!([5, 20, 20].map(streams_after), [1, 2, 2]);
     fleet.heal();
     fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn many_held_seals_leave_one_gap_in_their_text() {
+    let mut fleet = fleet_after(0, Thresholds { subscription_holes: 20, ..Thresholds::USUAL });
+    fleet.append(SHORE, &String::from_iter((0..45).map(|number| format!("\nTank <{number}> holds fuel for a week."))));
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.run_for(Duration::from_secs(3600));
+    for number in 0..45 {
+        fleet.insert_after(SHIP, &format!("<{number}> holds"), " arctic");
+        fleet.run_for(Duration::from_secs(5));
+    }
+    let before = count(&mut fleet, "seal published");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(count(&mut fleet, "seal published") - before, 45);
+    fleet.append(SHIP, " Noted.");
+    fleet.settle();
+    // They are released together, so they need no stream of their own.
+    let ids = fleet.inspect(SHIP, |it| it.peek_ids(Fleet::LOG).unwrap()).unwrap();
+    let gaps = Version::from_iter(ids.into_iter().filter(|it| it.start.stream.author() == SHIP as u16)).holes();
+    assert_eq!(gaps, 1);
     fleet.assert_promises_kept();
 }
 

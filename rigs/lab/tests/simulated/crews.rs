@@ -3,7 +3,7 @@
 use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::Outcome;
+use driftline_protocol::api::{MovedBy, Outcome};
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Region};
 use driftline_protocol::wait::{Cause, Work};
@@ -982,6 +982,13 @@ fn a_claim_does_not_foresee_a_move(hail: Hail) {
         if fleet.text(base).ends_with(" Ice, hail. Sun.") {
             has_passed = true;
             assert_eq!(outcomes(&mut fleet, author), [(", hail".into(), Outcome::Moved)], "it has passed the sun");
+        } else {
+            assert_eq!(fleet.text(base), "A heading that is long. Log. Day 1. Sun. Ice, hail.", "{early:?}");
+            // Both have lost the fog, which is the ice's anchor and the hail's footing.
+            let reports = fleet.peers().flat_map(|peer| fleet.reports(peer));
+            let reports = Vec::from_iter(reports.map(|it| (it.text, it.outcome, it.moved_by)));
+            let due = [(" Ice.", MovedBy::NeighbourGone), (", hail", MovedBy::FootingGone)];
+            assert_eq!(reports, due.map(|(text, by)| (text.to_string(), Outcome::Moved, Some(by))), "{early:?}");
         }
         fleet.assert_promises_kept();
     }

@@ -118,24 +118,28 @@ fn a_level_that_came_without_a_base_can_be_lost_at_any_step() {
 
 #[test]
 fn a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers() {
-    for author in [GATEWAY, MATE] {
+    for (author, is_in_scraps) in [(GATEWAY, false), (MATE, false), (GATEWAY, true), (MATE, true)] {
         let mut fleet = after_a_voyage(author, Fleet::LOG);
         fleet.stop(CAMP);
         let draft = noise(1, 40_000);
         let start = fleet.text(BASE).chars().count();
         fleet.append(BASE, &draft);
-        // In scraps, since the markers of one long delete take too little to be worth a preview.
-        let scrap =
-            |number: usize| Splice { position: start + number * number % 30_011, deleted: 1, inserted: "".into() };
-        let now = fleet.read(BASE, Fleet::LOG).unwrap();
-        fleet.edit(BASE, &now, (0..4_000).map(scrap).collect());
-        fleet.splice(BASE, start..start + 36_000, "");
+        if is_in_scraps {
+            let scrap =
+                |number: usize| Splice { position: start + number * number % 30_011, deleted: 1, inserted: "".into() };
+            let now = fleet.read(BASE, Fleet::LOG).unwrap();
+            fleet.edit(BASE, &now, (0..4_000).map(scrap).collect());
+            fleet.splice(BASE, start..start + 36_000, "");
+        } else {
+            fleet.delete(BASE, &draft);
+        }
         fleet.settle();
         // Another checkpoint has the draft compacted, so that no replay can stand in for a preview.
         write(&mut fleet, BASE, "soundings", ".");
         fleet.settle();
         let mut fleet = assert_comes_home_first(fleet, author, Fleet::LOG);
-        assert!(fleet.counts().contains_key("preview"));
+        // The markers of one long delete take too little to be worth a preview.
+        assert!(!is_in_scraps || fleet.counts().contains_key("preview"));
         assert_ends_well(fleet);
     }
 }

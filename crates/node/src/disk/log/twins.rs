@@ -69,7 +69,7 @@ impl Twins {
     /// commit would queue for that behind all bulk. See journal/writing-past-the-cache.md.
     fn write_run(&self, file: usize, first: usize, pages: &[Page]) -> io::Result<()> {
         #[cfg(test)]
-        pages.iter().try_for_each(|_| crate::disk::tests::drive::before_write(&self.files[file]))?;
+        crate::disk::tests::drive::before_run(&self.files[file], first, pages)?;
         let write = |file: &File, at: usize, bytes| file.write_all_at(bytes, (at * PAGE_BYTES) as u64);
         match &self.direct[file] {
             Some(direct) if write(direct, first, pages.as_flattened()).is_ok() => Ok(()),

@@ -1,12 +1,12 @@
 //! Makes reads fail as they do behind the kernel's cache, and lets a test look at the files before each write or
 //! sync, and fail that.
 
-use crate::disk::pages::PAGE_BYTES;
+use crate::disk::pages::{PAGE_BYTES, Page};
 use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -81,6 +81,14 @@ pub fn before_read(file: &File, offset: u64, len: usize) -> io::Result<()> {
 
 pub fn before_write(file: &File) -> io::Result<()> {
     effects(file).iter().try_for_each(|effect| if let Effect::BeforeWrite(look) = effect { look() } else { Ok(()) })
+}
+
+/// If a page of the run fails, those before it are written, as on a disk that fills.
+pub fn before_run(file: &File, first: usize, pages: &[Page]) -> io::Result<()> {
+    (0..pages.len()).try_for_each(|at| {
+        before_write(file)
+            .inspect_err(|_| file.write_all_at(pages[..at].as_flattened(), (first * PAGE_BYTES) as u64).unwrap())
+    })
 }
 
 pub fn before_sync(file: &File) -> io::Result<()> {

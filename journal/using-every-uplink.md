@@ -56,7 +56,7 @@ The scenario was cut to eight or nine minutes, with four to settle. Each row has
 | A short live channel, the oldest debt first, and fewer seals | 86 | 92 |
 | A plan that is mended, and no paste of under 30 s deferred | 66 | |
 | Orphans wait out stale offers, and own edits go straight to the root | 65, and 70 on another seed | |
-| Long text counts by code points before it goes to zstd, and the day's other changes. **Whole** | **48 and 61 in two builds; both pass** | |
+| Long text counts by code points before it goes to zstd, and the day's other changes. **Whole** | **48, 61 and 66 in three builds; all pass** | |
 
 By itself, on the last row but one:
 

@@ -13,3 +13,5 @@ At 697a7129 that was 44% of the processor time in the blackout's last minute, an
 After each pass the next waited twenty times as long by the clock, so on a busy host `shown` also came late.
 
 **Fix.** The peer counts how often each document has grown, and a turn looks only at those whose count has moved. A pass through all of them, at most once a second, finds what a rename or a folder's arrival has brought.
+
+**What it gains.** Ordering by stream had cured most of it: at 697a7129 the same blackout went from 12 cores to 17. At 374215a8 it goes from 12 to 15. The looks took 7.7 cores of the profile's last minute, and now take 3.1, most of it for going through the documents' counts.

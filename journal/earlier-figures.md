@@ -137,3 +137,7 @@ It made 32k to 40k local edits a second, and 443, 48 and 4 remote ones at 10 KB,
 
 Simulated, in the first two minutes of `mean`, at 250 edits a second, the median site moved 57 MB a day and the dearest 60, with a `delay_p99` of 6.7 s.
 Not metered, a site of `quiet` moved 13 MB. In a fleet of six sites, real processes moved 6% more than simulated ones, counted at the link.
+
+## The simulated peak, and dark hubs
+
+At f29053ab, simulated `peak-short` took 2.0 s, 3.68 bytes an edit and 38.9 MiB of heap. At 988ee398, `dark-hubs` took 11.9 s.

@@ -33,6 +33,9 @@ Each of these fails the scenario's bound on memory, and the second its bound on 
 
 The last three passed every gate. The third had a `settle` of 3 minutes, and a sampler of the heap on the hubs' hosts.
 
+**With faults of the hosts,** at 374215a8: they were split in halves from 435 to 465 s, and two lost power at 490 s for 20 s, one of them a hub's. Nothing was lost or refused. That time counts as delay, so the run fails its bounds, with 8.2 s and 176 MiB.
+The slowest 1% of each five seconds' edits was under 4 s as soon as the split had ended, but only 35 s after the power was back, where the must is 20. Each of those hosts starts 94 peers at once. The bad day's middle build gave 8.1 s and 205 MiB.
+
 At 374215a8, on one host of eight cores, `blackout-quick` took 26.3, 26.1 and 26.8 s, and `blackout3` 80, 81 and 89 s. All six passed. The musts are 35 and 90.
 
 On four hosts, `peak-short` took 4.1 s and 5.63 bytes at 697a7129, and 3.5 s and 5.19 with the first changes. Both passed.

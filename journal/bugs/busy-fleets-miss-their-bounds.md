@@ -11,9 +11,9 @@ No edit was lost in any of these. [Performance](../../docs/performance.md) and [
 | Scenario | Promised, or bound | Measured |
 |---|---|---|
 | `peak-short`, on real processes at f96ce258 | N2: under four bytes an edit, and 99% within about 2 s | 6.2 to 6.7 bytes, and 4.3 to 5.4 s |
-| `target`, with 1,500 real peers | 6 s, and 128 MiB | [Both are missed in every run](../where-the-time-goes.md#every-run-of-the-target) |
-| `dark-hubs`, simulated | A tenth over the 5.3 s of d614c6e3 | 11.9 s |
+| `target`, with 1,500 real peers | 6 s, and 128 MiB | [3.6 s and 141 MiB](../returns-at-full-size.md) |
+| `dark-hubs`, simulated | A tenth over the 5.3 s of d614c6e3 | 6.3 s |
 | `vessel-returns`, simulated at f3032c91 | As at d614c6e3 | 1.7 times the memory, and nine times the processor on a busy machine |
 
 **Causes.** In the first, [600 peers share one disk](../where-a-peers-time-goes.md). In the second, [a hub codes each edit for each child](../where-the-time-goes.md#what-stands-in-the-way).
-In the third, newcomers wait for a leader that is not the root: [a cure](../a-leader-at-the-root.md) was built, and taken out again. The fourth is not traced, and 1fe25108 made it the baseline.
+In the third, [the slowest are now the hubs' own return](../a-leader-at-the-root.md), which is not traced. The fourth is not traced, and 1fe25108 made it the baseline.

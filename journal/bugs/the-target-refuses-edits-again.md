@@ -14,4 +14,4 @@ Run f6d0a51f, b5a177b7 and b5f3b795 in turns on the same hosts.
 
 **Fix.** The refusals came from the rule that slowed the fleet, and [that is gone](../no-rule-for-the-fleet.md).
 
-**Left.** The hubs' memory. The target has not been run since.
+**Left.** The hubs' memory: [141 MiB at 374215a8](../returns-at-full-size.md), where the bound is 128.

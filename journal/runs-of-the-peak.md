@@ -116,3 +116,18 @@ The same command, on 32 virtual cores with one disk, in this order. Processor ti
 
 Memory fell by a sixth. Delay and processor time show no change: here every child holds all folders, and every core is shared by 19 peers.
 **Both are worse than 45b2b365,** which took 3.2 to 3.6 s and 5.0 to 5.4 bytes on another day. [Lasting marks](marks-that-last.md) and early seals came in between, and are the likely cause. The two were not run in turns.
+
+## After the work on returns
+
+In turns, on 32 idle cores with one disk. The second run of b07357ca waited 295 s for the host's cores, and the others under 20.
+
+| | b07357ca | 8bf879bd | Must |
+|---|--:|--:|--:|
+| Gates | 3 of 3 | **2 of 3** | 3 of 3 |
+| `delay_p99`, s | 4.5, 5.4, 4.0 | 2.9, 3.0, 2.7 | 2.6 |
+| `save_p99`, s | 2.3, 2.6, 2.2 | 0.23, 0.16, 0.22 | 0.4 |
+| Bytes an edit | 6.83, 7.05, 6.64 | 4.86, 4.79, 4.87 | 4.8 |
+| Largest peer, MiB | 97, 110, 98 | 95, 94, 93 | |
+| Processor, s | 6,293, 6,557, 6,145 | 5,837, 5,649, 5,710 | 0.75 times; it is 0.91 |
+
+In the first run of 8bf879bd, each of the five peers of base.0, the site that loses power, still had 189 markers at the end. That is not traced. The slowest hundredth is now receivers' returns and the hub's failure.

@@ -10,7 +10,7 @@ No edit was lost in any of these. [Performance](../../docs/performance.md) and [
 
 | Scenario | Promised, or bound | Measured |
 |---|---|---|
-| `peak-short`, on real processes at f96ce258 | N2: under four bytes an edit, and 99% within about 2 s | 6.2 to 6.7 bytes, and 4.3 to 5.4 s |
+| `peak-short`, on real processes at 8bf879bd | N2: under four bytes an edit, and 99% within about 2 s | 4.8 to 4.9 bytes, and 2.7 to 3.0 s |
 | `target`, with 1,500 real peers | 6 s, and 128 MiB | [3.6 s and 141 MiB](../returns-at-full-size.md) |
 | `dark-hubs`, simulated | A tenth over the 5.3 s of d614c6e3 | 6.3 s |
 | `vessel-returns`, simulated at f3032c91 | As at d614c6e3 | 1.7 times the memory, and nine times the processor on a busy machine |

@@ -24,4 +24,4 @@ Only the first and last few failures of each run were kept.
 
 **With that mended,** one run at 8f45414b, on another machine with 32 cores, passed every gate: `delay_p99` 3.5 s, `save_p99` 1.3 s, 6.6 bytes an edit and 99 MiB. So those seals are the likely cause.
 
-**What is left.** Three runs in turns, and the reason for the texts that differed.
+**What is left.** In [three runs in turns](../runs-of-the-peak.md#after-the-work-on-returns) at 8bf879bd, no text differed, but one left 189 markers at a site. Their cause is left, and the reason for the texts that differed.

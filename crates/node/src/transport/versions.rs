@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// The version of everything on the wire. Peers that differ exchange nothing else.
-pub const WIRE_FORMAT: u8 = 21;
+pub const WIRE_FORMAT: u8 = 22;
 /// That of the first release.
 pub const FIRST_WIRE_FORMAT: u8 = 14;
 

@@ -17,6 +17,7 @@ pub mod files;
 #[doc(hidden)]
 pub mod http;
 pub mod local;
+mod mail;
 mod platform;
 
 pub use client::Client;

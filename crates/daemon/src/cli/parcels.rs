@@ -4,15 +4,17 @@ use super::usage::parse_size;
 use super::words::{count, harmless, while_busy};
 use super::{Format, say};
 use crate::client::Client;
-use crate::http::MAX_REQUEST_BYTES;
 use crate::http::parcels::{self, PackOrder, ParcelFile, SUFFIXES, Unpacked};
+use crate::{mail, platform};
 use anyhow::{Context, Result, anyhow, ensure};
+use cap_std::{ambient_authority, fs::Dir};
 use clap::Args;
 use data_encoding::BASE64;
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::BadParcel;
+use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufReader, Write};
 use std::path::{Path, PathBuf};
 
 #[derive(Args)]
@@ -45,10 +47,18 @@ pub async fn pack(peer: &Client, Pack { site, max, text, folder }: Pack) -> Resu
     };
     let order = PackOrder { site, max_bytes: max.map(size).transpose()?, text };
     let pack: parcels::Pack = while_busy("Packing", peer.post("/v1/parcels/pack", &order)).await?;
+    let folder = std::path::absolute(folder)?;
+    let created = folder.ancestors().take_while(|it| !it.exists()).count();
     fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
     for ParcelFile { name, base64 } in &pack.files {
         let path = folder.join(name);
         write(&path, &BASE64.decode(base64.as_bytes())?).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    // The names must be on the stick too.
+    for folder in folder.ancestors().take(created + 1) {
+        Dir::open_ambient_dir(folder, ambient_authority())
+            .and_then(|it| platform::sync_folder(&it, Path::new(".")))
+            .with_context(|| format!("cannot write {}", folder.display()))?;
     }
     say(harmless(&pack.summary))
 }
@@ -62,23 +72,30 @@ fn write(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
 /// Goes on after a parcel that is refused, since each stands alone.
 pub async fn unpack(peer: &Client, Unpack { paths, format }: Unpack) -> Result<()> {
     let (mut all, mut refused) = (Vec::<Unpacked>::new(), 0);
-    for (path, must_be_one) in files_in(&paths)? {
-        match while_busy("Unpacking", unpack_one(peer, &path)).await {
-            Ok(unpacked) => {
-                for it in unpacked.iter().filter(|_| !format.json) {
-                    say(harmless(&it.summary))?;
+    for (path, expected) in files_in(&paths)? {
+        let tell = |what: &dyn Display| eprintln!("{}", harmless(&format!("{}: {what}", path.display())));
+        let (mut has_any, mut has_failed) = (false, false);
+        for parcel in parcels_at(&path) {
+            has_any = true;
+            match unpack_one(peer, parcel).await? {
+                Ok(unpacked) => {
+                    for it in unpacked.iter().filter(|_| !format.json) {
+                        say(harmless(&it.summary))?;
+                    }
+                    all.extend(unpacked);
                 }
-                all.extend(unpacked);
+                Err(why) => {
+                    tell(&why);
+                    has_failed = true;
+                }
             }
-            Err(error) => match Problem::code_of(&error) {
-                Some(Code::Malformed) if !must_be_one => {}
-                code if matches!(code, Some(Code::Malformed | Code::BadParcel)) || error.is::<Unreadable>() => {
-                    eprintln!("{}", harmless(&format!("{}: {error:#}", path.display())));
-                    refused += 1;
-                }
-                _ => return Err(error),
-            },
         }
+        match expected {
+            Expected::Parcel if !has_any => tell(&BadParcel::NotAParcel),
+            Expected::Anything if !has_any => tell(&"passed over, since it has no parcel"),
+            _ => {}
+        }
+        refused += usize::from(has_failed || (expected == Expected::Parcel && !has_any));
     }
     if format.json {
         format.print(&all, |_| String::new())?;
@@ -88,23 +105,47 @@ pub async fn unpack(peer: &Client, Unpack { paths, format }: Unpack) -> Result<(
     Ok(())
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("cannot be read: {0}")]
-struct Unreadable(#[from] std::io::Error);
-
-async fn unpack_one(peer: &Client, path: &Path) -> Result<Vec<Unpacked>> {
-    let (mut bytes, file) = (Vec::new(), File::open(path).map_err(Unreadable)?);
-    file.take(MAX_REQUEST_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(Unreadable)?;
-    ensure!(bytes.len() <= MAX_REQUEST_BYTES, Code::Malformed.because(BadParcel::NotAParcel));
-    peer.call(axum::http::Method::POST, "/v1/parcels/unpack", bytes.into()).await
+/// Each parcel of a file, or the reason why one cannot be had.
+fn parcels_at(path: &Path) -> Box<dyn Iterator<Item = Result<Vec<u8>, String>> + Send> {
+    let unreadable = |why| format!("cannot be read: {why}");
+    match File::open(path) {
+        Ok(file) => Box::new(
+            mail::parcels_in(BufReader::new(file))
+                .map(move |it| it.map_err(unreadable)?.map_err(|why| why.to_string())),
+        ),
+        Err(why) => Box::new(std::iter::once(Err(unreadable(why)))),
+    }
 }
 
-/// Each with whether it must be a parcel. A folder may have other things too, and its parcels' names are in their order.
-fn files_in(paths: &[PathBuf]) -> Result<Vec<(PathBuf, bool)>> {
+/// The outer error ends the command. The inner one is about this parcel alone.
+async fn unpack_one(peer: &Client, parcel: Result<Vec<u8>, String>) -> Result<Result<Vec<Unpacked>, String>> {
+    let parcel = match parcel {
+        Ok(parcel) => parcel,
+        Err(why) => return Ok(Err(why)),
+    };
+    match while_busy("Unpacking", peer.call(axum::http::Method::POST, "/v1/parcels/unpack", parcel.into())).await {
+        Err(error) if matches!(Problem::code_of(&error), Some(Code::Malformed | Code::BadParcel)) => {
+            Ok(Err(format!("{error:#}")))
+        }
+        outcome => outcome.map(Ok),
+    }
+}
+
+/// What a file's name and place say of it.
+#[derive(Clone, Copy, PartialEq)]
+enum Expected {
+    Parcel,
+    Anything,
+    /// Hidden, as the files that macOS and Android leave on a stick are.
+    Litter,
+}
+
+/// A folder may have other things too, and its parcels' names are in their order.
+fn files_in(paths: &[PathBuf]) -> Result<Vec<(PathBuf, Expected)>> {
     let mut files = Vec::new();
     for path in paths {
         if !path.is_dir() {
-            files.push((path.clone(), true));
+            files.push((path.clone(), Expected::Parcel));
             continue;
         }
         let entries = fs::read_dir(path).and_then(|all| all.map(|it| Ok(it?.path())).collect::<Result<Vec<_>, _>>());
@@ -112,8 +153,12 @@ fn files_in(paths: &[PathBuf]) -> Result<Vec<(PathBuf, bool)>> {
         entries.sort();
         for file in entries.into_iter().filter(|it| it.is_file()) {
             let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            // macOS puts a `._` file beside each that it copies to a stick.
-            files.push((file, !name.starts_with('.') && SUFFIXES.iter().any(|suffix| name.ends_with(suffix))));
+            let expected = match name {
+                _ if name.starts_with('.') => Expected::Litter,
+                _ if SUFFIXES.iter().any(|suffix| name.ends_with(suffix)) => Expected::Parcel,
+                _ => Expected::Anything,
+            };
+            files.push((file, expected));
         }
     }
     Ok(files)

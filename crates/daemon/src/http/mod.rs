@@ -22,7 +22,6 @@ pub mod names;
 pub mod operate;
 mod orders;
 pub mod page;
-mod parcel_text;
 pub mod parcels;
 pub mod people;
 mod previews;

@@ -1,7 +1,8 @@
 //! Parcels: the files by which a site with no link stays in step.
 
-use super::{Answer, App, Body, parcel_text, read_whole};
+use super::{Answer, App, Body, read_whole};
 use crate::cli::words::{bytes, count, list};
+use crate::mail::{self, parcel_text};
 use axum::Json;
 use axum::extract::State;
 use data_encoding::BASE64;
@@ -187,21 +188,34 @@ fn left_behind(LeftBehind { unasked, for_later, too_large }: LeftBehind) -> impl
     responses((status = OK, body = [Unpacked]))
 )]
 pub(super) async fn unpack(State(app): State<App>, body: axum::body::Body) -> Answer<Vec<Unpacked>> {
-    let mut results = Vec::new();
-    for parcel in parcel_text::parcels_in(&read_whole(body).await?) {
-        results.push(match parcel {
+    let file = read_whole(body).await?;
+    let found = tokio::task::spawn_blocking(move || mail::parcels_in(&file[..]).collect::<Result<Vec<_>, _>>()).await;
+    let found = found.expect("it does not panic").map_err(|why| Code::Malformed.because(why))?;
+    let (mut read, mut refusal) = (Vec::new(), found.is_empty().then_some(BadParcel::NotAParcel));
+    for parcel in found {
+        let outcome = match parcel {
             Ok(parcel) => match app.engine.request(Request::Unpack(parcel.into())).await? {
-                Reply::Unpacked(Ok(unpacked)) => {
-                    let stored = app.attachments.take_enclosures(&unpacked.enclosed).await;
-                    Ok(describe(*unpacked, stored))
-                }
-                Reply::Unpacked(Err(why)) => Err(why),
+                Reply::Unpacked(outcome) => outcome,
                 other => unreachable!("a parcel was answered with {other:?}"),
             },
             Err(why) => Err(why),
-        });
+        };
+        match outcome {
+            Ok(unpacked) => {
+                let stored = app.attachments.take_enclosures(&unpacked.enclosed).await;
+                read.push(describe(*unpacked, stored));
+            }
+            Err(why) => _ = refusal.get_or_insert(why),
+        }
     }
-    results.into_iter().collect::<Result<_, _>>().map(Json).map_err(problem)
+    match refusal {
+        None => Ok(Json(read)),
+        Some(why) if read.is_empty() => Err(problem(why)),
+        Some(why) => {
+            let others = Vec::from_iter(read.into_iter().map(|it| it.summary)).join(" ");
+            Err(Code::BadParcel.because(format!("{why}. The others were read: {others}")))
+        }
+    }
 }
 
 /// `stored` says how many of its attachments were new.

@@ -139,14 +139,19 @@ pub struct Opened {
     pub packed: Vec<u8>,
 }
 
-pub fn open(parcel: &[u8], ledger: &Ledger, me: &Member, secret: &Secret) -> Result<Opened, BadParcel> {
+/// What stands between a parcel's first word and its checksum, if it is whole.
+pub fn check(parcel: &[u8]) -> Result<&[u8], BadParcel> {
     use BadParcel::Damaged;
     if !parcel.starts_with(MAGIC) {
         return Err(if MAGIC.starts_with(parcel) { Damaged } else { BadParcel::NotAParcel });
     }
     let (bytes, &sum) = parcel.split_last_chunk().filter(|_| parcel.len() <= MAX_PARCEL_BYTES).ok_or(Damaged)?;
-    let bytes = bytes.strip_prefix(MAGIC).filter(|_| crc32fast::hash(bytes).to_le_bytes() == sum).ok_or(Damaged)?;
-    let Envelope { label: signed_label, mut sealed } = Envelope::decode(bytes).map_err(|_| Damaged)?;
+    bytes.strip_prefix(MAGIC).filter(|_| crc32fast::hash(bytes).to_le_bytes() == sum).ok_or(Damaged)
+}
+
+pub fn open(parcel: &[u8], ledger: &Ledger, me: &Member, secret: &Secret) -> Result<Opened, BadParcel> {
+    use BadParcel::Damaged;
+    let Envelope { label: signed_label, mut sealed } = Envelope::decode(check(parcel)?).map_err(|_| Damaged)?;
     let label = Label::decode(&signed_label[..]).map_err(|_| Damaged)?;
     if label.fleet != ledger.fleet() {
         return Err(BadParcel::OtherFleet);

@@ -25,6 +25,6 @@ mod take;
 
 pub use book::Book;
 pub use compose::{Greeting, awaited, pack};
-pub use envelope::{Sealer, compress, open, unpack_long};
+pub use envelope::{Sealer, check, compress, open, unpack_long};
 pub use letter::Letter;
 pub use take::{begin_copy, checkpoint_held, take_changes};

@@ -26,6 +26,7 @@ use std::fs::File;
 use std::io;
 use std::iter::once;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use twins::{Twins, write_page};
 
 /// The files grow by up to so many pages of zeros at a time, which spares most syncs the writing of a new length and blocks.
@@ -34,6 +35,8 @@ const STRETCH_PAGES: usize = 64;
 const LARGE_COMMIT_BYTES: usize = 3 * PAGE_BYTES;
 /// What is usual follows about so many commits.
 const COMMITS_REMEMBERED: usize = 4;
+/// How often a commit writes its slot again, to give it the time of its own write.
+const STAMP_ATTEMPTS: usize = 3;
 
 /// What marks one commit's pages.
 #[derive(Clone, Copy, Default)]
@@ -136,15 +139,29 @@ impl Log {
             end = self.room;
         }
         self.twins.write(start, (start..end).map(|at| full.get(at - start).map_or(ZEROS, |it| header.page(at, it))))?;
-        // Only the file system knows which time it gives a write: on NFS, that is another machine's.
-        self.twins.write_to(&[0], slot, once(header.page(slot, tail)))?;
-        header.changed = change_time(&self.twins.files[0])?.0;
-        #[cfg(test)]
-        let header = Header { changed: header.changed + crate::disk::tests::drive::INODE_LAG_SECONDS.get(), ..header };
-        let files = if header.changed == self.last.changed { &[1][..] } else { &[0, 1] };
-        self.twins.write_to(files, slot, once(header.page(slot, tail)))?;
+        self.write_stamped(&mut header, slot, tail)?;
+        self.twins.write_to(&[1], slot, once(header.page(slot, tail)))?;
         self.twins.sync()?;
         (self.tail, self.last, self.slot) = (tail.to_vec(), header, slot);
+        Ok(())
+    }
+
+    /// Writes a slot of the first file, with the time of that write in its header. Only the file system knows which time
+    /// it gives a write: on NFS, that is another machine's.
+    fn write_stamped(&self, header: &mut Header, slot: usize, tail: &[u8]) -> io::Result<()> {
+        let (file, write) =
+            (&self.twins.files[0], |it: &Header| self.twins.write_to(&[0], slot, once(it.page(slot, tail))));
+        write(header)?;
+        for attempt in 0..STAMP_ATTEMPTS {
+            let changed = changed_at(file)?;
+            if changed.abs_diff(header.changed) <= u64::from(attempt > 0) {
+                break;
+            }
+            // A write is given the time at which it begins. On a slow drive that is long past when the next one does.
+            let is_touched = attempt > 0 && file.set_modified(SystemTime::now()).is_ok();
+            header.changed = if is_touched { changed_at(file)? } else { changed };
+            write(header)?;
+        }
         Ok(())
     }
 
@@ -181,6 +198,13 @@ impl Log {
     fn committed_tail_bytes(&self) -> usize {
         self.last.len as usize % BODY_BYTES
     }
+}
+
+fn changed_at(file: &File) -> io::Result<i64> {
+    let seconds = change_time(file)?.0;
+    #[cfg(test)]
+    let seconds = seconds + crate::disk::tests::drive::INODE_LAG_SECONDS.get();
+    Ok(seconds)
 }
 
 pub fn files_of(log: &Path) -> [PathBuf; 2] {

@@ -2,8 +2,10 @@
 
 use super::damage::{Backup, overwrite};
 use super::*;
+use crate::disk::logs::{LOGS, Logs};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 /// Starts in `folder/data`, commits, and stops. Returns the storage id.
@@ -127,4 +129,25 @@ fn a_chmod_beside_an_idle_peer_and_then_a_power_cut_make_no_copy() {
     drop(store);
     fs::rename(tally_in(home.path()), at_the_cut).unwrap();
     assert_eq!(run(home.path()), storage_id);
+}
+
+#[test]
+fn a_slow_drive_and_then_a_power_cut_make_no_copy() {
+    let home = tempfile::tempdir().unwrap();
+    let (storage_id, data) = (run(home.path()), home.path().join("data"));
+    let open = || Logs::open(&data, &Default::default()).unwrap();
+    let (mut logs, writes) = (open(), AtomicUsize::new(0));
+    std::thread::sleep(Duration::from_secs(1));
+    // The commit's second write of its slot begins so much later than its first.
+    let slow = drive::Fault::before_each_write(&data.join(LOGS[0]), move || {
+        if writes.fetch_add(1, Ordering::Relaxed) == 1 {
+            std::thread::sleep(Duration::from_millis(3100));
+        }
+        Ok(())
+    });
+    logs.append(0, b"ice");
+    logs.commit(0).unwrap();
+    drop((logs, slow));
+    cut_power(home.path(), &tally_in(home.path()));
+    assert_eq!(open().storage_id(), storage_id);
 }

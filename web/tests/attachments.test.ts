@@ -9,17 +9,22 @@ import { lonePeer, stationAndShip } from "./support/fleet";
 const DOC = "manual/pump.md";
 
 /** Noise, which does not compress. Its left half is red. */
-async function photograph(page: Page, width: number, height: number): Promise<Buffer<ArrayBuffer>> {
+async function photograph(
+  page: Page,
+  width: number,
+  height: number,
+  type = "image/jpeg",
+): Promise<Buffer<ArrayBuffer>> {
   const address = await page.evaluate(
-    (size) => {
+    ({ type, ...size }) => {
       const canvas = Object.assign(document.createElement("canvas"), size);
       const image = new ImageData(size.width, size.height);
       const isRed = (at: number) => at % 4 === 0 && (at >> 2) % size.width < size.width / 2;
       image.data.forEach((_, at) => (image.data[at] = at % 4 === 3 || isRed(at) ? 255 : ((at * at) % 9973) % 64));
       canvas.getContext("2d")!.putImageData(image, 0, 0);
-      return canvas.toDataURL("image/jpeg", 0.98);
+      return canvas.toDataURL(type, 0.98);
     },
-    { width, height },
+    { width, height, type },
   );
   return Buffer.from(address.split(",")[1], "base64");
 }
@@ -176,6 +181,25 @@ test("a file gets its link though its document is left during the upload", async
   await page.locator(".cm-content").waitFor({ state: "detached" });
   release();
   await peer.comesToShow(DOC, "Leak\n[parts.pdf](parts.pdf)\n");
+});
+
+test("a long screenshot stays readable, and its original is downloaded as what it is", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "Forecast\n");
+  const page = await openDoc(peer, DOC);
+  const buffer = await photograph(page, 1000, 5000, "image/png");
+  const [chooser] = await Promise.all([
+    page.waitForEvent("filechooser"),
+    page.getByRole("button", { name: "Attach" }).click(),
+  ]);
+  await chooser.setFiles({ name: "forecast.png", mimeType: "image/png", buffer });
+  await peer.comesToShow(DOC, "Forecast\n![forecast.jpg](forecast.jpg)\n");
+  await page.keyboard.press("ControlOrMeta+e");
+  await sizeOf(page, /forecast/).toEqual([800, 4000]);
+  await page.getByRole("img", { name: /forecast/ }).click();
+  const saving = page.waitForEvent("download");
+  await page.getByRole("button", { name: /^download \d/ }).click();
+  expect((await saving).suggestedFilename()).toBe("original-forecast.png");
 });
 
 test("Replace shrinks a photograph and asks before another kind of file, and Restore gives the name back", async () => {

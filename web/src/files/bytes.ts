@@ -68,5 +68,13 @@ export function useAddress(file: Attachment | undefined, part?: PartName): { add
 
 export async function save(file: Attachment, part?: PartName): Promise<void> {
   const name = splitName(file.path).file;
-  download(part ? `${part}-${name}` : name, await bytesOf(file, OPAQUE, part));
+  const bytes = await bytesOf(file, OPAQUE, part);
+  download(part ? `${part}-${await withItsEnding(name, bytes)}` : name, bytes);
+}
+
+/** A PNG or a HEIC is shrunk to a JPEG, so its original is of another kind than its name says. */
+async function withItsEnding(name: string, bytes: Blob): Promise<string> {
+  const first = await bytes.slice(0, 8).text();
+  const ending = first.startsWith("PNG", 1) ? ".png" : first.endsWith("ftyp") ? ".heic" : undefined;
+  return ending ? name.replace(/(\.[^.]*)?$/, ending) : name;
 }

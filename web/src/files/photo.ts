@@ -2,8 +2,9 @@
 
 import { measured } from "./bytes";
 
-const SHRUNK = { side: 1600, quality: 0.8 };
-const PREVIEW = { side: 320, quality: 0.6 };
+/** The longer side is cut to `side`, unless the shorter would get under `least`: a long screenshot must stay readable. */
+const SHRUNK = { side: 1600, least: 800, quality: 0.8 };
+const PREVIEW = { side: 320, least: 0, quality: 0.6 };
 /** A smaller picture is left as it is. */
 const WORTH_SHRINKING = 300_000;
 const LARGEST_PREVIEW = 64 * 1024;
@@ -30,9 +31,10 @@ export async function shrink(file: File): Promise<Shrunk | undefined> {
 }
 
 /** The browser has turned `image` as its camera's note says, and what is drawn has no such notes, nor a position. */
-function redrawn(image: HTMLImageElement, { side, quality }: typeof SHRUNK): Promise<Blob | null> {
-  const scale = Math.min(1, side / Math.max(image.naturalWidth, image.naturalHeight));
-  const [width, height] = [image.naturalWidth, image.naturalHeight].map((it) => Math.max(1, Math.round(it * scale)));
+function redrawn(image: HTMLImageElement, { side, least, quality }: typeof SHRUNK): Promise<Blob | null> {
+  const sides = [image.naturalWidth, image.naturalHeight];
+  const scale = Math.min(1, Math.max(side / Math.max(...sides), least / Math.min(...sides)));
+  const [width, height] = sides.map((it) => Math.max(1, Math.round(it * scale)));
   const canvas = Object.assign(document.createElement("canvas"), { width, height });
   const pen = Object.assign(canvas.getContext("2d")!, { fillStyle: "white", imageSmoothingQuality: "high" });
   // JPEG would make black of what is transparent.

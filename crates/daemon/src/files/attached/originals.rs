@@ -40,10 +40,14 @@ impl Originals {
     }
 }
 
-/// Like `.originals/ice core (1f3a9c2e5b7d0a64).png`. The page shrinks a PNG to a JPEG, so the ending goes by the `first_bytes`.
+/// Like `.originals/ice core (1f3a9c2e5b7d0a64).png`. The page shrinks a PNG or a HEIC to a JPEG, so the ending goes by the `first_bytes`.
 fn place_for(picture: &Path, hash: &str, first_bytes: &[u8]) -> PathBuf {
     let stem = picture.file_stem().unwrap_or_default().to_string_lossy();
-    let ending = if first_bytes == b"\x89PNG" { Some("png".as_ref()) } else { picture.extension() };
+    let ending = match first_bytes {
+        [0x89, b'P', b'N', b'G', ..] => Some("png".as_ref()),
+        [_, _, _, _, b'f', b't', b'y', b'p'] => Some("heic".as_ref()),
+        _ => picture.extension(),
+    };
     let name = format!("{} ({hash:.TAG_BYTES$})", &stem[..stem.floor_char_boundary(LONGEST_STEM_BYTES)]);
     Path::new(ORIGINALS).join(name).with_added_extension(ending.unwrap_or_default())
 }
@@ -74,7 +78,7 @@ impl Attached<'_> {
             let (mut file, mut first_bytes) = (self.root.open_with(&draft, &creating(false))?, Vec::new());
             download_original(self.peer, attachment, &mut file).await?;
             tokio::task::spawn_blocking(move || file.sync_all()).await??;
-            self.root.open(&draft)?.take(4).read_to_end(&mut first_bytes)?;
+            self.root.open(&draft)?.take(8).read_to_end(&mut first_bytes)?;
             match there {
                 Some(file) => self.root.rename(&draft, self.root, file)?,
                 None => rename_to_new(self.root, &draft, &place_for(picture, &attachment.hash, &first_bytes))?,
@@ -84,4 +88,11 @@ impl Attached<'_> {
         };
         written.await.inspect_err(|_| drop(self.root.remove_file(&draft)))
     }
+}
+
+#[test]
+fn an_original_is_named_for_its_own_kind() {
+    let firsts: [&[u8]; 3] = [b"\x89PNG\r\n\x1a\n", b"\0\0\0\x18ftyp", b"\xff\xd8\xff\xe1\0\0Ex"];
+    let endings = firsts.map(|first| place_for("mast.jpg".as_ref(), "1f3a", first).extension().unwrap().to_owned());
+    assert_eq!(endings, ["png", "heic", "jpg"]);
 }

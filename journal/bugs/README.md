@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-855 mended, 56 partly mended, 90 open, and 11 that no program can mend.
+860 mended, 56 partly mended, 86 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -33,7 +33,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [The page makes false statements about parcels, the link and losses](the-page-misstates-parcels-links-and-losses.md) | wrong | open | see its file |
-| [`unpack` calls sound mails damaged](unpack-calls-sound-mail-damaged.md) | wrong | open | `ordinary.py quoted_parcel_is_called_damaged` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | open | see its file |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | see its file |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
@@ -67,7 +66,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | open | see its file |
-| [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | open | `ordinary.py progressive_photo_passes_the_memory_limit` |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
 | [Replacing a laptop can drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | see its file |
@@ -91,12 +89,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two waits give no reason, and other small faults of the command line](small-faults-of-the-command-line.md) | promise | open | see its file |
 | [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
-| [Some photographs get a bad preview, size or ending](some-photographs-are-shrunk-or-measured-badly.md) | promise | open | `ordinary.py long_screenshot_is_shrunk_to_a_strip` |
 | [A tablet can be given the wrong address, or the wrong advice](tablets-are-misdirected.md) | promise | open | `ordinary.py qr_code_names_the_vpn` |
 | [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | open | `connectors.py text_parcel_is_over_8_mib` |
 | [A wrong clock destroys the tablets' certificate, and a running peer lets it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | open | `ordinary.py start_with_a_wrong_clock_destroys_the_certificate` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
-| [`unpack` overlooks parcels in ordinary mail](unpack-misses-parcels-in-ordinary-mail.md) | promise | open | `ordinary.py mail_saved_as_utf16_is_skipped` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [A clock that is a month ahead drops an author's wordings for conflicts](wrong-clock-drops-the-sides-of-conflicts.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
@@ -640,6 +636,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Undo put a number back beside the one that had replaced it](undo-joined-two-numbers.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [Undo takes a word out of a colleague's sentence, if their paste kept it](undo-takes-a-word-that-a-paste-kept.md) | wrong | mended | `of a sentence that a colleague has reworded, undo leaves %s` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
+| [`unpack` calls sound mails damaged](unpack-calls-sound-mail-damaged.md) | wrong | mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |
 | [Unticking a box doubled a line that had been appended since it was ticked](unticking-a-box-doubled-an-entry.md) | wrong | mended | `to_untick_a_box_doubles_no_later_entry` |
 | [Storms with folders fail in ways that are not traced](untraced-failures-with-folders.md) | wrong | mended | `rigs/lab/histories` |
 | [With `--encoding utf-16le`, one appended line garbled a whole exported document](utf-16-line-garbled-its-file.md) | wrong | mended | `lines_in_utf_16_garble_none_that_are_in_utf_8` |
@@ -675,6 +672,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A long turn passed for a sleep, and began every feed again](a-long-turn-began-every-feed-again.md) | hang | mended | `a_peer_that_stands_still_is_sent_nothing_again_and_is_not_fresh_until_it_is_told_so` |
+| [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
 | [A withdrawal read every document's journal](a-withdrawal-read-every-journal.md) | hang | mended | `a_withdrawal_reads_only_the_journals_that_may_have_a_dead_change` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
@@ -793,6 +791,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
 | [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
 | [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
+| [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
@@ -989,6 +988,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Small faults of the editor and the Fleet page](small-faults-of-the-editor-and-fleet-pages.md) | promise | mended | `Ctrl E works with Caps Lock on` |
 | [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | mended | `a restore says what the document is called, if its name has been used again` |
+| [Some photographs get a bad preview, size or ending](some-photographs-are-shrunk-or-measured-badly.md) | promise | mended | `a_photograph_is_measured_as_it_stands_upright` |
 | [`start` gave up on a folder that was busy for a moment, or whose settings were damaged](start-started-nothing.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [A fleet that had left a slow hub stayed beneath a thin station](stations-did-not-move-back-to-their-hub.md) | promise | mended | `stations_move_back_to_their_only_hub_soon_after_it_has_recovered` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
@@ -1009,6 +1009,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two sites that hold only some folders exchanged nothing without a full peer](two-camps-exchange-nothing.md) | promise | mended | `two_camps_exchange_their_folder_with_no_full_peer` |
 | [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
+| [`unpack` overlooks parcels in ordinary mail](unpack-misses-parcels-in-ordinary-mail.md) | promise | mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |
 | [An `unwatch` overtook the change of the edit before it](unwatch-overtook-a-change.md) | promise | mended | `an_unwatch_does_not_overtake_the_change_of_an_edit_before_it` |
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |

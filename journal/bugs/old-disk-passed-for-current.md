@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the check from outside
 - Cases: none
-- Test: `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`, `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader_and_an_editor_at_once`, `a_copy_waits_for_what_it_had_shown_from_a_member_that_is_no_voter`, `known_issue_a_copy_waits_only_four_minutes_for_a_distant_members_backlog`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`, `known_issue_a_copy_among_stale_shipmates_gives_its_old_text_after_four_minutes`, `a_copy_gives_a_watcher_its_old_text_no_sooner_than_a_reader_and_an_editor_at_once`, `a_copy_waits_for_what_it_had_shown_from_a_member_that_is_no_voter`, `a_copy_waits_for_a_distant_members_backlog_however_long_that_takes`, `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** In the stories `old_disk`, `lost_cut` and `lone_voter_copy`. A restored laptop and a shipmate that had been off confirmed each other, and so did
 three restored voters. With members in contact, a restored disk served its old text.
@@ -62,7 +62,7 @@ An empty disk waits so only to be confirmed. Its reads did too at first, and a j
 | 1. On no disk | Nothing: see below. | It answers. A loss that a cut knows of is first written off, which is announced. |
 | 2. Only on disks that are out of contact | Choose how long to wait. | It answers, and has the word when its holder is back (`a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing`). |
 | 3. On half of the voters, or on a linked shipmate | Fetch it first. | It does. `confirmed-without-what-it-had` in the judge fails anything else. |
-| 4. Only on other members in contact | Choose how long to wait, or wait for each member's whole backlog. | Four minutes at most, and only for a backlog that is warned of. |
+| 4. Only on other members in contact | Choose how long to wait, or wait for each member's whole backlog. | It waits for [each member's whole backlog](../old-disks-call-the-roll.md). |
 
 *Row 1.* Take a second history in which another word of the same length was typed in that place, and the same disks were lost. Ids, cuts, versions and the edits that name the word are the same in both, since none has its letters.
 So this covers every trace, which the earlier proof, with a history in which nothing was typed, did not. A stub or a digest has at most a hash of them, and among the texts that are longer than a hash some two have the same.
@@ -73,6 +73,6 @@ Only the flag could differ, since a program might never say `confirmed` while an
 `confirmed` is documented as having caught up with members that can vouch, which are half of the voters. It is true in that sense, and `fresh` is the claim about what is on its way.
 
 *Row 4 has no such proof.* The disk has forgotten what it showed, so it cannot tell that word from any other edit in a backlog. But a program could wait until each member in contact has sent all that it had, and would then never be wrong.
-In a fleet of hundreds of ships that is the longest backlog of any, which is hours, for each laptop that is restored. We chose four minutes, as for stale shipmates. So this row still reproduces, in the test that has `known_issue` in its name, and the bug stays open for it.
+In a fleet of hundreds of ships that is the longest backlog of any, which is hours, for each laptop that is restored. We first chose four minutes, as for stale shipmates. It now waits. What is left of this bug is rows 1 and 2, an emptied disk's reads behind a distant backlog, and the first seconds of a program that embeds the node.
 
 The judge excuses only row 1, character by character (`is_destroyed`). The proof of rows 1 and 2 is model-labelled. [A second reader](../changed-checks/since-5d386a62-last-reading.md) accepts it, and found a breach of row 3.

@@ -4,6 +4,8 @@ use crate::store::{Kind, Slot, Store};
 use serde::{Deserialize, Serialize};
 
 const SLOT: Slot = Kind::EarlierLives.slot(0);
+/// Exists from a loss of writes until the peer is confirmed.
+const LOST_WRITES: Slot = Kind::EarlierLives.slot(12);
 /// Signs come in floods, and are written down no more often than this.
 const SLACK_SECONDS: u64 = 600;
 
@@ -15,13 +17,20 @@ pub struct DiskAge {
     may_be_old: bool,
     /// The running time until which a retry may come for a receipt that is gone.
     lacks_receipts_until: u64,
+    #[serde(skip)]
+    has_lost_writes: bool,
 }
 
 impl DiskAge {
     /// A record that cannot be read is itself a sign.
     pub fn load(store: &mut Store) -> DiskAge {
         let loaded = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT));
-        loaded.map_or(DiskAge { may_be_old: true, ..DiskAge::default() }, Option::unwrap_or_default)
+        let age = loaded.map_or(DiskAge { may_be_old: true, ..DiskAge::default() }, Option::unwrap_or_default);
+        let noted = store.try_load::<bool>(LOST_WRITES);
+        if noted.is_err() || store.loss().is_some() {
+            store.save(LOST_WRITES, &true);
+        }
+        DiskAge { has_lost_writes: noted != Ok(None) || store.loss().is_some(), ..age }
     }
 
     fn set(&mut self, store: &mut Store, new: DiskAge) {
@@ -45,6 +54,9 @@ impl DiskAge {
 
     /// It has back whatever the fleet can give it, but for its receipts, which would have lasted `until_seconds`.
     pub fn note_confirmed(&mut self, store: &mut Store, until_seconds: u64) {
+        if std::mem::take(&mut self.has_lost_writes) {
+            store.delete(LOST_WRITES);
+        }
         if self.may_be_old {
             self.note_lost_receipts(store, until_seconds);
             self.set(store, DiskAge { may_be_old: false, ..*self });
@@ -61,6 +73,11 @@ impl DiskAge {
     /// Whether a retry may come for a receipt that is gone.
     pub fn may_lack_receipts(&self, now_seconds: u64) -> bool {
         self.may_be_old || now_seconds < self.lacks_receipts_until
+    }
+
+    /// Damage has taken writes that no one document can be named for, and the peer has not been confirmed since.
+    pub fn has_lost_writes(&self) -> bool {
+        self.has_lost_writes
     }
 
     /// From a sign until the peer is confirmed.

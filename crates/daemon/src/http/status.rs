@@ -356,7 +356,7 @@ fn warnings(status: &Status, whereabouts: Authors, problems: &[String]) -> Vec<W
     }
     if status.reads_wait && status.state != State::Joining {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
-             If nobody in contact can vouch for the text, it answers with what it has after four minutes. \
+             If nobody in contact can vouch for the text, it answers with what it has after four minutes in which nothing is on its way. \
              But if the voters are all copies too, it waits for another member, or for `driftline restore-council`.";
         warn(Topic::ReadsWait, text.into());
     }

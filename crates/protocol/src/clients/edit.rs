@@ -35,7 +35,7 @@ pub enum Draft {
 }
 
 impl Draft {
-    fn base(&self) -> Option<Revision> {
+    pub(super) fn base(&self) -> Option<Revision> {
         if let Draft::Patches(base, _) = self { *base } else { None }
     }
 }
@@ -58,9 +58,10 @@ pub fn save<'a>(
     reports: &mut Reports,
     issuer: impl Into<Issuer<'a>>,
     doc: DocId,
-    Attempt { id, run }: Attempt,
+    attempt: Attempt,
     draft: Draft,
 ) -> Result<Reply, Rejection> {
+    let (is_bare, Attempt { id, run }) = (attempt.is_bare(&draft), attempt);
     if !(1..=MAX_NAME_BYTES).contains(&id.len()) {
         return Err(Rejection::BadId);
     }
@@ -73,7 +74,6 @@ pub fn save<'a>(
     } else if run.is_some_and(|run| run != reports.run.id) {
         return Err(deny(env, reports, doc, &id, Rejection::RunEnded));
     }
-    let is_bare = run.is_none() && draft.base().is_none();
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
     let issuer = issuer.into();

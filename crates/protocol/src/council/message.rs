@@ -52,7 +52,7 @@ pub(super) enum Message {
     /// Its sender has read so far, and is about to restore the council. The answer is whether the other has read further.
     Listening(Index),
     HasReadFurther(bool),
-    /// From a peer that is not confirmed to a voter, with a nonce. See `testimony`.
+    /// From a peer that is not confirmed to a voter, with a nonce. See `testimony`, and `roll_call` for other members.
     AskForTestimony(u32),
     Testimony(u32, Testimony<Vec<u8>>),
     /// To a voter whose message was ignored: another process with its key has taken this later fence.
@@ -68,8 +68,8 @@ pub(super) enum Message {
     AnswerFor(Vec<PeerId>),
 }
 
-/// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.
-#[derive(Debug, Serialize, Deserialize)]
+/// One member's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Testimony<Ids = Version> {
     /// It may vote, or its disk has shown no sign of being old.
     pub is_sound: bool,

@@ -4,11 +4,13 @@
 //! that owes nothing shows that this peer has what they have, so each is asked.
 
 use super::message::{Message, Testimony};
+use super::roll_call::RollCall;
 use super::turn::Turn;
+use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
 use crate::time::Time;
-use driftline_text::Version;
+use driftline_text::{Span, Version};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,23 +23,36 @@ const LAST_RENEWAL: Duration = Duration::from_secs(600);
 /// A voter with more than this beyond its checkpoint names the newest checkpoint. If that leaves more too, it names only the
 /// newest edits of so many streams.
 const MOST_SPANS: usize = 128;
+/// A member that is no voter names all of so many.
+const FEW_SPANS: usize = 16;
 /// More than so many spans can take.
 const MOST_BYTES: usize = 40 * MOST_SPANS;
 
 impl Testimony<Vec<u8>> {
     pub(super) fn give(turn: &Turn, may_vote: bool) -> Self {
-        let fits = |cut: &Version| turn.cx.have.spans_not_in(cut).nth(MOST_SPANS).is_none();
-        let newest = turn.ledger.newest();
-        let (checkpoint, cut) =
-            if fits(turn.cx.held_cut) { (turn.cx.held, turn.cx.held_cut) } else { (newest.index, &*newest.cut) };
-        let spans = turn.cx.have.spans_not_in(cut);
-        let beyond: Version = if fits(cut) {
-            spans.collect()
+        let (checkpoint, spans) = holdings(turn);
+        Testimony::of(may_vote || !turn.has_forgotten(), checkpoint, spans)
+    }
+
+    /// For a roll call, which a whole fleet answers over the link of one `asker`. In a busy fleet it leaves out the edits of
+    /// other members in contact, since those answer too.
+    pub(super) fn give_in_brief(turn: &Turn, asker: PeerId) -> Self {
+        let (checkpoint, mut spans) = holdings(turn);
+        if spans.len() > FEW_SPANS {
+            let answers_too = |author| author != turn.me && author != asker && turn.reaches(author);
+            spans.retain(|ids| !answers_too(PeerId::author_of(ids.start.stream)));
+        }
+        Testimony::of(!turn.has_forgotten(), checkpoint, spans)
+    }
+
+    fn of(is_sound: bool, checkpoint: Index, spans: Vec<Span>) -> Self {
+        let beyond: Version = if spans.len() <= MOST_SPANS {
+            spans.into_iter().collect()
         } else {
-            BTreeMap::from_iter(spans.map(|ids| (ids.start.stream, ids))).into_values().take(MOST_SPANS).collect()
+            let newest = BTreeMap::from_iter(spans.into_iter().map(|ids| (ids.start.stream, ids)));
+            newest.into_values().take(MOST_SPANS).collect()
         };
-        let beyond = encode_version(&beyond, &Version::default());
-        Testimony { is_sound: may_vote || !turn.has_forgotten(), checkpoint, beyond }
+        Testimony { is_sound, checkpoint, beyond: encode_version(&beyond, &Version::default()) }
     }
 
     fn decode(self) -> Option<Testimony> {
@@ -45,6 +60,13 @@ impl Testimony<Vec<u8>> {
         let beyond = decode_version(&bytes, &Version::default()).ok()?;
         Some(Testimony { is_sound: self.is_sound, checkpoint: self.checkpoint, beyond })
     }
+}
+
+/// A checkpoint, and the edits that this peer has besides.
+fn holdings(turn: &Turn) -> (Index, Vec<Span>) {
+    let (newest, fits) = (turn.ledger.newest(), turn.cx.have.spans_not_in(turn.cx.held_cut).nth(MOST_SPANS).is_none());
+    let (checkpoint, cut) = if fits { (turn.cx.held, turn.cx.held_cut) } else { (newest.index, &*newest.cut) };
+    (checkpoint, turn.cx.have.spans_not_in(cut).collect())
 }
 
 #[derive(Default)]
@@ -57,6 +79,8 @@ pub(super) struct Inquiry {
     asked: Vec<PeerId>,
     asked_since: Time,
     asked_at: Option<Time>,
+    roll_call: Option<RollCall>,
+    has_heard_a_sound_member: bool,
 }
 
 impl Inquiry {
@@ -68,11 +92,21 @@ impl Inquiry {
         self.answers.values()
     }
 
-    pub fn hear(&mut self, voter: PeerId, nonce: u32, testimony: Testimony<Vec<u8>>) {
+    pub fn roll_call(&self) -> Option<&RollCall> {
+        self.roll_call.as_ref()
+    }
+
+    pub fn has_heard_a_sound_member(&self) -> bool {
+        self.has_heard_a_sound_member
+    }
+
+    pub fn hear(&mut self, turn: &Turn, member: PeerId, nonce: u32, testimony: Testimony<Vec<u8>>) {
         if self.nonce == Some(nonce)
             && let Some(testimony) = testimony.decode()
         {
-            self.answers.insert(voter, testimony);
+            self.has_heard_a_sound_member |= testimony.is_sound;
+            self.roll_call.iter_mut().for_each(|roll| roll.hear(member, &testimony, turn.ledger.newest()));
+            self.answers.insert(member, testimony);
         }
     }
 
@@ -81,6 +115,10 @@ impl Inquiry {
             return *self = Inquiry::default();
         }
         let nonce = *self.nonce.get_or_insert_with(|| turn.rng.random());
+        match turn.cx.calls_the_roll {
+            Some(shown) => self.roll_call.get_or_insert_default().advance(turn, nonce, shown),
+            None => self.roll_call = None,
+        }
         let mut voters = turn.other_voters();
         voters.retain(|&voter| turn.reaches(voter) && turn.ledger.roster().is_member(turn.me));
         self.answers.retain(|voter, _| voters.contains(voter));

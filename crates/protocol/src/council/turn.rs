@@ -4,7 +4,7 @@ use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
 use crate::identity::{Instance, Key, PeerId, PeerSet, Secret};
-use crate::ledger::{Age, Extent, Ledger};
+use crate::ledger::{Age, Checkpoint, Extent, Ledger};
 use crate::store::Store;
 use crate::time::{Time, Wall};
 use crate::wait::{Cause, Reason};
@@ -38,6 +38,8 @@ pub struct Context<'a> {
     pub held_cut: &'a Version,
     /// It has not been confirmed since it started or woke.
     pub needs_proof: bool,
+    /// If it needs that of every member in contact, the newest checkpoint of which it has all edits.
+    pub calls_the_roll: Option<&'a Checkpoint>,
     /// The disk has shown a sign of being old or emptied, and the peer has not been confirmed since.
     pub may_be_old: bool,
     /// It lacks part of the newest cut, and yet no link has anything to bring this peer, or to take from it.

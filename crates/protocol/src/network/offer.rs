@@ -65,11 +65,17 @@ pub struct CrewRank {
 pub struct Tree {
     pub lacks_majority: bool,
     pub root: Rank,
+    /// Tells a copy of the root's folder from its original, since each may have a tree of its own. Zero for an original.
+    pub folder: u16,
 }
 
 impl Tree {
     pub fn beats(self, other: Tree) -> bool {
-        self.root != other.root && self < other
+        !self.has_the_root_of(other) && self < other
+    }
+
+    pub fn has_the_root_of(self, other: Tree) -> bool {
+        (self.root, self.folder) == (other.root, other.folder)
     }
 }
 

@@ -42,7 +42,7 @@ impl Shipmates {
     pub fn wants(&self, neighbours: &Neighbours, from: &Key, offer: &Offer) -> bool {
         self.are_sought(neighbours)
             && self.has(from)
-            && offer.lineage.tree.root == neighbours.place().lineage().tree.root
+            && offer.lineage.tree.has_the_root_of(neighbours.place().lineage().tree)
     }
 
     fn has(&self, key: &Key) -> bool {

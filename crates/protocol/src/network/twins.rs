@@ -103,6 +103,16 @@ impl Twins {
         self.quiet_until
     }
 
+    /// Whether that is another process, which does not know that it has a twin.
+    pub fn is_unaware(&self, start: Start) -> bool {
+        start.id != self.id && !start.has_twin
+    }
+
+    /// Whether the member's last start is another than this one.
+    pub fn knows_another(&self, member: &Key, start: Start) -> bool {
+        self.last_start_of(member).is_some_and(|last| last.id != start.id)
+    }
+
     /// A member has told this of our key.
     pub fn note_told(&mut self, member: Key, start: Option<Start>) {
         if let Some(other) = start.filter(|start| start.id != self.id) {

@@ -268,6 +268,8 @@ pub enum Control {
     },
     /// The sender is running, and all its other packets have waited this long for its disk.
     Late(Duration),
+    /// The receiver's tree has another folder with the sender's key at its root, so no link will open that could tell of this start.
+    Started(Start),
 }
 
 /// Asks for a session.

@@ -5,7 +5,9 @@ use super::replica::Replica;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::clients::read;
+use crate::documents::stranded::Fidelity;
 use crate::naming::{Identity, unpinned};
+use crate::recovery::refresh_if_outdated;
 use driftline_rules::Rule;
 
 const MAX_AWAITED: usize = 32;
@@ -63,8 +65,35 @@ pub(super) fn readable(peer: &mut Peer, identity: &Identity) -> Result<DocId, Re
     }
     match present(peer, identity) {
         Err(Rejection::NoSuchDocument) => await_successor(peer, identity).and(Err(Rejection::NoSuchDocument)),
-        found => found,
+        found => found.and_then(|doc| await_what_damage_took(peer, doc).map(|()| doc)),
     }
+}
+
+/// A damaged disk catches up too, but only with a neighbour that is feeding it. It shows at once what has come.
+fn await_what_damage_took(peer: &mut Peer, doc: DocId) -> Result<(), Rejection> {
+    let (documents, may_be_old) = (&peer.replica.documents, peer.env.disk_age.may_be_old());
+    let is_pieced = documents.stranded.get(doc).is_some_and(|it| it.provenance.fidelity != Fidelity::Exact);
+    let may_lack_edits = if documents.catalog[doc].is_damaged() {
+        documents.shows_old_copy(doc)
+    } else {
+        peer.env.disk_age.has_lost_writes()
+    };
+    if may_lack_edits && !may_be_old {
+        await_feeding(peer, doc)?;
+    }
+    if is_pieced || may_be_old {
+        refresh_if_outdated(&mut peer.env, &mut peer.replica.documents, doc);
+    }
+    Ok(())
+}
+
+/// Fails while a neighbour is bringing what a disk may have lost of the document, and meanwhile has it sent ahead of the others.
+pub(super) fn await_feeding(peer: &mut Peer, doc: DocId) -> Result<(), Rejection> {
+    if peer.readiness.is_being_fed(peer.env.now, doc, &peer.situation()) {
+        hurry(peer, doc);
+        return Err(Rejection::Joining);
+    }
+    Ok(())
 }
 
 /// For a document that is not here. Fails if it succeeds one that was given up, and its text may be on its way.

@@ -12,16 +12,19 @@ use crate::council::{Council, CouncilStatus, Testimony};
 use crate::disk_age::DiskAge;
 use crate::documents::Documents;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Epoch, EpochKind};
+use crate::ledger::{Epoch, EpochKind, Ledger};
 use crate::network::Network;
-use crate::replication::{Freshness, Gathered, Replication, Withheld, Witness};
+use crate::replication::{Freshness, Gathered, Link, Replication, Withheld, Witness};
 use crate::time::Time;
 use driftline_text::Version;
 use std::time::Duration;
 
-/// How long an old disk that has company holds back its answers for someone who can vouch. After a power cut, a site's
+/// How long an old disk that has company, and nothing on its way, holds back its answers for someone who can vouch. After a power cut, a site's
 /// link may come up minutes after its laptops. It may also stay down for weeks, and the crew must read meanwhile.
 const PATIENCE: Duration = Duration::from_secs(240);
+
+/// Most restores are over sooner, and need not ask the whole fleet.
+const ROLL_CALL_AFTER: Duration = Duration::from_secs(120);
 
 /// Contact breaks for a moment when the tree is formed anew, as it is just when the fleet comes within reach.
 const LINGER: Duration = Duration::from_secs(30);
@@ -57,8 +60,11 @@ pub(super) struct Readiness {
     among_copies_until: Time,
     /// The last word of a neighbour was that it has no more to give. Its mere absence says nothing.
     source_was_spent: bool,
-    /// Set when it first reaches half of the voters. In a large fleet there is always a backlog somewhere.
-    awaits_backlogs_until: Option<Time>,
+    first_company: Option<Time>,
+    /// When edits were last on their way, to this peer or on any branch of its tree.
+    saw_a_backlog: Option<Time>,
+    /// Some were on another branch. They are on this peer's own link a moment after that warning has ended.
+    saw_one_elsewhere: bool,
     /// Like a newcomer, such a disk gives each document as soon as it has come. Only its confirmation waits for backlogs.
     was_empty: bool,
 }
@@ -133,8 +139,12 @@ impl Readiness {
             self.source_was_spent = !it.has_a_source();
         }
         self.was_empty |= documents.progress.held().index == Index(0);
-        if company == Company::HalfTheVoters {
-            self.awaits_backlogs_until.get_or_insert(now + PATIENCE);
+        if company > Company::Nobody {
+            self.first_company.get_or_insert(now);
+        }
+        if it.sees_a_backlog() {
+            self.saw_a_backlog = Some(now);
+            self.saw_one_elsewhere |= it.links.iter().any(|link| link.backlog(it.network).elsewhere);
         }
         if self.meets_another(it) {
             self.met.merge(it.network.contact());
@@ -154,6 +164,7 @@ impl Readiness {
         }
         if self.vouches {
             (self.was_confirmed, self.company, self.met) = (true, Company::Nobody, PeerSet::default());
+            (self.first_company, self.saw_a_backlog, self.saw_one_elsewhere) = Default::default();
         }
         self.vouches
     }
@@ -164,6 +175,27 @@ impl Readiness {
             && it.has_a_source()
             && it.links.freshness(it.network).is_some_and(|freshness| !it.has_come(freshness, doc))
             || self.expects_more(now, doc, it)
+    }
+
+    /// Whether it needs to hear from every member in contact.
+    pub fn calls_the_roll(&self, now: Time, it: &Situation) -> bool {
+        it.disk_age.may_be_old() && it.is_a_member() && self.first_company.is_some_and(|at| now >= at + ROLL_CALL_AFTER)
+    }
+
+    /// For a disk that has lost something, and has not been confirmed since: whether a neighbour is sending what may be of this
+    /// document, or has only just come and has yet to say.
+    pub fn is_being_fed(&self, now: Time, doc: DocId, it: &Situation) -> bool {
+        let Situation { links, network, .. } = it;
+        let is_new = || self.meets_another(it) || now < self.met_another + LINGER;
+        let has_yet_to_say =
+            || links.has_unheard_shipmate(network) || links.freshness(network).is_none_or(Freshness::is_unknown);
+        let is_wanted = it.replica.documents.demand.is_wanted(doc);
+        !self.has_the_fleets_text(it)
+            && it.company() > Company::Nobody
+            && !it.is_sated
+            && !it.is_out_for_good()
+            && (links.may_be_bringing(doc, is_wanted, network) && !it.council.has_all_of(network.contact())
+                || is_new() && has_yet_to_say())
     }
 
     /// The same for the list, which must not wait for ever for one document that nobody can send.
@@ -192,8 +224,9 @@ impl Readiness {
             && (self.was_empty || !self.awaits_backlog(now, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
-        is_arriving && !it.is_sated
-            || !is_current && (is_patient || now < self.among_copies_until || it.is_with_a_council_of_copies())
+        let may_be_fed = self.saw_a_backlog_within(now, PATIENCE, it) && it.may_lack_a_members_edits();
+        let is_among_copies = now < self.among_copies_until || it.is_with_a_council_of_copies();
+        is_arriving && !it.is_sated || !is_current && (is_patient || may_be_fed || is_among_copies)
     }
 
     /// Another peer shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
@@ -206,8 +239,14 @@ impl Readiness {
     fn awaits_backlog(&self, now: Time, it: &Situation) -> bool {
         let may_warn = || now < self.met_another + LINGER && it.is_with_a_distant_non_voter();
         it.disk_age.may_be_old()
-            && self.awaits_backlogs_until.is_some_and(|until| now < until)
-            && (it.links.is_behind_another_branch(it.network) || may_warn())
+            && (it.links.is_behind_another_branch(it.network)
+                || self.saw_one_elsewhere && self.saw_a_backlog_within(now, LINGER, it)
+                || may_warn() && it.company() == Company::HalfTheVoters)
+            && it.may_lack_a_members_edits()
+    }
+
+    fn saw_a_backlog_within(&self, now: Time, time: Duration, it: &Situation) -> bool {
+        self.saw_a_backlog.is_some_and(|at| now < at + time) || it.sees_a_backlog()
     }
 
     fn meets_another(&self, it: &Situation) -> bool {
@@ -234,6 +273,23 @@ impl Situation<'_> {
         let me =
             self.council.ledger().zip(self.replica.documents.me()).and_then(|(ledger, me)| ledger.roster().get(me));
         me.is_some_and(|me| me.standing.is_final())
+    }
+
+    fn is_a_member(&self) -> bool {
+        self.council.ledger().zip(self.replica.documents.me()).is_some_and(|(ledger, me)| ledger.roster().is_member(me))
+    }
+
+    /// Until the roll call is done. Nobody answers one that is no member, and nothing comes to a full disk.
+    fn may_lack_a_members_edits(&self) -> bool {
+        self.is_a_member() && !self.is_sated && !self.council.has_all_of(self.network.contact())
+    }
+
+    fn sees_a_backlog(&self) -> bool {
+        let from_above = |link: &Link| {
+            link.backlog(self.network).documents > 0
+                || link.freshness(self.network).is_some_and(Freshness::is_being_paid)
+        };
+        self.links.is_behind_another_branch(self.network) || self.links.parent().is_some_and(from_above)
     }
 
     /// Whether a neighbour's word is worth waiting for. One that is cut off in the middle of joining has no more to give,
@@ -335,7 +391,12 @@ impl Situation<'_> {
     fn is_with_a_council_of_copies(&self) -> bool {
         let CouncilStatus { voter, confirmed, quorum, .. } = self.council.status();
         let is_any_voter_sound = self.council.testimonies().map(|it| it.is_sound || voter && confirmed).max();
+        // One that lacks folders counts as old among those that have gathered, but its roster is the fleet's.
+        let is_nobody_away = |ledger: &Ledger| {
+            ledger.roster().iter().all(|it| it.standing.is_final() || self.network.contact().contains(it.id))
+        };
         quorum
+            && !(self.council.has_heard_a_sound_member() && self.council.ledger().is_some_and(is_nobody_away))
             && is_any_voter_sound == Some(false)
             && self.links.gathered(self.by_itself(), None, self.network).are_all_old(self.network.contact())
     }

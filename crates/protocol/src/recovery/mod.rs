@@ -36,5 +36,6 @@ pub use driver::Recovery;
 pub use order::in_causal_order;
 pub use reconstruct::{put_back, strand_loose};
 pub use redo::Redo;
+pub use refresh::refresh_if_outdated;
 pub use renumber::read_renumberings;
 pub use unfinished::delete_each;

@@ -73,6 +73,13 @@ pub(super) fn refresh(env: &mut Env, documents: &mut Documents, doc: DocId) {
     });
 }
 
+/// For a reader who must not miss what has come, since it may be what the disk had lost.
+pub fn refresh_if_outdated(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    if is_outdated(documents, doc) {
+        refresh(env, documents, doc);
+    }
+}
+
 fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
     let (meta, stranded) = (&documents.catalog[doc], &documents.stranded[doc]);
     let typed_bytes = stranded.ids.spans().map(|span| span.len).sum::<u64>();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Whatever is in transit for this long is a backlog, however small it is.
-const LONGEST_TRANSIT: Duration = Duration::from_secs(10);
+pub(super) const LONGEST_TRANSIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backlog {

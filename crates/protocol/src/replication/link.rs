@@ -106,6 +106,8 @@ pub struct Link {
     pub(super) held_back: HeldBack,
     /// The neighbour has come to want a document, since [`Replication`](super::Replication) last looked.
     pub(super) has_new_wish: bool,
+    /// Since when the neighbour has been sending documents that it owes.
+    pub(super) pays_since: Option<Time>,
     /// The number of a [`Message::AskAgain`] that has yet to be answered.
     pub(super) their_question: Option<u32>,
 }
@@ -158,6 +160,7 @@ impl Link {
             backlog: Backlog::default(),
             table_told: TableCoder::default(),
             update_told: Default::default(),
+            pays_since: None,
             table_heard: TableCoder::default(),
             update_heard: Default::default(),
             held_back: HeldBack::default(),

@@ -13,6 +13,7 @@ pub(super) struct Twin {
     host: Host,
     /// The peers that have heard from it since they last heard from the original. Like the daemon, they answer there.
     answered_by: BTreeSet<usize>,
+    only: Option<usize>,
 }
 
 impl Fleet {
@@ -64,7 +65,12 @@ impl Fleet {
         let mut host = self.machines[peer].host.twin(copy);
         host.config.profile.address = address;
         host.start(self.now);
-        self.twin = Some(Twin { host, answered_by: BTreeSet::new() });
+        self.twin = Some(Twin { host, answered_by: BTreeSet::new(), only: None });
+    }
+
+    /// The copy reaches `only` that peer, which its original no longer does. With None both reach everyone again.
+    pub fn confine_twin(&mut self, only: Option<usize>) {
+        self.twin.iter_mut().for_each(|twin| twin.only = only);
     }
 
     pub fn stop_twin(&mut self) {
@@ -100,9 +106,12 @@ impl Fleet {
         }
     }
 
-    /// Says whether the packet went to the twin, and so not to the original.
+    /// Says whether the packet went to the twin, or was lost, and so is not to be delivered.
     pub(super) fn divert_to_twin(&mut self, packet: &Packet) -> bool {
-        let Some(Twin { host, answered_by }) = &mut self.twin else { return false };
+        let Some(Twin { host, answered_by, only }) = &mut self.twin else { return false };
+        if packet.from == host.number && only.is_some_and(|only| (packet.to == only) != packet.is_from_twin) {
+            return true;
+        }
         if packet.from == host.number {
             if packet.is_from_twin {
                 answered_by.insert(packet.to)

@@ -315,6 +315,44 @@ fn a_copy_of_the_root_is_noticed_though_neither_ever_has_a_parent() {
     }
 }
 
+/// The root and its copy each have one of the two voters beneath them, and so each has most of the fleet.
+fn with_a_copy_of_the_root(sites: [usize; 3], latency_ms: u64) -> (Fleet, [usize; 3]) {
+    let (mut fleet, [root, ada, bo]) = with_voters(sites, &[1, 2]);
+    fleet.weather.latency = Duration::from_millis(latency_ms);
+    let copy = fleet.backup(root);
+    fleet.cut(ada, bo);
+    fleet.cut(bo, ada);
+    fleet.start_exact_twin(root, &copy);
+    fleet.confine_twin(Some(bo));
+    fleet.settle();
+    fleet.heal();
+    (fleet, [root, ada, bo])
+}
+
+#[test]
+fn a_copy_of_the_root_does_not_keep_the_voters_apart() {
+    let (mut fleet, [_, ada, _]) = with_a_copy_of_the_root([0, 1, 2], 350);
+    fleet.run_for(LONG_WAIT);
+    assert_eq!(fleet.inspect(ada, |it| it.network().has_quorum()), Some(true));
+}
+
+#[test]
+fn a_copy_of_the_root_that_had_a_voter_of_its_own_does_not_acknowledge_for_its_original() {
+    let fails = |&(sites, latency_ms): &([usize; 3], u64)| {
+        let (mut fleet, [root, ada, _]) = with_a_copy_of_the_root(sites, latency_ms);
+        fleet.confine_twin(None);
+        fleet.run_for(LONG_WAIT);
+        let is_disputed = |ledger: &Ledger| ledger.roster().iter().any(|it| it.profile.instance == Instance::Disputed);
+        let is_known = fleet.inspect(ada, |it| it.ledger().is_some_and(is_disputed)) == Some(true);
+        fleet.pause(root);
+        fleet.delete(ada, "ice");
+        fleet.settle();
+        !is_known || fleet.markers(ada) != 3
+    };
+    let trials = [[0, 1, 2], [0, 0, 1], [0, 0, 0], [0, 1, 1]].map(|sites| [20, 350, 900].map(|ms| (sites, ms)));
+    assert_eq!(Vec::from_iter(trials.into_iter().flatten().filter(fails)), []);
+}
+
 #[test]
 fn a_peer_that_hears_before_its_sponsor_that_it_was_let_in_and_removed_again_still_returns() {
     let (mut fleet, [base, camp, ship, mate]) = with_voters([0, 1, 2, 2], &[0]);

@@ -16,16 +16,10 @@ const PATHS_OF_AN_OLD_FLEET: [&str; 7] = [
     "old streams kept for the next link",
 ];
 
-/// The one seed that may fail, and how: see journal/bugs/a-copy-of-the-root-splits-the-tree.md.
-const A_COPY_OF_THE_ROOT: (u64, &str) = (578, "before peer-5 has it");
-
 #[test]
 fn the_first_seeds_pass() {
     let tally = fuzz::run(0..SEEDS, fuzz::run_seed, &AtomicU64::new(0));
-    let (known_seed, known_failure) = A_COPY_OF_THE_ROOT;
-    for (&seed, failures) in &tally.failures {
-        assert!(seed == known_seed && format!("{failures:?}").contains(known_failure), "{tally}");
-    }
+    assert!(tally.failures.is_empty(), "{tally}");
     for path in PATHS_OF_AN_OLD_FLEET {
         assert!(tally.counts.contains_key(path), "no seed counts {path:?}");
     }

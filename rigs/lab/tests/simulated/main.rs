@@ -23,6 +23,7 @@ mod forks;
 mod full_disks;
 mod fuzzer;
 mod giving_up;
+mod holding_back;
 mod homecoming;
 mod last_copies;
 mod leaving_a_thief;

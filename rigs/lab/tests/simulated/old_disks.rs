@@ -369,8 +369,7 @@ fn a_copy_waits_for_what_it_had_shown_from_a_member_that_is_no_voter() {
 }
 
 #[test]
-#[should_panic(expected = "it has not caught up")]
-fn known_issue_a_copy_waits_only_four_minutes_for_a_distant_members_backlog() {
+fn a_copy_waits_for_a_distant_members_backlog_however_long_that_takes() {
     assert!(has_the_camps_word(4, 300_000, 0), "it has not caught up");
 }
 

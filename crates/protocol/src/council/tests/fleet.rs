@@ -331,6 +331,7 @@ impl Fleet {
                 may_be_old: false,
                 held_cut: &Default::default(),
                 needs_proof: false,
+                calls_the_roll: None,
                 can_stand_for_the_cut: true,
                 lacks_in_vain: false,
                 is_damaged: false,

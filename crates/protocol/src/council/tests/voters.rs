@@ -224,6 +224,7 @@ fn garbage_never_panics_a_voter() {
                     may_be_old: false,
                     held_cut: &Default::default(),
                     needs_proof: false,
+                    calls_the_roll: None,
                     can_stand_for_the_cut: true,
                     lacks_in_vain: false,
                     is_damaged: false,

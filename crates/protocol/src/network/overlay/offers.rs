@@ -246,7 +246,7 @@ impl Offers {
             let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
             lost_above.map_or(Duration::ZERO, |hops| THROUGH_THE_LOST + each_hop * hops as u32)
                 + desertion.unwrap_or_default()
-        } else if lineage.tree.root == ours.root {
+        } else if lineage.tree.has_the_root_of(ours) {
             return is_better_place(place, heard).then_some(MATE);
         } else {
             // The worse tree should join ours, and bring its newer roster. But it cannot join a peer that lacks folders, and
@@ -273,7 +273,7 @@ impl Offers {
             REMOTE_GUEST_TURN
         };
         now - self.attached_at > turn
-            && offer.lineage.tree.root != place.lineage().tree.root
+            && !offer.lineage.tree.has_the_root_of(place.lineage().tree)
             && offer.epoch >= self.parent_epoch.max(place.topology.epoch())
     }
 

@@ -6,7 +6,7 @@
 use super::Survey;
 use super::plan::{Load, Plan, Site, is_far_faster};
 use crate::config::Config;
-use crate::identity::{Key, PeerId, PeerSet, Profile};
+use crate::identity::{Instance, Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing, TicketProof};
 use crate::network::offer::{FolderHashes, Rank, SiteHash, site_hash};
 use crate::time::Time;
@@ -307,6 +307,14 @@ impl Topology {
             (false, true) => rank & !partial_rank(true),
             (false, false) => rank,
         })
+    }
+
+    /// See [`Tree::folder`](crate::network::offer::Tree::folder).
+    pub fn folder(&self) -> u16 {
+        match self.profile.instance {
+            Instance::Copy(id) => 1 + (id % u64::from(u16::MAX)) as u16,
+            Instance::Original | Instance::Disputed => 0,
+        }
     }
 
     pub fn has_address(&self) -> bool {

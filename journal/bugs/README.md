@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-860 mended, 56 partly mended, 86 open, and 11 that no program can mend.
+864 mended, 57 partly mended, 81 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -13,18 +13,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [Under `mirror`, a second editor's stale save can take a line out, with only a report on that laptop](a-second-editors-line-goes-only-to-a-report.md) | lost | open | `known_issue_after_a_stray_read_a_second_editors_line_goes_only_to_a_report` |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [On a very thin link, a checkpoint delays the warning that a paste is on its way](a-checkpoint-delays-the-warning-of-a-paste.md) | wrong | open | see its file |
-| [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | wrong | open | `the_first_seeds_pass` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | see its file |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | open | see its file |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
-| [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | open | see its file |
 | [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | open | see its file |
-| [A laptop with a wrecked table answers without its own edit, which a shipmate in contact has](a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
-| [Restored voters answer with old text while a sound ship in contact has the newer](old-disks-answer-while-a-sound-ship-feeds-them.md) | wrong | open | see its file |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
 | [In mid-return, `reports` says that the fleet has lacked no edit](reports-denies-edits-during-a-return.md) | wrong | open | `season.py reports_denies_edits_during_a_return` |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
@@ -57,7 +53,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | hang | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
-| [A member can wait without end if it and the voter are both put back](two-old-disks-wait-beside-a-camp.md) | hang | open | see its file |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [Restoring a peer's folder lets removed people in again](a-restored-folder-lets-removed-people-in.md) | security | open | see its file |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | see its file |
@@ -104,6 +99,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An insert can pass text that a thief aboard had hidden, and be called exact](a-reissued-insert-changed-sides-unreported.md) | wrong | partly mended | `an_edit_comes_home_on_its_side_of_text_that_a_thief_has_hidden` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
+| [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | partly mended | `a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | wrong | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | wrong | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
@@ -324,6 +320,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A rare choice dropped both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | mended | `a_choice_does_not_drop_both_versions_of_a_line` |
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
+| [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | wrong | mended | `a_copy_of_the_root_does_not_keep_the_voters_apart` |
 | [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
 | [A download into a mirror became an empty document, and a file with a long header was refused](a-download-became-an-empty-document.md) | wrong | mended | `a_download_that_begins_as_an_empty_file_becomes_an_attachment` |
 | [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | mended | `attachments_keep_step_with_what_is_done_to_documents` |
@@ -357,6 +354,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [A side lacked a word whose copy had gone as spare, and to choose it deleted that word](a-side-lacked-a-word-that-went-as-a-spare-copy.md) | wrong | mended | `no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_left` |
+| [A laptop with a wrecked table answers without its own edit, which a shipmate in contact has](a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) | wrong | mended | `a_damaged_laptop_at_sea_answers_only_once_it_has_its_edit_back_from_its_shipmate` |
 | [An edit that a write-off had kept was called absent while its peer caught up with a second one](absent-before-a-second-write-off.md) | wrong | mended | `every_kept_history_passes` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
@@ -514,6 +512,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A damaged peer's old copy shows an edit that it has reported lost, and so a retry stands twice there](old-copy-shows-a-lost-edit.md) | wrong | mended | `an_edit_that_only_an_old_copy_still_has_is_not_lost` |
 | [A peer that was put back from a backup called its re-anchored edit `exact`](old-disk-calls-a-moved-edit-exact.md) | wrong | mended | `an_old_disk_does_not_call_exact_what_a_later_one_issued_again` |
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
+| [Restored voters answer with old text while a sound ship in contact has the newer](old-disks-answer-while-a-sound-ship-feeds-them.md) | wrong | mended | `restored_voters_do_not_answer_while_a_ship_feeds_one_of_them` |
 | [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | mended | `a draft whose next id a write-off may have taken is listed, and not saved under a later one` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
 | [After a lost disk, an old erasure took the wordings of later conflicts](old-erasure-took-later-wordings.md) | wrong | mended | `a_disk_that_has_forgotten_an_erasure_spares_later_conflicts` |
@@ -745,6 +744,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [Two kills during a return kept a ship's saved edits aboard](two-kills-stopped-all-syncing.md) | hang | mended | `no_number_of_kills_puts_off_catching_up` |
+| [A member can wait without end if it and the voter are both put back](two-old-disks-wait-beside-a-camp.md) | hang | mended | `a_member_answers_though_it_and_the_only_voter_are_put_back_and_only_a_camp_knows_the_cut` |
 | [Two removals waited for each other, since together they left only a camp](two-removals-leave-only-a-camp.md) | hang | mended | `of_two_removals_that_together_leave_only_a_camp_one_goes_first` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |

@@ -12,6 +12,8 @@
 
 ## The rule
 
+What is only reported here [is now a conflict too](who-made-a-save.md).
+
 A load that lacks a line could be a save's source only if its editor had also typed the save's later lines. That is one *coincidence* for each version that those came with. `fate_by_loads` in `files/versions/evidence.rs` then says:
 
 | The likeliest load without the line | The line is |
@@ -60,6 +62,6 @@ What each step gained for the writer who reopens, in the 240 saves that `make te
 - That a line which comes back in another place is pasted, and not stale. After a rotation no line has a place.
 - That the first attempt's 18 doubled lines were the mirror's. Six like them, on other seeds, were archives that rightly copied a log with a marked double.
 
-`few_saves_of_a_careful_person_make_a_conflict` once counted one conflict for a lone open editor, where it allows none. That run shared one process with 48 other tests, which `make test` does not do. It has since happened once more, beside 80 others. It is not traced. The likely cause is a child that another test is starting: it holds a copy of a file that the mirror has open, and its close then counts as a load.
+`few_saves_of_a_careful_person_make_a_conflict` once counted one conflict for a lone open editor, where it allows none. That run shared one process with 48 other tests, which `make test` does not do. It has since happened once more, beside 80 others. [It was a late close](bugs/a-late-close-counted-as-a-load.md).
 
 The table of the price was measured before [an added line was made to stay](bugs/a-reload-let-a-second-editor-take-a-line.md). In the 240 saves of `make test`, a writer who reopens the file now has 8 of 12 conflicts not as saved.

@@ -1,5 +1,7 @@
 # An attempt to let no line go only to a report
 
+[A later design](who-made-a-save.md) has replaced the rule that this kept.
+
 **Problem.** Where a second editor is unlikely, `mirror` [lets a save delete a line](counting-loads.md), and reports it on that laptop alone. A guess then takes text from everyone.
 
 **Why no rule can tell.** `mirror` sees reads, writes and bytes, and not which process made them. Take any day on which the file was read after a line was saved, and a stale editor then saves without that line.

@@ -24,6 +24,7 @@ pub mod probe;
 mod replaced;
 mod rotation;
 mod saved;
+mod savers;
 mod stamp;
 mod versions;
 mod writes;

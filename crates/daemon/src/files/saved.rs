@@ -4,7 +4,7 @@ use super::common::{Stretch, common};
 use super::diff::hunks;
 use super::lines::{Line, Lines};
 use super::stamp::Stamp;
-use super::versions::Reads;
+use super::versions::{Reads, Saver};
 use super::writes::{Stage, peek};
 use crate::platform::has_writer;
 use anyhow::{Result, bail};
@@ -38,6 +38,8 @@ pub struct Save {
     pub(super) stage: Option<Stage>,
     /// Of the text that its base has.
     pub(super) reads: Reads,
+    /// Asks the system who has made it. That is for a save in doubt, since it leaves less to tell of the next.
+    pub(super) saver: Option<Box<dyn Fn() -> Option<Saver>>>,
     /// Another program may have changed it after the save, so that no editor has had all of it.
     pub(super) may_be_several: bool,
     /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.

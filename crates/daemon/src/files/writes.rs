@@ -3,13 +3,16 @@
 //! came to read it, and the first editor has then never had their lines.
 
 use super::bases::is_a_draft;
-use super::versions::Reads;
+use super::savers::Savers;
+use super::versions::{Reads, Saver};
 use super::{probe, warn};
 use crate::platform::{Notice, Notices, unnoticed};
 use cap_std::fs::Dir;
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 pub struct Writes {
     notices: Option<Notices>,
@@ -17,6 +20,7 @@ pub struct Writes {
     has_missed_some: bool,
     /// The folders that had no watch at the last look.
     unwatched: HashSet<PathBuf>,
+    savers: Rc<RefCell<Savers>>,
 }
 
 #[derive(Default)]
@@ -29,6 +33,8 @@ struct Activity {
     later_reads: Option<Reads>,
     /// Its present reader has been counted.
     is_counted: bool,
+    /// How many have been heard to open it, and not yet to read or close it.
+    openers: u8,
     /// It was opened and closed with no read. That is a load by `mmap`, or of an empty file, unless a read follows at
     /// once: vim opens each file twice.
     has_a_glance: bool,
@@ -52,7 +58,8 @@ pub fn peek(root: &Dir, file: &Path) -> io::Result<Vec<u8>> {
 
 impl Writes {
     pub fn new() -> Writes {
-        Writes { notices: None, files: HashMap::new(), has_missed_some: true, unwatched: HashSet::new() }
+        let (notices, files, unwatched, savers) = Default::default();
+        Writes { notices, files, has_missed_some: true, unwatched, savers }
     }
 
     /// For each look, with all the `folders` and the sorted `files`. Those are the last look's, unless it `has_walked`.
@@ -76,20 +83,32 @@ impl Writes {
         let inside = |folders: &HashSet<PathBuf>, file: &Path| {
             !folders.is_empty() && file.parent().is_some_and(|it| folders.contains(it))
         };
-        files.iter().filter(|file| inside(&new, file)).for_each(|file| self.of(file.clone()).miss(Stage::Found));
+        new.iter().for_each(|folder| self.savers.borrow_mut().watch(root, folder));
+        let mut written = Vec::from_iter(files.iter().filter(|file| inside(&new, file)).cloned());
+        written.iter().for_each(|file| self.of(file.clone()).miss(Stage::Found));
+        let (mut loaded, mut updated) = (Vec::new(), Vec::new());
         for notice in self.notices.as_mut().map(Notices::take).unwrap_or_default() {
+            match &notice {
+                Notice::Moved { from: Some(from), to } if is_a_draft(from) => updated.push(to.clone()),
+                Notice::Moved { to: file, .. } | Notice::Written(file) => written.push(file.clone()),
+                Notice::Read(file) if !self.of(file.clone()).is_counted => loaded.push(file.clone()),
+                _ => {}
+            }
             self.hear(notice);
         }
         let has_missed_some = std::mem::take(&mut self.has_missed_some);
         for file in files {
             if has_missed_some || inside(&were_unwatched, file) || inside(&self.unwatched, file) {
                 self.of(file.clone()).miss(Stage::Unknown);
+                written.extend(has_missed_some.then(|| file.clone()));
             }
         }
+        self.savers.borrow_mut().follow(&loaded, &written, &updated);
         self.files.values_mut().for_each(Activity::count_a_glance);
         if has_walked {
             let files = HashSet::<_>::from_iter(files);
             self.files.retain(|file, _| files.contains(file) || root.exists(file));
+            self.savers.borrow_mut().retain(|file| files.contains(file) || self.files.contains_key(file));
         }
     }
 
@@ -116,18 +135,23 @@ impl Writes {
 
     fn hear(&mut self, notice: Notice) {
         match notice {
-            Notice::Opened(file) => self.of(file).is_counted = false,
+            Notice::Opened(file) => {
+                let it = self.of(file);
+                (it.is_counted, it.openers) = (false, it.openers.saturating_add(1));
+            }
             Notice::Read(file) => {
                 let it = self.of(file);
                 if !std::mem::replace(&mut it.is_counted, true) {
                     it.has_a_glance = true;
+                    it.forget_an_opener();
                     it.count_a_glance();
                 }
             }
             Notice::Released(file) => {
                 let it = self.of(file);
                 it.count_a_glance();
-                it.has_a_glance = !std::mem::take(&mut it.is_counted);
+                // A close can come long after its read, as when a child process has got a copy of the descriptor.
+                it.has_a_glance = !std::mem::take(&mut it.is_counted) && it.forget_an_opener();
             }
             Notice::Written(file) => {
                 let it = self.of(file);
@@ -137,7 +161,9 @@ impl Writes {
                 });
             }
             Notice::Closed(file) => {
-                if let Some(stage @ Stage::Writing) = &mut self.of(file).stage {
+                let it = self.of(file);
+                it.forget_an_opener();
+                if let Some(stage @ Stage::Writing) = &mut it.stage {
                     *stage = Stage::Saved;
                 }
             }
@@ -159,6 +185,12 @@ impl Writes {
         self.files.get(file)?.stage
     }
 
+    /// Each call of the result spends a record of the [`Savers`].
+    pub fn saver_of(&self, file: &Path) -> impl Fn() -> Option<Saver> + use<> {
+        let (savers, file) = (self.savers.clone(), file.to_owned());
+        move || savers.borrow_mut().ask(&file)
+    }
+
     /// Those that its base does not know of.
     pub fn reads_of(&self, file: &Path) -> Reads {
         self.files.get(file).map(|it| it.reads).unwrap_or_default()
@@ -169,11 +201,13 @@ impl Writes {
         if let Some(it) = self.files.get_mut(file) {
             it.reads = it.later_reads.take().unwrap_or_default();
         }
+        self.savers.borrow_mut().catch_up(file, true);
         self.reads_of(file)
     }
 
     pub fn forget(&mut self, is_imported: impl Fn(&Path) -> bool) {
-        for (_, it) in self.files.iter_mut().filter(|(file, it)| it.stage.is_some() && is_imported(file)) {
+        for (file, it) in self.files.iter_mut().filter(|(file, it)| it.stage.is_some() && is_imported(file)) {
+            self.savers.borrow_mut().catch_up(file, false);
             // If any are left, the writes have changed nothing.
             (it.stage, it.reads) = (None, it.reads.and(it.later_reads.take().unwrap_or_default()));
         }
@@ -181,6 +215,11 @@ impl Writes {
 }
 
 impl Activity {
+    /// Returns whether there was one.
+    fn forget_an_opener(&mut self) -> bool {
+        self.openers.checked_sub(1).map(|rest| self.openers = rest).is_some()
+    }
+
     fn count_a_glance(&mut self) {
         let reads = self.later_reads.as_mut().unwrap_or(&mut self.reads);
         reads.count = reads.count.saturating_add(std::mem::take(&mut self.has_a_glance).into());

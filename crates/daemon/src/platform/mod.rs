@@ -5,6 +5,8 @@ mod access;
 #[cfg(target_os = "linux")]
 mod changes;
 #[cfg(target_os = "linux")]
+mod contacts;
+#[cfg(target_os = "linux")]
 mod notices;
 #[cfg(unix)]
 mod unix;
@@ -16,13 +18,15 @@ mod writers;
 #[cfg(target_os = "linux")]
 pub use changes::Changes;
 #[cfg(target_os = "linux")]
+pub use contacts::Contacts;
+#[cfg(target_os = "linux")]
 pub use notices::{Notices, make_room_for_notices, unnoticed};
 #[cfg(unix)]
 pub use unix::*;
 #[cfg(windows)]
 pub use windows::*;
 #[cfg(not(target_os = "linux"))]
-pub use writers::{Changes, Notices, make_room_for_notices, unnoticed};
+pub use writers::{Changes, Contacts, Notices, make_room_for_notices, unnoticed};
 pub use writers::{Tripwire, has_writer, has_writer_of};
 
 use std::collections::HashSet;
@@ -35,6 +39,17 @@ pub struct Changed {
     pub files: HashSet<PathBuf>,
     /// A folder has changed, or too much has happened at once.
     pub is_anything: bool,
+}
+
+/// All that one process has done to one file, as [`Contacts`] has it.
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux tells processes apart"))]
+pub struct Contact {
+    pub file: PathBuf,
+    /// Of its first act, among those of all.
+    pub place: u64,
+    pub has_read: bool,
+    pub has_written: bool,
+    pub has_removed: bool,
 }
 
 /// What has happened to a file that is [watched](Notices::watch).

@@ -59,6 +59,28 @@ impl Notices {
     }
 }
 
+pub enum Contacts {}
+
+impl Contacts {
+    pub const MAX_LENGTH: u64 = u64::MAX;
+
+    pub fn open() -> std::io::Result<Contacts> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn watch(&mut self, _: &Dir, _: &Path) -> std::io::Result<()> {
+        match *self {}
+    }
+
+    pub fn length(&self) -> u64 {
+        match *self {}
+    }
+
+    pub fn take(&mut self) -> Option<Vec<super::Contact>> {
+        match *self {}
+    }
+}
+
 pub enum Changes {}
 
 impl Changes {

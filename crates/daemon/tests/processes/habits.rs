@@ -345,7 +345,9 @@ async fn a_line_that_was_saved_twice_in_a_moment_can_be_corrected() {
     (0..2).for_each(|_| put_file(&it.0, "work/log", "Fuel\nTook 3 drums\n"));
     it.shows("Fuel\nTook 3 drums\n").await;
     put_file(&it.0, "work/log", "Fuel\nTook 4 drums\n");
-    it.shows("Fuel\nTook 4 drums\n").await;
+    it.look().await;
+    it.0.shows("Fuel\nTook 4 drums\n").await;
+    assert!(it.0.says("conflicts").contains("Took 3 drums"), "two programs may have made those saves");
 }
 
 #[tokio::test]

@@ -53,6 +53,7 @@ mod roles;
 mod saved_files;
 mod search;
 mod service;
+mod shell;
 mod station;
 mod strangers;
 mod strays;

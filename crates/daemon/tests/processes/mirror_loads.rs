@@ -3,6 +3,7 @@
 use crate::files::{put_file, write};
 use crate::habits::Stepped;
 use crate::mirror_logs::FullInotify;
+use crate::shell::Shell;
 use driftline::files::probe;
 use driftline::http::conflicts::Conflict;
 
@@ -14,6 +15,14 @@ impl Stepped {
     /// Returns the document.
     async fn save(&mut self, text: &str) -> String {
         put_file(&self.0, "work/log", text);
+        self.look().await;
+        self.0.read("log").await.unwrap().text
+    }
+
+    /// The same by a new process, which has loaded the file.
+    async fn reopen_and_save(&mut self, text: &str) -> String {
+        let file = self.0.path("work/log");
+        Shell::start().read(&file).write(&file, text);
         self.look().await;
         self.0.read("log").await.unwrap().text
     }
@@ -78,6 +87,19 @@ async fn thousands_of_folders_do_not_hide_who_reads() {
     it.shows("Log\nBoris\n").await;
 }
 
+/// A child that another thread is starting holds a copy of each open file, so a close can come at any later time.
+#[tokio::test]
+async fn a_late_close_is_no_second_load() {
+    let mut it = Stepped::of("Log\n").await;
+    let held = probe::unnoticed("log".as_ref(), || std::fs::File::open(it.0.path("work/log")).unwrap());
+    it.load();
+    it.look().await;
+    drop(held);
+    it.save("Log\nAnna\n").await;
+    it.save("Log\nBoris\n").await;
+    it.shows("Log\nBoris\n").await;
+}
+
 #[tokio::test]
 async fn either_wording_of_a_conflict_can_be_deleted_in_the_file() {
     for wanted in ["Tank\nFill to 62 l\n", "Tank\nFill to 71 l\n"] {
@@ -87,7 +109,21 @@ async fn either_wording_of_a_conflict_can_be_deleted_in_the_file() {
         it.0.client().post::<serde_json::Value>("/v1/docs/log/edits", &edit).await.unwrap();
         it.save("Tank\nFill to 71 l\n").await;
         assert_eq!(it.load(), "Tank\nFill to 62 l\nFill to 71 l\n");
-        assert_eq!([it.save(wanted).await, it.load()], [wanted; 2]);
+        assert_eq!([it.reopen_and_save(wanted).await, it.load()], [wanted; 2]);
+    }
+}
+
+#[tokio::test]
+async fn an_editor_that_had_only_one_wording_does_not_choose_it() {
+    let mut it = Stepped::of("Tank\nFill to 80 l\n").await;
+    let (file, mut editor) = (it.0.path("work/log"), Shell::start());
+    editor.read(&file);
+    let edit = serde_json::json!({"id": "x", "patches": [[13, 2, "62"]]});
+    it.0.client().post::<serde_json::Value>("/v1/docs/log/edits", &edit).await.unwrap();
+    for _ in 0..2 {
+        editor.read(&file).write(&file, "Tank\nFill to 71 l\n");
+        it.look().await;
+        assert_eq!(it.0.read("log").await.unwrap().text, "Tank\nFill to 62 l\nFill to 71 l\n");
     }
 }
 
@@ -104,17 +140,17 @@ async fn a_stray_reader_lets_no_stale_save_take_a_colleagues_line_out() {
 }
 
 #[tokio::test]
-async fn without_inotify_a_rewording_stands_and_one_command_puts_the_line_back() {
+async fn without_inotify_a_rewording_stands_under_a_conflict_and_one_command_puts_the_line_back() {
     probe::attach(std::rc::Rc::new(FullInotify));
     let mut it = Stepped::of("Log\n").await;
     it.save("Log\nWind 10 kn\n").await;
-    it.save("Log\nWind 12 kn\n").await;
-    it.shows("Log\nWind 12 kn\n").await;
+    assert_eq!(it.save("Log\nWind 12 kn\n").await, "Log\nWind 12 kn\n");
+    assert!(it.keeps("Wind 10 kn").await);
     let listed = it.0.says("mirror work --replaced");
     let put_back = format!("mirror work --put-back {}", listed.split_whitespace().next().unwrap());
     it.0.says(&put_back);
     it.0.refuses(&put_back, "no report has the id");
-    it.shows("Log\nWind 10 kn\nWind 12 kn\n").await;
+    it.0.shows("Log\nWind 10 kn\nWind 12 kn\n").await;
 }
 
 #[tokio::test]
@@ -129,15 +165,67 @@ async fn without_inotify_a_colleagues_line_can_be_corrected_after_some_saves() {
     it.shows("Cook\nDig\nLog\nWind 12 kn\n").await;
 }
 
-/// Ada loads and saves, Bo loads and saves, `grep` reads, and Ada saves. Just so does one writer who reopens the file.
+/// Ada loads and saves, Bo loads and saves, and Ada saves. A `grep` reads before that, or her editor does, for a backup.
 #[tokio::test]
-#[should_panic(expected = "only a report has it")]
-async fn known_issue_after_a_stray_read_a_second_editors_line_goes_only_to_a_report() {
-    let mut it = Stepped::of("Log\n").await;
-    for text in ["Log\nFuel\n", "Log\nFuel\nWind 10 kn\n", "Log\nFuel\nWind 12 kn\n"] {
-        it.load();
-        it.save(text).await;
+async fn a_second_editors_line_outlasts_a_stray_read_and_every_later_save() {
+    for is_a_backup in [false, true] {
+        let mut it = Stepped::of("Log\n").await;
+        let (file, mut ada) = (it.0.path("work/log"), Shell::start());
+        ada.read(&file).write(&file, "Log\nFuel\n");
+        it.look().await;
+        it.reopen_and_save("Log\nFuel\nWind 10 kn\n").await;
+        let mut grep = Shell::start();
+        if is_a_backup { &mut ada } else { &mut grep }.read(&file);
+        for end in ["Wind 12 kn\n", "Calm\n", "", "Fog\n", "Snow\n"] {
+            ada.write(&file, &format!("Log\nFuel\n{end}"));
+            it.look().await;
+            assert!(it.keeps("Wind 10 kn").await, "{end}");
+        }
     }
-    assert!(it.0.says("mirror work --replaced").contains("Wind 10 kn"));
-    assert!(it.keeps("Wind 10 kn").await, "only a report has it");
+}
+
+#[tokio::test]
+async fn one_writer_who_reopens_the_file_corrects_and_deletes_with_no_conflict() {
+    let mut it = Stepped::of("Log\n").await;
+    let values = (10..20).map(|knots| format!("Log\nFuel\nWind {knots} kn\n"));
+    for text in ["Log\nFuel\nLeak\n", "Log\nFuel\n"].map(String::from).into_iter().chain(values) {
+        it.reopen_and_save(&text).await;
+        it.shows(&text).await;
+    }
+}
+
+#[tokio::test]
+async fn so_does_one_who_has_begun_the_file() {
+    let mut it = Stepped::of("Log\n").await;
+    let mut editor = Shell::start();
+    for text in ["Plan\nDig 10 m\nCook\n", "Plan\nDig 12 m\nCook\n", "Plan\nDig 12 m\n"] {
+        editor.write(&it.0.path("work/plan"), text);
+        it.shows("Log\n").await;
+        assert_eq!(it.0.read("plan").await.unwrap().text, text);
+    }
+}
+
+#[tokio::test]
+async fn and_one_who_keeps_it_open_beside_grep_but_not_a_server_with_two_buffers() {
+    for is_a_server in [false, true] {
+        let mut it = Stepped::of("Log\n").await;
+        let (file, mut editor, mut grep) = (it.0.path("work/log"), Shell::start(), Shell::start());
+        editor.read(&file);
+        if is_a_server { &mut editor } else { &mut grep }.read(&file);
+        for text in ["Log\nWind 10 kn\n", "Log\nWind 12 kn\n"] {
+            editor.write(&file, text);
+            it.look().await;
+        }
+        assert_eq!(it.keeps("Wind 10 kn").await, is_a_server);
+    }
+}
+
+#[tokio::test]
+async fn a_colleagues_line_that_has_outlasted_a_stale_save_can_be_corrected_in_the_reopened_file() {
+    let mut it = Stepped::of("Log\nFuel\n").await;
+    it.load();
+    write(&it.0, "log", "Wind 10 kn\n").await;
+    it.look().await;
+    assert_eq!(it.save("Monday\nFuel\n").await, "Monday\nFuel\nWind 10 kn\n");
+    assert_eq!(it.reopen_and_save("Monday\nFuel\nWind 12 kn\n").await, "Monday\nFuel\nWind 12 kn\n");
 }

@@ -8,7 +8,7 @@ use crate::client::segment;
 use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, Idle, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
-use crate::files::replaced::Report;
+use crate::files::replaced::{Report, offers};
 use crate::files::rotation::{self, AwaitsItsArchive};
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
@@ -280,9 +280,24 @@ impl Importer<'_> {
                 let was_gone = save.was_gone || self.bases.is_some_and(|bases| bases.vacated(self.file).is_some());
                 let is_begun_anew = rotation.is_none() && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
-                let contested = self.contested_passages(&held).await?;
-                let Reading { text, origins, doubts, overruled: lines, replaced: doubtful, versions } =
-                    versions.read((&base.text, &base.origins), &contents.text, known, save.may_be_several, &contested);
+                let conflicts = self.conflicts(&held).await?;
+                let contested = conflicts.iter().map(|it| it.text.trim()).filter(|it| !it.is_empty());
+                let contested = Vec::from_iter(contested.map(String::from));
+                let read = |versions: Versions, saver| {
+                    let base = (&*base.text, &base.origins);
+                    versions.read(base, &contents.text, known, save.may_be_several, &contested, saver)
+                };
+                let spare = save.saver.as_ref().map(|ask| (ask, versions.clone()));
+                let mut reading = read(versions, None);
+                if let Some((ask, versions)) = spare.filter(|_| reading.is_in_doubt)
+                    && let Some(saver) = ask()
+                {
+                    reading = read(versions, Some(saver));
+                }
+                let Reading { text, origins, mut doubts, overruled: lines, replaced: doubtful, versions, .. } = reading;
+                let reports = self.bases.filter(|_| !conflicts.is_empty()).map_or(Ok(Vec::new()), Bases::reports)?;
+                let reports = Vec::from_iter(reports.into_iter().filter(|it| it.identity == held.identity));
+                doubts.offers = offers(&reports, &conflicts, [&held.text, &contents.text]);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
                 (contents.doubts, contents.versions, overruled, replaced) = (doubts, Some(versions), lines, doubtful);
             }
@@ -319,13 +334,12 @@ impl Importer<'_> {
         self.bring_in(base, &contents, held, missed, id).await
     }
 
-    async fn contested_passages(&self, held: &Compared) -> Result<Vec<String>> {
+    async fn conflicts(&self, held: &Compared) -> Result<Vec<Conflict>> {
         let question = format!("/v1/conflicts?doc={}", segment(&held.identity));
-        let conflicts = match self.destination.peer.get::<Vec<Conflict>>(&question).await {
-            Err(error) if error.is::<Problem>() => Vec::new(),
-            answer => answer?,
-        };
-        Ok(conflicts.iter().map(|it| it.text.trim()).filter(|it| !it.is_empty()).map(String::from).collect())
+        match self.destination.peer.get(&question).await {
+            Err(error) if error.is::<Problem>() => Ok(Vec::new()),
+            answer => answer,
+        }
     }
 
     /// For a file that has no base.

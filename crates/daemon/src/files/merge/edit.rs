@@ -4,6 +4,7 @@ use super::regions::Region;
 use super::{Change, Finding, Merged, Seal, Texts};
 use crate::files::lines::Lines;
 use crate::files::origins::{Origin, Origins};
+use crate::files::versions::Offer;
 use driftline_node::ids::{Ids, Patch};
 use driftline_node::passage::Passage;
 use std::ops::Range;
@@ -22,7 +23,13 @@ struct Splice {
 }
 
 /// Each region has its change. `origins` are those of the base, and of the document.
-pub(super) fn of(texts: &Texts, origins: (&Origins, &Origins), regions: &[Region], changes: &[Change]) -> Merged {
+pub(super) fn of(
+    texts: &Texts,
+    origins: (&Origins, &Origins),
+    regions: &[Region],
+    changes: &[Change],
+    offers: &[Offer],
+) -> Merged {
     let splices = splices(texts, regions, changes);
     let (document, file) = (texts.document.text.len(), texts.file.count());
     Merged {
@@ -30,7 +37,7 @@ pub(super) fn of(texts: &Texts, origins: (&Origins, &Origins), regions: &[Region
             !it.typed.is_empty() && it.typed.end == file && (it.keeps_the_end || it.bytes.end == document)
         }),
         patches: patches(&splices),
-        passages: passages(texts, origins.1, changes, &splices),
+        passages: passages(texts, origins.1, changes, &splices, offers),
         origins: next_origins(texts, origins, regions, changes, &splices),
         findings: findings(regions, changes),
     }
@@ -104,15 +111,23 @@ fn patches(splices: &[Splice]) -> Vec<Patch> {
 
 /// Seals that touch become one passage, with any change that touches them. So no passage's neighbour is deleted or
 /// parted from it by the edit itself.
-fn passages(texts: &Texts, origins: &Origins, changes: &[Change], splices: &[Splice]) -> Vec<Passage> {
+fn passages(
+    texts: &Texts,
+    origins: &Origins,
+    changes: &[Change],
+    splices: &[Splice],
+    offers: &[Offer],
+) -> Vec<Passage> {
     struct Group {
         lines: Range<usize>,
         is_sealed: bool,
         broken: Option<Region>,
+        /// The lines of the conflicts that it may end, which its user has not been shown.
+        offered: String,
     }
     let Texts { base, document, file } = texts;
     let mut groups = Vec::<Group>::new();
-    for Change { deleted, typed, seal, .. } in changes {
+    for change @ Change { deleted, typed, seal, .. } in changes {
         let (lines, broken) = match seal {
             Seal::None if typed.is_empty() => continue,
             Seal::None => (deleted, None),
@@ -123,7 +138,10 @@ fn passages(texts: &Texts, origins: &Origins, changes: &[Change], splices: &[Spl
             lines: lines.clone(),
             is_sealed: false,
             broken: None,
+            offered: String::new(),
         });
+        let offered = offers.iter().filter(|it| texts.may_end(change, it)).flat_map(|it| &it.lines);
+        group.offered.extend(offered.flat_map(|line| [line, document.usual_end().unwrap_or("\n")]));
         (group.lines.end, group.is_sealed) = (lines.end, group.is_sealed || !matches!(seal, Seal::None));
         if let Some(region) = broken {
             let all = group.broken.get_or_insert_with(|| region.clone());
@@ -152,7 +170,12 @@ fn passages(texts: &Texts, origins: &Origins, changes: &[Change], splices: &[Spl
             + &spliced(document, tail, splices, broken.file.end..file.count());
         Passage { after, before, was, text, rival: Some(found) }
     };
-    groups.into_iter().filter(|group| group.is_sealed).map(passage).collect()
+    let with_offers = |mut group: Group| {
+        let (offered, passage) = (std::mem::take(&mut group.offered), passage(group));
+        let again = (!offered.is_empty()).then(|| Passage { rival: Some(offered), ..passage.clone() });
+        [passage].into_iter().chain(again)
+    };
+    groups.into_iter().filter(|group| group.is_sealed).flat_map(with_offers).collect()
 }
 
 /// How these lines read after the splices that lie within them, or at their ends, and type only lines `of_the_file`.

@@ -17,7 +17,7 @@ pub use theirs::changes as changes_by_others;
 use super::diff::hunks;
 use super::lines::{Line, Lines};
 use super::origins::Origins;
-use super::versions::Doubts;
+use super::versions::{Doubts, Offer};
 use driftline_node::ids::Patch;
 use driftline_node::passage::Passage;
 use regions::{Region, regions, share_a_line};
@@ -116,13 +116,14 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, dou
         let theirs = if region.is_theirs { &texts.document.all[region.document.clone()] } else { &[] };
         let is_in_doubt = has_a_twin[at]
             || doubts.are_about(theirs, &texts.file.all[region.file.clone()])
-            || doubts.are_about_deleting(&texts.document.all[change.deleted.clone()]);
+            || doubts.are_about_deleting(&texts.document.all[change.deleted.clone()])
+            || doubts.offers.iter().any(|it| texts.may_end(&change, it));
         let is_news =
             is_in_doubt && !(is_same(region) && change.typed.is_empty()) && change.finding != Some(Finding::Conflict);
         if is_news { change.in_conflict(region.clone()) } else { change }
     }));
     widen_conflicts(&regions, &mut changes);
-    edit::of(&texts, origins, &regions, &changes)
+    edit::of(&texts, origins, &regions, &changes, &doubts.offers)
 }
 
 /// A conflict in a part of what others have replaced is about all of that, so that each wording is one that somebody had.
@@ -155,6 +156,17 @@ impl Change {
 }
 
 impl<'a> Texts<'a> {
+    /// A conflict may end when its passage is deleted, or one of the characters that hold an empty one's place.
+    fn may_end(&self, change: &Change, Offer { place, .. }: &Offer) -> bool {
+        let [start, end] = [change.deleted.start, change.deleted.end].map(|line| self.document.position(line));
+        start < end
+            && if place.is_empty() {
+                (start..=end).contains(&place.start)
+            } else {
+                start < place.end && place.start < end
+            }
+    }
+
     /// A line often means what it does by the line above it, as a note does by its item. So that one is sealed too.
     fn ours_alone(&self, region: &Region, above: Option<&Region>, below: Option<&Region>) -> Change {
         let Region { base, document, file, .. } = region.clone();

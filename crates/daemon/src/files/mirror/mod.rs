@@ -355,9 +355,15 @@ impl Watch {
             let (mut is_whole, old_base) = (false, bases.stamp_of(path));
             let import = async {
                 let name = &document_of(&bases.spelling(path)).context("its name is not UTF-8")?;
-                let Some(save) = file.read(bases, path, tripwire.is_some(), self.patience, &mut is_whole)? else {
+                let Some(mut save) = file.read(bases, path, tripwire.is_some(), self.patience, &mut is_whole)? else {
                     return Ok(None);
                 };
+                if file.is_one_programs_own(&save) {
+                    let (ask, root, path, stamp) =
+                        (writes.borrow().saver_of(path), bases.root.try_clone()?, path.clone(), file.stamp);
+                    // The answer may be about a later save.
+                    save.saver = Some(Box::new(move || ask().filter(|_| Stamp::of(&root, &path) == stamp)));
+                }
                 Importer { options, destination, bases: Some(bases), file: path, name }.import(&save).await.map(Some)
             };
             let outcome = import.await;

@@ -1,13 +1,13 @@
 //! Which lines a save may delete.
 //!
-//! A line goes if every [load](super::loads) that the save could come from had it. If one had not, a line that was typed
-//! in this folder stays, or is kept in a report. A conflict's side alone keeps nothing, since a later save can end it.
+//! A line goes if every [load](super::loads) that the save could come from had it. If one had not, that is a conflict,
+//! unless the saver is known to have had the line. The line then stays, or is a side which no later save can end.
 //!
 //! That a save follows an earlier one does not show that its editor had all of that one: a cherry-pick, or the same fix
 //! made twice, repeats a change on an older text. So a line that no editor here has typed goes only if the save also has
 //! a **trace** of it: a correction of it, or a line that no copy of the file could have got without it.
 
-use super::loads::Kind;
+use super::loads::{Kind, Saver};
 use super::reading::Comparison;
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch};
@@ -23,23 +23,31 @@ const TWINS_REACH: usize = 3;
 const MAX_WORDS_OF_A_VALUE: usize = 3;
 
 /// A load could be the source of a save with later lines only if its editor had typed those too, as in a cherry-pick. That
-/// is one coincidence for each version that they came with. With so many, it is cause for no conflict.
-const COINCIDENCES_OF_A_REPORT: usize = 2;
-/// With so many, it is cause for no report either.
+/// is one coincidence for each version that they came with. With so many, the text reads as it was saved.
+const COINCIDENCES_OF_A_SIDE: usize = 2;
+/// With so many, it is cause for no conflict either.
 const COINCIDENCES_OF_A_PROOF: usize = 4;
-/// A stretch that so many saves have rewritten is a gauge, or is being typed. One more is cause only for a report.
+/// A stretch that so many saves have rewritten is a gauge, or is being typed. Its lines must not pile up.
 const REWRITES_OF_A_GAUGE: usize = 3;
 
 /// What becomes of a line that a save lacks.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Fate {
     Goes,
-    /// It goes, and this laptop's user is told.
-    Reported,
-    /// The same, and every reader is offered it as a side of a conflict.
+    /// It leaves the text, and every reader is offered it as a side of a conflict.
     Offered,
     /// It stays, under a conflict.
     Stays,
+}
+
+/// What is known of a save's editor.
+#[derive(Clone, Copy)]
+pub(super) struct Grounds {
+    /// Its user has asked for the last version, with `export`.
+    pub is_exported: bool,
+    pub has_had_the_last: bool,
+    /// It has read or saved that one, though it may have loaded an older one long ago.
+    pub has_met_the_last: bool,
 }
 
 /// A line that was typed in this folder, and that a save lacks.
@@ -50,8 +58,6 @@ struct Lacked {
     is_reworded: bool,
     /// The save has kept other lines, and has a new one in this place.
     is_beside_an_entry: bool,
-    /// The save only takes earlier ones back, or it also lacks an older line that was deleted after this one came.
-    is_likely_had: bool,
     is_a_gauge: bool,
 }
 
@@ -80,8 +86,23 @@ impl Versions {
         Arrivals(BTreeSet::from_iter(known).into_iter().rev().copied().collect())
     }
 
-    /// Whether the file has been read as it stands, and the save only takes rival wordings from lines that are `contested`.
-    /// An idle editor that has just one of the wordings would save the same, so that is no proof.
+    pub(super) fn has_met_the_last(&self, saver: Saver) -> bool {
+        Some(self.last) == if saver.is_new { self.loads.last_read() } else { self.saves.last().copied() }
+    }
+
+    /// Whether this `saver` has had the last version. An editor may read the file just before it saves an older buffer,
+    /// so it must be known to have loaded no version that the save could come from.
+    pub(super) fn has_had_the_last(&self, saver: Saver, file: &Lines) -> bool {
+        let oldest = self.arrivals(file).oldest(1);
+        let first_heard = (self.last + 1).saturating_sub(saver.versions_heard).min(self.last);
+        let unseen = if saver.is_new { &[Kind::Absent, Kind::Unseen][..] } else { &[Kind::Unseen] };
+        self.has_met_the_last(saver)
+            && self.loads.among(oldest..first_heard).is_none()
+            && self.loads.only(unseen).among(oldest..self.last).is_none()
+    }
+
+    /// Whether the save only takes rival wordings from lines that are `contested`. An idle editor that has just one of the
+    /// wordings would save the same, so that is no proof.
     pub(super) fn is_a_choice(&self, old: &Lines, new: &Lines, contested: &[String]) -> bool {
         let is_contested = |line: &Line| contested.iter().any(|it| it.contains(line.words) || line.words.contains(it));
         let drops_a_wording = |hunk: &Stretch| {
@@ -94,9 +115,7 @@ impl Versions {
             };
             left.iter().all(is_a_part) && gone.iter().all(|line| is_contested(line) && has_a_rival(line))
         };
-        !contested.is_empty()
-            && self.loads.last_read() == Some(self.last)
-            && hunks(&old.all, &new.all).iter().all(drops_a_wording)
+        !contested.is_empty() && hunks(&old.all, &new.all).iter().all(drops_a_wording)
     }
 
     fn has_lost(&self, line: &Line) -> bool {
@@ -154,7 +173,7 @@ impl Versions {
         &self,
         loaded: &Comparison,
         surely_had: u32,
-        is_exported: bool,
+        grounds: Grounds,
         present: impl Fn(usize) -> Option<Line<'a>>,
         file: &Lines,
     ) -> Vec<Fate> {
@@ -198,10 +217,12 @@ impl Versions {
                 };
                 let by_loads = |born: u32| {
                     let stands = saved.contains(&entry.hash) && corrected.contains(&line);
-                    if stands || near().any(|it| goes_on_from(&text, it)) {
+                    let is_added = !rewrites.contains(&Some(entry.born));
+                    let is_a_gauge = !is_added && !typed.is_empty() && rewrites.len() >= REWRITES_OF_A_GAUGE;
+                    let was_had = grounds.has_had_the_last || grounds.has_met_the_last && is_a_gauge;
+                    if was_had || stands || near().any(|it| goes_on_from(&text, it)) {
                         return Fate::Goes;
                     }
-                    let is_added = !rewrites.contains(&Some(entry.born));
                     self.fate_by_loads(
                         &arrivals,
                         Lacked {
@@ -209,10 +230,7 @@ impl Versions {
                             is_added,
                             is_reworded,
                             is_beside_an_entry: !typed.is_empty() && !loaded.pairs.is_empty(),
-                            is_likely_had: loaded.is_undo
-                                || !text.says_something()
-                                || Some(entry.born) < last_shared_delete,
-                            is_a_gauge: !is_added && !typed.is_empty() && rewrites.len() >= REWRITES_OF_A_GAUGE,
+                            is_a_gauge,
                         },
                     )
                 };
@@ -229,7 +247,7 @@ impl Versions {
                         plain(is_sure && (has_a_companion[line] || loaded.pairs.len() > 1) || corrected.contains(&line))
                     }
                     _ if entry.born == 0 || had_by_all(&entry) && is_from_a_load => Fate::Goes,
-                    _ if is_exported && corrected.contains(&line) => Fate::Goes,
+                    _ if (grounds.is_exported || grounds.has_had_the_last) && corrected.contains(&line) => Fate::Goes,
                     _ if is_trimmed || was_saved && (has_a_companion[line] || corrected.contains(&line)) => Fate::Goes,
                     _ => Fate::Stays,
                 };
@@ -277,23 +295,11 @@ impl Versions {
         let was_shared = self.loads.among(line.born.saturating_sub(1)..line.born) == Some(Kind::Read);
         // It is a coincidence too to type a line like one that one has never had, or to save just after a stray read.
         let is_unlikely = line.is_added && line.is_reworded || was_read && !was_shared;
-        let Some(kind) = rival(COINCIDENCES_OF_A_REPORT - usize::from(is_unlikely)) else {
-            return if rival(COINCIDENCES_OF_A_PROOF).is_some() { Fate::Reported } else { Fate::Goes };
+        let Some(kind) = rival(COINCIDENCES_OF_A_SIDE - usize::from(is_unlikely)) else {
+            return if rival(COINCIDENCES_OF_A_PROOF).is_some() { Fate::Offered } else { Fate::Goes };
         };
-        let is_a_conflict = match kind {
-            Kind::Absent => false,
-            Kind::Unseen => !line.is_reworded,
-            // Just so does `sed -i` look, and anyone who opens the file afresh for each save.
-            Kind::Spent if was_read => !line.is_reworded && !line.is_likely_had && rival(1) > Some(Kind::Absent),
-            Kind::Spent | Kind::Read => true,
-        };
-        // Both are a conflict. An added line stays in the text, since a later save can end the side that quotes it.
-        let is_likely_unseen = line.is_added && !line.is_reworded && (kind != Kind::Unseen || line.is_beside_an_entry);
-        match is_a_conflict && !line.is_a_gauge {
-            false => Fate::Reported,
-            true if is_likely_unseen => Fate::Stays,
-            true => Fate::Offered,
-        }
+        let is_likely_unseen = line.is_added && !line.is_reworded && (kind > Kind::Unseen || line.is_beside_an_entry);
+        if is_likely_unseen && !line.is_a_gauge { Fate::Stays } else { Fate::Offered }
     }
 
     /// The lines that one save has deleted and `file` brings back, perhaps because its editor has had them all along. Each
@@ -304,7 +310,7 @@ impl Versions {
         self.entries.iter().filter(|it| it.died.is_none()).for_each(|it| *surplus.entry(it.hash).or_default() -= 1);
         let (arrivals, mut all) = (self.arrivals(file), HashMap::new());
         for it in self.entries.iter().filter(|it| it.is_deleted && surplus.get(&it.hash) > Some(&0)) {
-            let (died, oldest) = (it.died.unwrap_or(self.last), arrivals.oldest(COINCIDENCES_OF_A_REPORT));
+            let (died, oldest) = (it.died.unwrap_or(self.last), arrivals.oldest(COINCIDENCES_OF_A_SIDE));
             if self.loads.among(oldest.max(it.born)..died).is_some() {
                 *all.entry(it.hash).or_default() |= self.loads.last_read() < Some(died);
             }

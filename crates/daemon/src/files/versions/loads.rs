@@ -26,6 +26,15 @@ impl Reads {
     }
 }
 
+/// A process with one buffer, as the system [tells](crate::files::savers) of the one that has made a save.
+#[derive(Clone, Copy)]
+pub struct Saver {
+    /// It has begun by reading the file's last version. Otherwise it has made the saves before this one too.
+    pub is_new: bool,
+    /// Nothing is known of what it did before the file's last so many versions.
+    pub versions_heard: u32,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Loads {
     all: Vec<Load>,
@@ -116,6 +125,11 @@ impl Loads {
     pub fn among(&self, versions: std::ops::Range<u32>) -> Option<Kind> {
         let is_among = |it: &&Load| it.first.max(versions.start) < versions.end.min(it.last + 1);
         self.all.iter().filter(is_among).map(|it| it.kind).max()
+    }
+
+    /// Those of these `kinds`.
+    pub fn only(&self, kinds: &[Kind]) -> Loads {
+        Loads { all: self.all.iter().copied().filter(|it| kinds.contains(&it.kind)).collect(), ..*self }
     }
 
     /// The newest version that was seen to be read.

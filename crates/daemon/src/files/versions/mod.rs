@@ -11,8 +11,8 @@ mod reading;
 mod tests;
 
 pub use format_4::Unseen;
-pub use loads::Reads;
-pub use reading::{Doubts, Known, Reading};
+pub use loads::{Reads, Saver};
+pub use reading::{Doubts, Known, Offer, Reading};
 
 use super::base::digest;
 use super::common::{Pair, Stretch, common};

@@ -4,8 +4,8 @@
 //! new. What its editor has [*surely* had](super::evidence) decides which lines it may delete. Whatever else the save would
 //! undo is a [doubt](Doubts): the document keeps its text there, under a conflict whose other side is the save's.
 
-use super::evidence::{Fate, is_another_value, rewords_all};
-use super::loads::Kind;
+use super::evidence::{Fate, Grounds, is_another_value, rewords_all};
+use super::loads::{Kind, Saver};
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
@@ -44,6 +44,8 @@ pub struct Reading {
     pub overruled: Vec<String>,
     /// The lines that it deletes, though its editor may never have had them.
     pub replaced: Vec<Replaced>,
+    /// It does not go in as a plain edit of the last version.
+    pub is_in_doubt: bool,
     /// With the save as the last.
     pub versions: Versions,
 }
@@ -56,8 +58,17 @@ pub struct Doubts {
     in_the_document: HashSet<u64>,
     /// Lines that go, and are the other side of a conflict.
     offered: HashSet<u64>,
+    /// The conflicts by which earlier saves have offered lines that the document lacks.
+    pub offers: Vec<Offer>,
     /// The base is a copy, so the document may have got the file's changes by way of another.
     pub may_be_in_already: bool,
+}
+
+/// A conflict, and those lines of its sides that no editor is known to have deleted.
+pub struct Offer {
+    /// Its characters in the document.
+    pub place: Range<usize>,
+    pub lines: Vec<String>,
 }
 
 impl Doubts {
@@ -80,8 +91,6 @@ pub(super) struct Comparison {
     pub lines: Vec<usize>,
     pub pairs: Vec<Pair>,
     others: usize,
-    /// The other text is just that of an earlier version, since which nobody but editors here has changed anything.
-    pub is_undo: bool,
 }
 
 impl Comparison {
@@ -111,6 +120,7 @@ impl Versions {
         known: Known,
         may_be_several: bool,
         contested: &[String],
+        saver: Option<Saver>,
     ) -> Reading {
         let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
         let (saved, is_rotated) = (hashes(&new), matches!(known, Known::Rotated(_)));
@@ -125,8 +135,13 @@ impl Versions {
             }
             Known::Exported | Known::Rotated(_) => true,
         };
-        let is_a_choice = versions.is_a_choice(&old, &new, contested);
-        if is_of_the_last || is_a_choice {
+        let grounds = Grounds {
+            is_exported: known == Known::Exported,
+            has_had_the_last: saver.is_some_and(|it| versions.has_had_the_last(it, &new)),
+            has_met_the_last: saver.is_some_and(|it| versions.has_met_the_last(it)),
+        };
+        let is_a_choice = grounds.has_had_the_last && versions.is_a_choice(&old, &new, contested);
+        if is_of_the_last || grounds.has_had_the_last {
             loaded = versions.compare(versions.last, &saved);
         }
         if let Some(changed) = versions.changed_values(&old, &new).filter(|_| !is_rotated) {
@@ -136,20 +151,22 @@ impl Versions {
         let surely_had = versions.surely_had(&loaded, &new);
         let present = versions.lines_of(versions.last);
         let text_of = |line: usize| Some(old.all[present.binary_search(&loaded.lines[line]).ok()?]);
-        let mut fates = versions.fates(&loaded, surely_had, known == Known::Exported, text_of, &new);
+        let mut fates = versions.fates(&loaded, surely_had, grounds, text_of, &new);
         if let Known::Rotated(rotation) = known {
             let stays = |at: usize| rotation == Rotation::OutOfSight && versions.entries[at].is_a_colleagues();
             let fate = |&at: &usize| if stays(at) { Fate::Stays } else { Fate::Goes };
             fates = present.iter().map(fate).collect();
         }
-        fates.iter_mut().filter(|it| is_a_choice && **it == Fate::Stays).for_each(|it| *it = Fate::Offered);
+        if is_a_choice {
+            fates.fill(Fate::Goes);
+        }
         let is_sure = Vec::from_iter(fates.iter().map(|&it| it != Fate::Stays));
         versions.keep_forms_apart(&mut loaded, &is_sure, &new);
 
         let line_of_base = |line: usize| present.binary_search(&loaded.lines[line]).ok();
         let (mut lines, mut overruled, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
         let (mut offered, mut replaced) = (HashSet::new(), Vec::new());
-        let is_from_a_buffer = known != Known::Exported && !is_rotated;
+        let is_from_a_buffer = !grounds.is_exported && !grounds.has_had_the_last && !is_rotated;
         let stale = if is_from_a_buffer { versions.back_from_a_load(&new) } else { HashMap::new() };
         let mut marked = Vec::new();
         // A save may repeat a later one's change on an older text. So only a line that recurs comes back unmarked.
@@ -171,7 +188,7 @@ impl Versions {
             let undone_here = between.iter().filter(|it| !typed.is_empty() && it.died.is_some() && !it.is_deleted);
             let undone_here = HashSet::<_>::from_iter(undone_here.map(|it| it.hash));
             let is_back = |&line: &usize| undone.contains(&saved[line]) || undone_here.contains(&saved[line]);
-            let is_reported = |&line: &usize| matches!(fates[line], Fate::Reported | Fate::Offered);
+            let is_reported = |&line: &usize| fates[line] == Fate::Offered;
             let reported = gone.clone().filter(is_reported).filter_map(line_of_base);
             let reported = Vec::from_iter(reported.map(|at| old.all[at].words.to_owned()));
             let by = new.all.get(typed.start).map(|it| it.words.into());
@@ -214,9 +231,10 @@ impl Versions {
             anywhere: overruled.iter().map(hash).chain(marked).collect(),
             in_the_document,
             offered,
-            may_be_in_already: false,
+            ..Doubts::default()
         };
         Reading {
+            is_in_doubt: text != base.0 || !doubts.anywhere.is_empty() || !doubts.offered.is_empty(),
             text,
             origins,
             doubts,
@@ -296,13 +314,7 @@ impl Versions {
 
     fn compare(&self, version: u32, others: &[u64]) -> Comparison {
         let lines = self.lines_of(version);
-        Comparison {
-            version,
-            pairs: common(&self.hashes_of(&lines), others),
-            lines,
-            others: others.len(),
-            is_undo: false,
-        }
+        Comparison { version, pairs: common(&self.hashes_of(&lines), others), lines, others: others.len() }
     }
 
     /// The version that has most of the `saved` lines, and then the fewest others. Of several, the newest.
@@ -371,8 +383,7 @@ impl Versions {
         let later = [self.last].into_iter().chain(self.saves.iter().rev().flat_map(|&save| [save + 1, save]));
         let mut later = later.filter(|version| (nearest.version + 1..=self.last).contains(version));
         let found = later.find(is_taken_back);
-        let is_undo = changes.is_empty();
-        found.map_or(nearest, |version| Comparison { is_undo, ..self.compare(version, saved) })
+        found.map_or(nearest, |version| self.compare(version, saved))
     }
 
     /// Two people who fill in one form write blocks that share lines. So where a save has a block that it may never have

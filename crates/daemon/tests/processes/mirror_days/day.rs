@@ -1,9 +1,10 @@
 //! One seed: a mirror, the people at its folder, a colleague, and faults.
 
-use super::desk::Desk;
+use super::desk::{Desk, Sessions};
 use super::judge::{Judge, Shown, count};
 use crate::editors::Running;
 use crate::files::{write, write_and_close};
+use crate::shell::Shell;
 use crate::station::Station;
 use driftline::Client;
 use driftline::client::{document_path, segment};
@@ -91,6 +92,17 @@ impl probe::Probe for Scene {
 
 impl<'a> Day<'a> {
     pub async fn begin(station: &'a Station, seed: u64) -> Day<'a> {
+        Day::begin_with(station, seed, None).await
+    }
+
+    /// With `shares` of reloads and of backups, editors have [`Sessions`].
+    pub async fn begin_with(station: &'a Station, seed: u64, shares: Option<[f64; 2]>) -> Day<'a> {
+        let sessions = shares.map(|[reloads_share, backups_share]| Sessions {
+            rng: SmallRng::seed_from_u64(seed.rotate_left(32)),
+            reloads_share,
+            backups_share,
+            shells: [(); 2].map(|()| Shell::start()),
+        });
         let (peer, home) = (station.client(), tempfile::tempdir().unwrap());
         for Listed { identity, .. } in peer.get::<Vec<Listed>>("/v1/docs").await.unwrap() {
             peer.delete::<Value>(&document_path(&identity)).await.unwrap();
@@ -104,6 +116,7 @@ impl<'a> Day<'a> {
             judge: Judge::default(),
             story: Vec::new(),
             logger: None,
+            sessions,
             slow_save: None,
             commit: None,
             last_change: None,
@@ -196,7 +209,6 @@ impl<'a> Day<'a> {
         self.put_all_back().await
     }
 
-    /// A report excuses a line only because this brings it back.
     async fn put_all_back(&self) -> Result<(), String> {
         let folder = self.at_desk(|desk| desk.folder.clone());
         for report in Report::all_in(&folder).unwrap() {
@@ -373,11 +385,6 @@ impl<'a> Day<'a> {
                 now.conflicts.iter().map(|it| (&it.text, Vec::from_iter(it.sides.iter().map(|it| &it.text)))),
             );
             self.record(format!("    => {}: {:?}, marked {marked:?}", name.as_deref().unwrap_or("trash"), now.text));
-            self.at_desk(|desk| {
-                let reports = Report::all_in(&desk.folder).unwrap_or_default();
-                let lines = |it: Report| it.replaced.lines.into_iter().map(move |line| (it.identity.clone(), line));
-                desk.judge.reported = reports.into_iter().flat_map(lines).collect();
-            });
             self.at_desk(|desk| if is_judged { desk.judge.check(&identity, &now) } else { Ok(()) })?;
             self.at_desk(|desk| desk.judge.accept(&identity, now));
             has_changed = true;

@@ -2,6 +2,7 @@
 
 use super::judge::{Judge, count};
 use crate::files::{close, write_and_close};
+use crate::shell::Shell;
 use driftline::files::probe::unnoticed;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::fs::{self, File};
@@ -17,12 +18,24 @@ pub struct Desk {
     pub story: Vec<String>,
     pub editors: Vec<Option<Buffer>>,
     pub logger: Option<Logger>,
+    /// On the days on which editors are processes of their own. The other days' show nothing of who reads.
+    pub sessions: Option<Sessions>,
     /// A save that has paused: its name, its file, and the rest.
     pub slow_save: Option<(String, File, String)>,
     /// A file's name and text, as git has them.
     pub commit: Option<(String, String)>,
     /// An editor's buffer before the last save, and its text after it.
     pub last_change: Option<(Buffer, String)>,
+}
+
+pub struct Sessions {
+    /// It is apart from the desk's, so that old seeds keep their stories.
+    pub rng: SmallRng,
+    /// Of the loads that an editor makes with no new start.
+    pub reloads_share: f64,
+    /// Of the saves just before which it reads the file for a backup.
+    pub backups_share: f64,
+    pub shells: [Shell; 2],
 }
 
 #[derive(Clone)]
@@ -87,17 +100,31 @@ impl Desk {
     pub fn read_astray(&mut self) {
         self.story.push("every file is read".into());
         self.judge.has_other_loads = true;
-        self.names.clone().iter().for_each(|name| drop(self.read_openly(name)));
+        let mut grep = self.sessions.as_ref().map(|_| Shell::start());
+        for name in self.names.iter().filter(|name| self.read(name).is_some()) {
+            match &mut grep {
+                Some(grep) => _ = grep.read(&self.folder.join(name)),
+                None => _ = self.read_openly(name),
+            }
+        }
     }
 
-    fn read_openly(&mut self, name: &str) -> Option<String> {
-        let text = fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()?;
-        self.judge.read.extend(text.lines().map(String::from));
-        Some(text)
+    fn read_openly(&self, name: &str) -> Option<String> {
+        fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()
     }
 
     pub fn load(&mut self, editor: usize, name: &str) {
-        let text = self.read_openly(name).unwrap_or_default();
+        let text = if self.sessions.is_some() { self.read(name) } else { self.read_openly(name) };
+        if let Some(it) = &mut self.sessions {
+            if !it.rng.random_bool(it.reloads_share) {
+                self.story.push(format!("editor {editor} starts"));
+                it.shells[editor] = Shell::start();
+            }
+            if text.is_some() {
+                it.shells[editor].read(&self.folder.join(name));
+            }
+        }
+        let text = text.unwrap_or_default();
         self.judge.has_unseen_loads |= text.is_empty() || name != self.names[0];
         self.story.push(format!("editor {editor} loads {name}: {text:?}"));
         self.editors[editor] = (!is_cut(&text)).then(|| Buffer { name: name.into(), text });
@@ -118,11 +145,12 @@ impl Desk {
                 _ => lines.insert(at, self.judge.new_line(&mut self.rng)),
             }
         }
-        self.save_lines(editor, Buffer { name, text: old }, &lines, may_falter);
+        self.save_lines((editor, true), Buffer { name, text: old }, &lines, may_falter);
     }
 
-    fn save_lines(&mut self, editor: usize, loaded: Buffer, lines: &[impl AsRef<str>], may_falter: bool) {
-        let Buffer { name, text: old } = loaded;
+    /// It is not `by_itself` if git writes the file.
+    fn save_lines(&mut self, by: (usize, bool), loaded: Buffer, lines: &[impl AsRef<str>], may_falter: bool) {
+        let (Buffer { name, text: old }, (editor, by_itself)) = (loaded, by);
         let text = String::from_iter(lines.iter().flat_map(|line| [line.as_ref(), "\n"]));
         if text == old || text.trim().is_empty() {
             return;
@@ -130,7 +158,7 @@ impl Desk {
         self.judge.editor_saved(&old, &text);
         self.last_change = Some((Buffer { name: name.clone(), text: old }, text.clone()));
         self.story.push(format!("editor {editor} saves {name}: {text:?}"));
-        self.save(&name, &text, may_falter);
+        self.save(&name, &text, may_falter, by_itself.then_some(editor));
         self.editors[editor] = Some(Buffer { name, text });
     }
 
@@ -144,23 +172,34 @@ impl Desk {
             self.judge.revived.insert(line.into());
         }
         self.story.push(format!("editor {editor} repeats the last change on the commit"));
-        self.save_lines(editor, Buffer { name, text: old.clone() }, &lines, true);
+        self.save_lines((editor, false), Buffer { name, text: old.clone() }, &lines, true);
+        // Its buffer is from elsewhere now, which no editor's would be that had only read and written this file.
+        self.editors[editor].take_if(|_| self.sessions.is_some());
     }
 
-    fn save(&mut self, name: &str, text: &str, may_falter: bool) {
+    fn save(&mut self, name: &str, text: &str, may_falter: bool, editor: Option<usize>) {
         let (path, way) = (self.folder.join(name), self.rng.random_range(0..if may_falter { 10 } else { 8 }));
         if way < 4 || path.is_symlink() {
             self.unlink(name);
         }
         self.overwrite(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        let mut file = File::create(path).unwrap();
-        let (start, rest) = text.split_at(if way < 8 { text.len() } else { self.rng.random_range(0..text.len()) });
-        file.write_all(start.as_bytes()).unwrap();
         self.judge.wrote(text);
         if self.judge.documents.values().all(|it| it.name.as_deref() != Some(name)) {
             self.judge.revived.extend(text.lines().map(String::from));
         }
+        if let Some((it, editor)) = self.sessions.as_mut().zip(editor) {
+            if it.rng.random_bool(it.backups_share) && path.exists() {
+                self.story.push("  after it has read the file for a backup".into());
+                self.judge.has_other_loads = true;
+                it.shells[editor].read(&path);
+            }
+            it.shells[editor].write(&path, text);
+            return;
+        }
+        let mut file = File::create(path).unwrap();
+        let (start, rest) = text.split_at(if way < 8 { text.len() } else { self.rng.random_range(0..text.len()) });
+        file.write_all(start.as_bytes()).unwrap();
         if !rest.is_empty() {
             self.story.push(format!("  and pauses before {rest:?}"));
             self.slow_save = Some((name.into(), file, rest.into()));
@@ -254,7 +293,7 @@ impl Desk {
         let Some((name, text)) = self.commit.clone() else { return };
         self.story.push(format!("git checks {name} out: {text:?}"));
         self.unlink(&name);
-        self.save(&name, &text, false);
+        self.save(&name, &text, false, None);
     }
 
     pub fn remove(&mut self, name: &str) {

@@ -19,12 +19,10 @@ pub struct Shown {
 pub struct Judge {
     /// Some load could not be seen: no mirror was watching, or its path had no file.
     pub has_unseen_loads: bool,
-    /// The lines that some program has read in a file.
-    pub read: BTreeSet<String>,
     /// There is a second editor, or a program that only reads.
     pub has_other_loads: bool,
-    /// The lines that `mirror --put-back` would restore, each with its document's identity.
-    pub reported: Vec<(String, String)>,
+    /// The lines that only a side of a conflict has, each with its document's identity. No save may end that.
+    on_offer: BTreeSet<(String, String)>,
     /// By identity.
     pub documents: BTreeMap<String, Shown>,
     invented: BTreeSet<String>,
@@ -169,6 +167,7 @@ impl Judge {
             self.homes.entry(line.into()).or_default().insert(identity.into());
             self.awaited.remove(line);
         }
+        self.on_offer.retain(|(home, line)| home != identity || count(&now.text, line) == 0 && now.offered(line) > 0);
         self.documents.insert(identity.into(), now);
     }
 
@@ -184,18 +183,9 @@ impl Judge {
         // So it has those that it has brought back.
         let is_back = |line: &&str| self.homes.contains_key(*line) && count(&now.text, line) > count(before, line);
         self.typed.extend(now.text.lines().filter(is_back).map(String::from));
-        // How many more copies of a line of this folder's one step would bring back.
-        let offered = |line: &str| {
-            let reported = self.reported.iter().filter(|it| it.0 == identity && it.1 == line).count();
-            match self.typed.contains(line) && (self.has_other_loads || self.has_unseen_loads) {
-                // An editor's delete of one may reach two documents, after a rename.
-                true if COMMON.contains(&line) => reported.max(now.offered(line)),
-                // A lone writer who had reopened the file would have left the same reads and bytes.
-                true if self.has_unseen_loads || self.read.contains(line) => reported,
-                true => reported.min(now.offered(line)),
-                false => 0,
-            }
-        };
+        // Only a line of this folder's may leave the text for a side of a conflict, and only if there is cause for doubt.
+        let has_cause = self.has_other_loads || self.has_unseen_loads;
+        let offered = |line: &str| if has_cause && self.typed.contains(line) { now.offered(line) } else { 0 };
         for line in COMMON.into_iter().filter(|_| !before.is_empty()) {
             let (was, is) = (count(before, line), count(&now.text, line));
             let may_go = self.deleted.entry(line.into()).or_default();
@@ -208,11 +198,14 @@ impl Judge {
             }
             *may_come = may_come.saturating_sub(more.saturating_sub(now.marked(line))) + was.saturating_sub(is);
         }
-        for line in before.lines().filter(|line| !COMMON.contains(line)) {
-            if count(&now.text, line) == 0 && self.deleted.get(line) <= Some(&0) && offered(line) == 0 {
-                return Err(format!("{line:?} is gone, though no editor deleted it"));
-            }
+        let on_offer = self.on_offer.iter().filter(|it| it.0 == identity).map(|it| &*it.1);
+        let lines = before.lines().filter(|line| !COMMON.contains(line)).chain(on_offer);
+        let gone = lines.filter(|&line| count(&now.text, line) == 0 && self.deleted.get(line) <= Some(&0));
+        let gone = Vec::from_iter(gone.map(|line| (identity.to_owned(), line.to_owned())));
+        if let Some((_, line)) = gone.iter().find(|it| offered(&it.1) == 0) {
+            return Err(format!("{line:?} is gone, though no editor deleted it"));
         }
+        self.on_offer.extend(gone);
         for line in now.text.lines().filter(|line| !COMMON.contains(line)) {
             let homes = self.homes.get(line);
             let fault = match (count(before, line), count(&now.text, line)) {

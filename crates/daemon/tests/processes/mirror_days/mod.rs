@@ -18,7 +18,7 @@ fn setting(name: &str) -> Option<u64> {
 }
 
 /// Fails with the shortest story of those that went wrong.
-fn for_each_seed(seeds: u64, live: impl AsyncFn(&mut Day) -> Result<(), String> + Sync) {
+fn for_each_seed(seeds: u64, sessions: Option<[f64; 2]>, live: impl AsyncFn(&mut Day) -> Result<(), String> + Sync) {
     let first = setting("FIRST").unwrap_or(0);
     let (next, end, failures) =
         (AtomicU64::new(first), first + setting("SEEDS").unwrap_or(seeds), Mutex::new(Vec::new()));
@@ -26,7 +26,7 @@ fn for_each_seed(seeds: u64, live: impl AsyncFn(&mut Day) -> Result<(), String> 
         while next.load(Ordering::Relaxed) < end {
             let [ada] = fleet(["ada"], "-").await;
             for seed in (0..DAYS_OF_A_PEER).map(|_| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < end) {
-                let mut day = Day::begin(&ada, seed).await;
+                let mut day = Day::begin_with(&ada, seed, sessions).await;
                 if let Err(fault) = live(&mut day).await {
                     println!("seed {seed}: {fault}");
                     failures.lock().unwrap().push(format!("{}\nseed {seed}: {fault}", day.story()));
@@ -52,17 +52,22 @@ fn for_each_seed(seeds: u64, live: impl AsyncFn(&mut Day) -> Result<(), String> 
 
 #[test]
 fn no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch() {
-    for_each_seed(120, async |day| day.live(false).await);
+    for_each_seed(120, None, async |day| day.live(false).await);
 }
 
 #[test]
 fn nor_beside_stray_readers_rotations_a_full_inotify_or_on_a_share() {
-    for_each_seed(120, async |day| day.live(true).await);
+    for_each_seed(120, None, async |day| day.live(true).await);
+}
+
+#[test]
+fn nor_when_editors_are_processes_that_may_read_a_file_just_before_they_save() {
+    for_each_seed(120, Some([0.3, 0.3]), async |day| day.live(true).await);
 }
 
 #[test]
 fn nor_when_the_bases_and_the_kept_files_are_cleaned_away() {
-    for_each_seed(60, async |day| day.with_cleanings().live(false).await);
+    for_each_seed(60, None, async |day| day.with_cleanings().live(false).await);
 }
 
 /// Each of these has found a fault that takes a kill, a full disk or a pause at one very moment.
@@ -73,7 +78,7 @@ async fn days_that_once_went_wrong_go_well() {
         1010284, 1025381, 2000624, 2001238, 2007757, 2011626, 2015437, 3000433, 5001524, 5001680, 5008036, 5008570,
         5010271, 5010355, 5011197, 5011648, 5011952, 5014776, 5016868, 6006218, 6011598, 6021645, 6023368, 6024717,
         6030578, 6033735, 7001680, 7009679, 7010290, 7012200, 7015367, 8007267, 8008921, 8013692, 8003274, 8004639,
-        8019195, 7000399, 785829589, 91101400, 91400092,
+        8019195, 7000399, 785829589, 91101400, 91400092, 91601453, 8820622, 8821210, 8832898, 41000160,
     ] {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(false).await, Ok(()), "seed {seed}:\n{}", day.story());
@@ -90,13 +95,6 @@ async fn days_that_once_went_wrong_go_well() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "is gone, though no editor deleted it")]
-async fn known_issue_a_change_that_is_repeated_on_an_older_text_passes_for_a_choice() {
-    let [ada] = fleet(["ada"], "-").await;
-    Day::begin(&ada, 91601453).await.live(false).await.unwrap();
-}
-
 /// Nobody's buffer is ever stale here, so every conflict is needless.
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {
@@ -109,10 +107,10 @@ fn few_saves_of_a_careful_person_make_a_conflict() {
         (Habit { stray_share: 0.1, ..alone }, 5),
         (Habit { stray_share: 1.0, ..alone }, 5),
         (Habit { reopens: true, stray_share: 1.0, ..alone }, 15),
-        (Habit { is_blind: true, ..alone }, 15),
+        (Habit { is_blind: true, ..alone }, 20),
     ] {
         let counts = [(); 4].map(|()| AtomicU64::new(0));
-        for_each_seed(20, async |day| {
+        for_each_seed(20, Some([0.0; 2]), async |day| {
             day.set_blind(habit.is_blind);
             for _ in 0..12 {
                 let [differs, is_marked] = day.save_with_care(habit).await?;

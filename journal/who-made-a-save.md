@@ -1,0 +1,50 @@
+# `mirror` asks who made a save
+
+**Problem.** Where a second editor was unlikely, a save deleted a line with only a report. [To mark all of those](no-line-goes-to-a-report.md) made a conflict of 18% of a lone writer's saves, and was declined.
+But a guess may not delete. So they are marked now, and the price had to come down by evidence.
+
+## The evidence
+
+One writer who reopens a file, and two editors beside a `grep`, differ only in which process does what. It had been taken that only root is told that.
+But fanotify merges all that one process does to one name into one event, for as long as nobody reads the queue, and it does so for any user. `FIONREAD` gives the queue's length without reading it.
+So a length that is noted when a file gets a text says whether a writer's first act came after that.
+
+| The saver | Counts as having the last version |
+|---|---|
+| First touched the file since then, and read it | Yes |
+| The same, but it removed the file | No: `git checkout`, `restore` and `reset` read a file, unlink it, and write an older text. That was tried. |
+| The same, but the file's time is old | No: by reading, `rsync` reads the file that it replaces. |
+| Is the only writer, and no process has read the file twice | Yes |
+| Has read it again | No: an editor may do that for a backup just before a stale save, and Jupyter has a buffer for each tab. |
+
+To read a queue ends its history. So there are four, and the oldest is spent on each save that is in doubt. A load from before its start still counts against the saver, unless the save has a line that came later.
+
+| Other ways | Against |
+|---|---|
+| Process ids from fanotify | Only root gets them. |
+| A lease, and `/proc/locks` | It would block every open while `mirror` is stopped, and fail those that do not wait. |
+| "The same process saved both" | A server is one process for all its users. |
+
+## Where a line in doubt goes
+
+An added line stays in the text. A reworded one is a side of a conflict, and the text reads as it was saved.
+To leave that in the text too would put "45 psi" above "55 psi" after one save in six on Windows and macOS, with no way to delete it in the file, and would pile a gauge's values up.
+A side could end with the next save of that place. So such a save now offers those lines again, by a second passage (`merge/edit.rs`). That stops at ten for one place, or each save of a gauge would send all its values.
+
+## The price
+
+Of the 240 saves that `few_saves_of_a_careful_person_make_a_conflict` draws for each habit, those that were no plain edit. The first column is of 720 other saves.
+
+| A lone writer | Before | Marked, and the first row of evidence | And the fourth |
+|---|--:|--:|--:|
+| Keeps the editor open | 0 | 0 | 0 |
+| And `grep` reads before one save in ten | 1.8% | 7.1% | 1.3% |
+| And before each | | 16.7% | 1.3% |
+| Reopens the file each time | 3.9% | 1.3% | 1.3% |
+| And a colleague writes before 3 saves in 10 | 6.1% | 4.6% | 4.6% |
+| Keeps it open, and reads cannot be seen | 11.7% | 17.5% | 17.5% |
+
+An editor or an indexer that reads the file after each save should cost what the third row did at first. So should a container that forbids fanotify.
+A mirror takes four of a user's 128 fanotify queues.
+
+**Wrong guess.** That a file's own reports are all that a save must offer again. A renamed document has them under its old path (seed 41000160).

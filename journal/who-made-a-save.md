@@ -35,13 +35,13 @@ A side could end with the next save of that place. So such a save now offers tho
 
 Of the 240 saves that `few_saves_of_a_careful_person_make_a_conflict` draws for each habit, those that were no plain edit. The first column is of 720 other saves.
 
-| A lone writer | Before | Marked, and the first row of evidence | And the fourth |
+| A lone writer | Before | Marked, and the first row of evidence | And the fourth, also asked for blank lines |
 |---|--:|--:|--:|
 | Keeps the editor open | 0 | 0 | 0 |
-| And `grep` reads before one save in ten | 1.8% | 7.1% | 1.3% |
-| And before each | | 16.7% | 1.3% |
-| Reopens the file each time | 3.9% | 1.3% | 1.3% |
-| And a colleague writes before 3 saves in 10 | 6.1% | 4.6% | 4.6% |
+| And `grep` reads before one save in ten | 1.8% | 7.1% | 0 |
+| And before each | | 16.7% | 0 |
+| Reopens the file each time | 3.9% | 1.3% | 0 |
+| And a colleague writes before 3 saves in 10 | 6.1% | 4.6% | 3.8% |
 | Keeps it open, and reads cannot be seen | 11.7% | 17.5% | 17.5% |
 
 An editor or an indexer that reads the file after each save should cost what the third row did at first. So should a container that forbids fanotify.

@@ -1,0 +1,12 @@
+# Checks that have changed since 29b24160
+
+## `mirror`
+
+Each of these demanded that a save stand, with no conflict, where a second editor's would have left the same reads and bytes. [That was the loss](../who-made-a-save.md).
+
+| Check | Change |
+|---|---|
+| `few_saves_of_a_careful_person_make_a_conflict` | Its editor and its `grep` are processes of their own. Where reads cannot be seen, the limit is 20%, up from 15%: 17.5% is what the fix costs there. The other limits are as they were. |
+| `without_inotify_a_rewording_stands_…`, `a_line_that_was_saved_twice_in_a_moment_can_be_corrected` | The text must still read as it was saved. The earlier wording must now be a conflict's side. |
+| `either_wording_of_a_conflict_can_be_deleted_in_the_file` | A new process reads the file and makes the choice. |
+| The judge of the random days | Stricter: a report excuses nothing, and a line that became a side must stay one through every later save. |

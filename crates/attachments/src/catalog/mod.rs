@@ -320,6 +320,11 @@ impl Catalog {
             && self.uses(blob).all(|it| it.contents.file != blob && it.contents.original != Some(blob))
     }
 
+    /// Who first added each of those.
+    pub(crate) fn adders(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
+        self.uses.get(&blob).into_iter().flatten().map(|line| line.lineage.added.unwrap_or(line.entry.stamp).by)
+    }
+
     /// Whether a checkpoint has every line that keeps it.
     pub(crate) fn is_cut(&self, blob: Blob) -> bool {
         self.uses

@@ -113,6 +113,11 @@ impl OldFiles {
 }
 
 impl OldList {
+    /// For a disk whose owner may be revoked.
+    pub fn without_additions(self) -> OldList {
+        OldList { additions: Vec::new(), ..self }
+    }
+
     /// The lines whose authors pass the test, and the additions that nothing else here or among those tells of.
     fn admitted(&self, catalog: &Catalog, is_admitted: impl Fn(Option<Key>) -> bool) -> Vec<(Entry, String)> {
         let parsed = |line: &String| Some((Entry::parse(line)?, line.clone()));
@@ -224,7 +229,7 @@ impl Attachments {
         });
         // Its additions have their notes, by which they are listed again unless a line tells of them.
         let read = read.await.inspect_err(|error| tracing::warn!("cannot read {}: {error}", place.display()));
-        let list = OldList { additions: Vec::new(), ..read.map(|it| it.list).unwrap_or_default() };
+        let list = read.map(|it| it.list).unwrap_or_default().without_additions();
         let lines = self.admitted(list, move |author| author == Some(me)).await?;
         for (folder, problem) in self.bring_lines(&lines, false).await.refused {
             if problem.status >= 500 {

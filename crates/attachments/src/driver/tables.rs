@@ -45,7 +45,8 @@ impl Bookmark {
     }
 
     fn vantage_now(&self, node: &mut NodeView) -> Vantage {
-        let is_current = node.peer.ledger().is_some_and(|it| node.peer.held() >= it.newest().index);
+        let is_current = node.peer.ledger().is_some_and(|it| node.peer.held() >= it.newest().index)
+            && !Tables(&mut node.peer).shows_an_old_copy();
         let (held, awaits) = (Folders(&node.peer).held().clone(), Folders(&node.peer).awaits_chosen());
         let is_complete =
             !awaits && !Tables(&mut node.peer).are_arriving() && self.tables.values().all(Option::is_some);
@@ -93,8 +94,8 @@ impl News {
         let members = || roster().filter(|it| !it.standing.is_final() || Some(it.id) == node.peer.me());
         let sites = BTreeSet::from_iter(members().map(|it| &it.profile.site));
         let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
-        let crew =
-            Crew { here, gone: roster().filter(|it| !sites.contains(&it.profile.site)).map(|it| it.id).collect() };
+        let gone = roster().filter(|it| it.standing.is_final() && Some(it.id) != node.peer.me());
+        let crew = Crew { here, gone: gone.map(|it| it.id).collect() };
         News {
             readings,
             names,

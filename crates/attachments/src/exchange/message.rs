@@ -47,8 +47,8 @@ pub struct Question {
 pub enum When {
     /// Any that a shipmate has heard of.
     Ever,
-    /// Only one whose holder says so now, since earlier ones may have been deleted.
-    /// The number is the asker's own for what has happened to the blob, so that it can tell an answer from before that.
+    /// Only one whose holder has said so since what the asker knows of, as earlier ones may have been deleted.
+    /// The number sums that up, so an answer from before it does not count, and a shipmate's with the same number does.
     Now(u64),
 }
 

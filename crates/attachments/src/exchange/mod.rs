@@ -47,8 +47,8 @@ pub struct Aim {
     pub asks: Option<When>,
     /// It is here, and no emptying that is known here can take it.
     pub is_a_copy: bool,
-    /// Another site has had it.
-    pub is_delivered: bool,
+    /// Another site has had it, since the events that this stands for.
+    pub delivered: Option<When>,
 }
 
 #[derive(Default)]
@@ -196,8 +196,8 @@ impl Exchange {
         self.choose_source(tag, if is_unwritable { relayed } else { needed });
 
         let (own, may_fetch) = (own.filter(|_| !is_unwritable), whole.is_none());
-        let Aim { asks, is_a_copy, is_delivered, .. } = whole.map(|blob| self.aim(blob)).unwrap_or_default();
-        let is_answered = |when: &When| is_delivered && *when == When::Ever;
+        let Aim { asks, is_a_copy, delivered, .. } = whole.map(|blob| self.aim(blob)).unwrap_or_default();
+        let is_answered = |when: &When| delivered.is_some_and(|it| [When::Ever, it].contains(when));
         // What one neighbour is told rests only on the others, so nothing comes back to where it came from.
         let relays = self.links.values().filter(|link| link.is_open && link.neighbour.is_in_tree);
         let relays = relays.map(|link| (link, link.topic(tag)));

@@ -48,8 +48,17 @@ impl<D: Disk> Keeper<D> {
     /// Sums up whatever may have taken the copies of other sites. It is zero if nothing has.
     pub(super) fn doubts(&self, blob: Blob) -> u64 {
         let orders = self.catalog.orders(blob).iter().map(|it| it.number.rotate_left(it.proof.is_some().into()));
-        let is_orphaned = self.catalog.uses(blob).any(|it| self.crew.gone.contains(&it.stamp.by));
-        orders.fold(u64::from(is_orphaned), u64::wrapping_add)
+        let departures =
+            if self.crew.gone.is_empty() || self.has_a_known_holder(blob) { 0 } else { self.crew.gone.len() };
+        orders.fold(departures as u64, u64::wrapping_add)
+    }
+
+    /// Whoever added it is a member at another site. No note says who gave an answer, so that may be any peer that has gone.
+    fn has_a_known_holder(&self, blob: Blob) -> bool {
+        let is_ours = |note| matches!(note, Note::Added(_) | Note::Carried | Note::Delivered(_));
+        let mut adders = self.catalog.adders(blob).peekable();
+        // What no table here lists has only been passed on, unless it has a note.
+        adders.peek().is_none() && !self.store.notes(blob).any(is_ours) || adders.any(|it| self.crew.is_elsewhere(it))
     }
 
     /// Which answers count.
@@ -59,8 +68,7 @@ impl<D: Disk> Keeper<D> {
 
     /// By the word of the peer that unpacked it. That has no date, so it does not count once the blob has been emptied.
     pub(super) fn has_come_by_parcel(&self, blob: Blob) -> bool {
-        let is_elsewhere = |peer| !self.crew.here.contains(&peer) && !self.crew.gone.contains(&peer);
-        self.catalog.orders(blob).is_empty() && self.catalog.unpackers(blob).any(is_elsewhere)
+        self.catalog.orders(blob).is_empty() && self.catalog.unpackers(blob).any(|it| self.crew.is_elsewhere(it))
     }
 
     /// It has been at another site, by a note or because it came from there.
@@ -113,7 +121,7 @@ impl<D: Disk> Keeper<D> {
             is_at_stake,
             asks: (is_at_stake && self.may_ask(blob)).then(|| self.when(blob)),
             is_a_copy: orders.iter().all(|order| is_listed && (order.proof.is_none() || self.is_spared(blob, order))),
-            is_delivered,
+            delivered: is_delivered.then(|| self.when(blob)),
         }
     }
 }

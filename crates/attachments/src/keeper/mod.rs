@@ -47,17 +47,23 @@ pub struct Vantage {
     pub held: Selection,
     /// Every one of those could be read.
     pub is_complete: bool,
-    /// It holds all of the newest checkpoint that it knows.
+    /// It holds all of the newest checkpoint that it knows, and its tables show that.
     pub is_current: bool,
 }
 
-/// The authors of whose files it cannot be presumed that their own sites have them.
+/// The peers whose copies do not count as another site's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Crew {
     /// They are at this site, or have been.
     pub here: BTreeSet<PeerId>,
-    /// Every peer of their sites is retired or revoked.
+    /// They are retired or revoked.
     pub gone: BTreeSet<PeerId>,
+}
+
+impl Crew {
+    fn is_elsewhere(&self, peer: PeerId) -> bool {
+        !self.here.contains(&peer) && !self.gone.contains(&peer)
+    }
 }
 
 /// A driver hands it whatever has happened, calls [`Keeper::advance`], and sends what that returns.
@@ -181,7 +187,7 @@ impl<D: Disk> Keeper<D> {
                 (draft.is_some() || self.store.is_whole(blob)) && !self.store.has_note(blob, Note::Added(entry.id));
             if is_new {
                 // While this peer sees it listed, no other can have deleted it. Otherwise they may have.
-                let is_delivered = self.catalog.uses(blob).next().is_some() && self.judge(blob).is_delivered;
+                let is_delivered = self.catalog.uses(blob).next().is_some() && self.judge(blob).delivered.is_some();
                 self.note_delivery(blob, is_delivered)?;
                 // Bytes with no note would pass for ones that came from another site.
                 if !is_delivered {

@@ -3,7 +3,8 @@
 use crate::fleet::Fleet;
 use crate::{FREE, bytes};
 use driftline_attachments::catalog::IfTaken;
-use driftline_attachments::keeper::Progress;
+use driftline_attachments::keeper::{Crew, Progress};
+use driftline_protocol::identity::PeerId;
 
 fn two_sites() -> Fleet {
     Fleet::new(0, &[0, 1], vec![FREE; 2])
@@ -143,4 +144,50 @@ fn a_strays_second_listing_takes_no_path_from_a_later_file() {
     fleet.add(0, "ice/a", &[&bytes(2)], IfTaken::Refuse, false).unwrap();
     fleet.settle_strays(0, &["ice/d.md".into()]);
     assert!([("crew/a", 1), ("ice/a", 2)].iter().all(|it| sizes(&fleet).contains(it)));
+}
+
+fn retire(fleet: &mut Fleet, gone: usize) {
+    for peer in (0..fleet.peers.len()).filter(|&it| it != gone) {
+        let here = (0..fleet.peers.len()).filter(|&it| fleet.peers[it].site == fleet.peers[peer].site);
+        let crew = Crew { here: here.map(|it| PeerId(it as u16)).collect(), gone: [PeerId(gone as u16)].into() };
+        fleet.peers[peer].keeper.set_crew(crew);
+    }
+}
+
+#[test]
+fn a_retired_laptop_is_no_copy_though_its_site_has_another() {
+    for adder in [0, 2] {
+        let mut fleet = Fleet::new(0, &[0, 0, 1, 1], vec![FREE; 2]);
+        let at_stake = |fleet: &Fleet| [0, 1].map(|peer| fleet.peers[peer].keeper.at_stake().count());
+        fleet.add(adder, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap();
+        fleet.share_all_tables();
+        fleet.set_links(&[[0, 1], [0, 2]]);
+        fleet.drain();
+        assert_eq!(at_stake(&fleet), [0, 0]);
+
+        fleet.set_links(&[[0, 1]]);
+        retire(&mut fleet, 2);
+        fleet.drain();
+        assert_eq!(at_stake(&fleet), [1, 1]);
+
+        // The second laptop hears it from its shipmate, when the link is down again.
+        for links in [[0, 3], [0, 1]] {
+            fleet.set_links(&[links]);
+            fleet.drain();
+        }
+        assert_eq!(at_stake(&fleet), [0, 0]);
+    }
+}
+
+#[test]
+fn a_retirement_casts_no_doubt_on_the_files_of_members_elsewhere() {
+    let mut fleet = Fleet::new(0, &[0, 0, 1, 2], vec![FREE; 3]);
+    fleet.add(2, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap();
+    fleet.share_all_tables();
+    fleet.set_links(&[[0, 1], [0, 2]]);
+    fleet.drain();
+    fleet.set_links(&[]);
+    retire(&mut fleet, 3);
+    fleet.drain();
+    assert_eq!([0, 1].map(|peer| fleet.peers[peer].keeper.at_stake().count()), [0, 0]);
 }

@@ -108,6 +108,7 @@ pub struct RestBroughtHome {
 #[utoipa::path(post, path = "/v1/bring-home/rest", request_body = Abandoned, responses((status = OK, body = RestBroughtHome)))]
 pub(super) async fn bring_home_the_rest(State(app): State<App>, Body(it): Body<Abandoned>) -> Answer<RestBroughtHome> {
     let TheRest { side, files, erasures, protections: protected, keeps_files, apply } = it.open()?;
+    let owner = side.owner;
     let look = app.engine.inspect(move |node| {
         side.obstacle(node.ledger()?).map_or(Ok(()), |why| Err(Code::Denied.because(why)))?;
         let revoked = node.ledger()?.roster().iter().filter(|it| it.standing == Standing::Revoked);
@@ -127,6 +128,8 @@ pub(super) async fn bring_home_the_rest(State(app): State<App>, Body(it): Body<A
         Ok((Vec::from_iter(erased.chain(protected)), revoked))
     });
     let (faults, revoked) = look.await?;
+    let may_be_revoked = owner.map_or(!revoked.is_empty(), |it| revoked.contains(&it));
+    let files = if may_be_revoked { files.without_additions() } else { files };
     let mut home = RestBroughtHome { faults, ..RestBroughtHome::default() };
     if apply {
         let BroughtFiles { news, refused } =

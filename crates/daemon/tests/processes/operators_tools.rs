@@ -223,6 +223,20 @@ async fn the_attachments_of_a_forks_abandoned_side_come_home_once_and_its_orders
 }
 
 #[tokio::test]
+async fn a_revoked_keys_attachments_do_not_come_home() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    put(&cy, "core.pdf", "core").await;
+    put(&bo, "forged.pdf", "forged").await;
+    has(&bo, &["core.pdf=core", "forged.pdf=forged"]).await;
+    bo.stop();
+    cy.stop();
+    ada.start().await;
+    ada.says("revoke bo");
+    ada.says(&format!("{} --no-deletes", bring_home(&bo)));
+    assert_eq!(contents(&ada).await.unwrap(), ["core.pdf=core"]);
+}
+
+#[tokio::test]
 async fn a_ship_that_leaves_a_thief_keeps_its_changes_to_attachments_and_not_the_thiefs() {
     let [mut base, mut thief, ship, mut mate] = captured().await;
     mate.stop();

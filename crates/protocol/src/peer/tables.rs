@@ -126,6 +126,12 @@ impl Tables<'_, '_> {
         docs.iter().filter_map(held).collect()
     }
 
+    /// Whether any is an old copy, which may lack lines of a checkpoint that this peer holds.
+    pub fn shows_an_old_copy(&mut self) -> bool {
+        let (Replica { documents, .. }, docs) = self.docs();
+        docs.iter().any(|&doc| documents.shows_old_copy(doc))
+    }
+
     /// In the order in which they stand, which is the same on every peer.
     pub fn lines(&mut self, table: &Table) -> Result<Vec<TableLine>, Rejection> {
         Ok(self.firm_lines(table)?.into_iter().map(|(line, _)| line).collect())

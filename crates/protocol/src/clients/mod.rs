@@ -13,5 +13,6 @@ mod rebase;
 pub mod restore;
 pub mod retry;
 mod transcript;
+mod unchanged;
 
 pub use transcript::{Reading, Transcript};

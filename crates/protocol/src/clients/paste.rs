@@ -3,8 +3,9 @@
 //! The rest keeps its ids. If it were typed anew, it would bring back whatever a colleague had deleted from it meanwhile, and
 //! stand twice if two people pasted. `web/src/sync/paste.ts` does the same for the page, which must know the ids that it types.
 
+use super::unchanged::{moved, shared, unchanged_lines};
 use crate::api::Rejection;
-use crate::common::{Stretch, common_within};
+use crate::common::Stretch;
 use crate::seals::ends_word;
 use driftline_text::Splice;
 use std::cmp::Reverse;
@@ -69,7 +70,7 @@ pub(super) fn narrowed(
             continue;
         };
         let (new, first) = (&*patch.inserted, all.len());
-        let lines = unchanged_lines(&old, new, &mut steps_for_lines);
+        let lines = unchanged_lines(&old, new, &mut steps_for_lines).ok_or(Rejection::TooScattered)?;
         let (mut position, mut done) = (patch.position, (0, 0));
         for next in with_unchanged_words(&old, new, lines, &mut budget)?.into_iter().chain([end_of(&old, new)]) {
             let (deleted, inserted) = (&old[done.0..next.old.start], &new[done.1..next.new.start]);
@@ -98,13 +99,6 @@ fn before(earlier: &[(Range<usize>, usize)], range: Range<usize>) -> Option<Rang
 
 fn end_of(old: &str, new: &str) -> Stretch {
     Stretch { old: old.len()..old.len(), new: new.len()..new.len() }
-}
-
-/// Their bytes, from left to right.
-fn unchanged_lines(old: &str, new: &str, steps: &mut u64) -> Vec<Stretch> {
-    let mut lines = shared(old, new, |text| text.split_inclusive('\n').collect(), steps);
-    lines.retain(|it| old[it.old.clone()].contains(|c| !ends_word(c)));
-    lines
 }
 
 /// Adds the words that stay among the lines that differ.
@@ -138,7 +132,7 @@ fn unchanged_words(old: &str, new: &str, budget: &mut Budget) -> Result<Vec<Stre
     let mut inner = Vec::new();
     if budget.steps > 0 && (has_lines || budget.stretches > 0 && !is_sampled) && !middles.contains(&"") {
         budget.bytes = budget.bytes.saturating_sub(if is_sampled { SAMPLE } else { bytes });
-        inner = shared(compared[0], compared[1], |text| tokens(text).collect(), &mut budget.steps);
+        inner = shared(compared, compared.map(|text| tokens(text).collect()), &mut budget.steps);
     }
     inner.retain(|it| words_in(&compared[0][it.old.clone()]) > 0);
     let inside: usize = inner.iter().map(|it| words_in(&compared[0][it.old.clone()])).sum();
@@ -161,28 +155,6 @@ fn unchanged_words(old: &str, new: &str, budget: &mut Budget) -> Result<Vec<Stre
     let last = Stretch { old: old.len() - tail..old.len(), new: new.len() - tail..new.len() };
     let all = [Stretch::whole(head, head)].into_iter().chain(inner.into_iter().map(|it| moved(it, (head, head))));
     Ok(all.chain([last]).filter(|it| !it.old.is_empty()).collect())
-}
-
-/// The bytes of the stretches that two texts have in common, if both are `divided` so.
-fn shared(old: &str, new: &str, divided: fn(&str) -> Vec<&str>, steps: &mut u64) -> Vec<Stretch> {
-    let (olds, news, mut all) = (divided(old), divided(new), Vec::<Stretch>::new());
-    let place = |part: &str, whole: &str| {
-        let start = part.as_ptr().addr() - whole.as_ptr().addr();
-        start..start + part.len()
-    };
-    for (old, new) in
-        common_within(&olds, &news, steps).into_iter().map(|(a, b)| (place(olds[a], old), place(news[b], new)))
-    {
-        match all.last_mut().filter(|last| (last.old.end, last.new.end) == (old.start, new.start)) {
-            Some(last) => (last.old.end, last.new.end) = (old.end, new.end),
-            None => all.push(Stretch { old, new }),
-        }
-    }
-    all
-}
-
-fn moved(Stretch { old, new }: Stretch, by: (usize, usize)) -> Stretch {
-    Stretch { old: old.start + by.0..old.end + by.0, new: new.start + by.1..new.end + by.1 }
 }
 
 /// Each word, and each character between words.

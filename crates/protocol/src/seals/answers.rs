@@ -433,9 +433,11 @@ impl<'c> Candidate<'c> {
         self.is_broken
             && !is_marked(&self.extent)
             && self.has_lost_a_character(text)
-            && self.ours.passage.place(text).is_some_and(|place| {
-                wording::strange_words(text, place, &[self.ours]).iter().any(|it| !is_marked(&it.0))
-            })
+            && self
+                .ours
+                .passage
+                .place(text)
+                .is_some_and(|place| wording::strange_words(text, place, &[self.ours]).any(|it| !is_marked(&it.0)))
     }
 
     fn has_lost_a_character(&self, text: Text) -> bool {

@@ -91,19 +91,21 @@ pub fn check(text: Text, passage: &api::Passage, ids: Span, seen: Index) -> Opti
 
 /// Of the conflict that these seals make in this `extent`.
 fn garbled_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> BTreeSet<String> {
-    let mut words = wording::strange_words(text, extent, seals);
     let is_in_one_piece =
         |at: &Range<usize>| at.start > 0 && at.end < text.len() && text.ids(at.start - 1..at.end + 1).len() == 1;
-    words.retain(|(place, _)| !is_in_one_piece(place));
     // Once a rival has answered, a word of which no passage has any has been typed in since, and is its typist's.
-    if seals
+    let is_answered = seals
         .iter()
-        .any(|answer| answer.is_answer && seals.iter().all(|it| it.is_answer || it.author() != answer.author()))
-    {
-        let known = Version::from_iter(seals.iter().flat_map(|seal| seal.passage.all_runs()).map(|run| run.ids));
-        words.retain(|(place, _)| text.ids(place.clone()).into_iter().any(|ids| known.touches(ids)));
-    }
-    words.into_iter().map(|(_, word)| word).collect()
+        .any(|answer| answer.is_answer && seals.iter().all(|it| it.is_answer || it.author() != answer.author()));
+    let known = is_answered
+        .then(|| Version::from_iter(seals.iter().flat_map(|seal| seal.passage.all_runs()).map(|run| run.ids)));
+    let is_known = |at: &Range<usize>| {
+        known.as_ref().is_none_or(|known| text.ids(at.clone()).into_iter().any(|ids| known.touches(ids)))
+    };
+    let words = wording::strange_words(text, extent, seals).filter(|(at, _)| !is_in_one_piece(at) && is_known(at));
+    let mut all = BTreeSet::new();
+    all.extend(words.map(|(_, word)| word));
+    all
 }
 
 /// The words in `extent` that one of these `seals` has otherwise, and that none has written so.
@@ -111,7 +113,8 @@ fn garbled_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> BTreeSet<
 /// A side is no proof of those. It has the merged text where its seals say nothing, within a paste, and in what was merely found.
 fn unproved_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> Vec<String> {
     let has_any = |place: &Range<usize>, ids: &Version| text.ids(place.clone()).into_iter().any(|it| ids.touches(it));
-    let (words, mut denied, mut written) = (text.words(extent.clone()), BTreeSet::new(), BTreeSet::new());
+    let (words, mut denied, mut written) =
+        (Vec::from_iter(text.words(extent.clone())), BTreeSet::new(), BTreeSet::new());
     for &seal in seals.iter().filter(|it| !matches!(it.demand, Demand::Disputed(_))) {
         let wording = wording::of_seal(text, &seal.clone().without_context(), &text.to_word_ends(extent.clone()));
         let named = Version::from_iter(seal.passage.runs.iter().map(|run| run.ids));
@@ -232,7 +235,7 @@ impl Touched {
             let held = Stretches::from_iter(disputes.clone().filter_map(|it| it.passage.remains(text)));
             let is_held = disputes.clone().count() == parties.len()
                 || held.touching(&clash.extent).iter().any(|it| covers(it, &clash.extent))
-                    && text.words(start..end).into_iter().all(|(at, word)| {
+                    && text.words(start..end).all(|(at, word)| {
                         !garbled.contains(&word) || text.ids(at).into_iter().any(|it| marked.touches(it))
                     });
             let is_first = marked.spans().all(|it| text.has_all(it));
@@ -347,7 +350,7 @@ impl Touched {
             let stands = |seal: &&Seal| {
                 matches!(seal.judge(text), Verdict::Intact(_)) && seal.passage.added().all(|ids| text.has_all(ids))
             };
-            let has_garble = || text.words(new.clone()).iter().any(|(_, word)| garbled.contains(word));
+            let has_garble = || text.words(new.clone()).any(|(_, word)| garbled.contains(&word));
             if sealed.peek().is_some() && sealed.all(stands) && !has_garble() {
                 let is_intact = |&at: &usize| !all[at].is_answer && matches!(all[at].judge(text), Verdict::Intact(_));
                 return Some((seals.into_iter().filter(|at| !is_intact(at)).collect(), None));
@@ -374,7 +377,7 @@ impl Touched {
             }
             let is_bare =
                 |(place, word): &(_, _)| garbled.contains(word) && !left.iter().any(|it| covers(&it.extent, place));
-            let extent = hull(text.words(new).into_iter().filter(is_bare).map(|(place, _)| place))?;
+            let extent = hull(text.words(new).filter(is_bare).map(|(place, _)| place))?;
             let seals = seals.into_iter().filter(|&at| !matches!(all[at].demand, Demand::Disputed(_))).collect();
             let mut sides = Clash { extent: extent.clone(), seals }.choices(text, all).carried();
             sides.retain(|side| {

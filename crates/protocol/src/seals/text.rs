@@ -147,14 +147,18 @@ impl<'a> Text<'a> {
         self.document.slice(range).unwrap_or_default()
     }
 
-    /// Each word that `range` has any of, and where it stands.
-    pub fn words(self, range: Range<usize>) -> Vec<(Range<usize>, String)> {
+    /// Each word that `range` has any of, and where it stands. They come one by one, since a list takes ten times the text.
+    pub fn words(self, range: Range<usize>) -> impl Iterator<Item = (Range<usize>, String)> + use<> {
         let range = self.to_word_ends(range);
-        let place = |at: &mut usize, word: &str| {
-            let start = std::mem::replace(at, *at + word.chars().count() + 1);
-            Some((start..*at - 1, word.to_owned()))
+        let (all, mut at, mut byte) = (self.slice(range.clone()), range.start, 0);
+        let next = move || {
+            let part = all[byte..].split_inclusive(ends_word).next()?;
+            let word = part.trim_end_matches(ends_word);
+            let place = at..at + word.chars().count();
+            (at, byte) = (place.end + 1, byte + part.len());
+            Some((place, word.to_owned()))
         };
-        self.slice(range.clone()).split(ends_word).scan(range.start, place).filter(|it| !it.0.is_empty()).collect()
+        std::iter::from_fn(next).filter(|it| !it.0.is_empty())
     }
 
     /// Who wrote `range`, in the order of their numbers.

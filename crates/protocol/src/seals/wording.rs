@@ -4,7 +4,9 @@ use super::passage::{Origin, Run};
 use super::seal::{Demand, LONGEST_REPEATED, Seal};
 use super::text::{Text, ends_word, hull, touch};
 use driftline_text::{Id, Span, Version};
+use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
 /// What an author has in place of a stretch of the merged text.
@@ -153,9 +155,13 @@ pub fn of_runs<'a>(
 }
 
 /// The words of `range` that none of these seals' authors had, as far as the seals tell.
-pub fn strange_words(text: Text, range: Range<usize>, seals: &[&Seal]) -> Vec<(Range<usize>, String)> {
-    let mut words = text.words(range);
-    let extent = hull(words.iter().map(|(place, _)| place.clone())).unwrap_or_default();
+pub fn strange_words<'a>(
+    text: Text<'a>,
+    range: Range<usize>,
+    seals: &[&Seal],
+) -> impl Iterator<Item = (Range<usize>, String)> + use<'a> {
+    let extent = hull(text.words(range.clone()).map(|(place, _)| place)).unwrap_or_default();
+    let (hash, mut known) = (|word: &str| BuildHasherDefault::<DefaultHasher>::new().hash_one(word), Vec::new());
     let added = Version::from_iter(seals.iter().flat_map(|seal| seal.passage.added()));
     for seal in seals {
         let had = match &seal.demand {
@@ -169,13 +175,15 @@ pub fn strange_words(text: Text, range: Range<usize>, seals: &[&Seal]) -> Vec<(R
                 Vec::from_iter(of_seal(text, &passage, &extent).map(|wording| wording.text.replace('…', " ")))
             }
         };
-        let had = BTreeSet::from_iter(had.iter().flat_map(|text| text.split(ends_word)));
+        let mut hashes = FxHashSet::default();
+        had.iter().flat_map(|text| text.split(ends_word)).for_each(|word| _ = hashes.insert(hash(word)));
         // A paste takes in all that has been put inside it, by its rivals too.
-        let unseen = added.without(&seal.passage.all_runs().map(|run| run.ids).collect());
-        let is_unseen = |place: &Range<usize>| text.ids(place.clone()).into_iter().any(|ids| unseen.touches(ids));
-        words.retain(|(place, word)| !had.contains(&**word) || is_unseen(place));
+        known.push((hashes, added.without(&seal.passage.all_runs().map(|run| run.ids).collect())));
     }
-    words
+    text.words(range).filter(move |(place, word)| {
+        let is_in = |unseen: &Version| text.ids(place.clone()).into_iter().any(|ids| unseen.touches(ids));
+        known.iter().all(|(had, unseen)| !had.contains(&hash(word)) || is_in(unseen))
+    })
 }
 
 /// What others have done to a stretch, which one author had not seen.

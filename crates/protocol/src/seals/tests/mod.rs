@@ -420,3 +420,17 @@ fn a_conflict_of_thousands_of_seals_is_read_in_good_time() {
     assert!(!reader.conflicts().is_empty());
     assert!(began.elapsed().as_secs() < 30, "{:?}", began.elapsed());
 }
+
+#[test]
+fn a_wide_conflict_is_reviewed_and_deleted_in_a_few_times_its_text() {
+    let column = |first: usize| String::from_iter((0..200_000).map(|n| format!("{}\n", first + n % 300)));
+    let (old, [mut ship, mut shore]) = (column(100), apart(&column(100)));
+    for (desk, first) in [(&mut ship, 400), (&mut shore, 700)] {
+        desk.edit(&[(0, old.len(), ""), (0, 0, &column(first))]);
+    }
+    let heap = allocation_counter::measure(|| {
+        let mut reader = ship.meet(&shore, true);
+        reader.edit(&[(0, reader.text().len(), "")]);
+    });
+    assert!(heap.bytes_max < 15 * old.len() as u64, "{heap:?}");
+}

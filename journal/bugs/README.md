@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-867 mended, 59 partly mended, 77 open, and 11 that no program can mend.
+872 mended, 59 partly mended, 77 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -173,6 +173,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A logger lost all later readings when its kept file was removed](a-removed-kept-file-sent-its-logger-into-the-void.md) | lost | mended | `a_logger_is_followed_though_its_kept_file_and_the_bases_are_removed` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [A restored backup lacked attachments that were named like litter](a-restored-backup-lacked-attachments.md) | lost | mended | `a_backup_restores_attachments_that_are_named_like_litter` |
+| [Replacing two laptops lost attachments, since a retired one still counted as a copy](a-retired-laptop-counted-as-a-copy.md) | lost | mended | `a_retired_laptop_is_no_copy_though_its_site_has_another` |
 | [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | mended | `what_a_revocation_unlists_is_told_and_brought_back` |
 | [`mirror` deleted the file that another user's logger had open](a-rotated-log-was-taken-from-its-logger.md) | lost | mended | `a_rotated_log_is_not_taken_from_a_logger_that_cannot_be_seen` |
 | [A second `import --into` replaced the first one's pictures](a-second-card-replaced-the-first-ones-pictures.md) | lost | mended | `a_second_days_card_replaces_no_picture_of_the_first` |
@@ -672,8 +673,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A long turn passed for a sleep, and began every feed again](a-long-turn-began-every-feed-again.md) | hang | mended | `a_peer_that_stands_still_is_sent_nothing_again_and_is_not_fresh_until_it_is_told_so` |
+| [One patch over a million lines killed a peer of 256 MiB](a-paste-over-many-lines-killed-a-small-peer.md) | hang | mended | `millions_of_lines_are_compared_in_little_memory` |
 | [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
+| [A conflict of some megabytes killed a peer of 256 MiB, also at each start](a-wide-conflict-killed-a-small-peer.md) | hang | mended | `a_wide_conflict_is_reviewed_and_deleted_in_a_few_times_its_text` |
 | [A withdrawal read every document's journal](a-withdrawal-read-every-journal.md) | hang | mended | `a_withdrawal_reads_only_the_journals_that_may_have_a_dead_change` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [`bring-back` waited for good if the holder had dropped the folder](bring-back-waited-for-a-dropped-folder.md) | hang | mended | `holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_back` |
@@ -754,6 +757,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Add a person" with a known name made a reader a writer](adding-a-known-name-made-a-reader-a-writer.md) | security | mended | `adding a name that is there already changes nobody's rights` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
+| [`bring-home` brought a revoked key's attachments](bring-home-brought-a-thiefs-files.md) | security | mended | `a_revoked_keys_attachments_do_not_come_home` |
 | [Damage could leave an order obeyed, and its secret in the files](damage-undid-half-an-erasure.md) | security | mended | `history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_must` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [A file that is deleted for good stays on a peer that has dropped its folder](emptied-attachment-stayed-on-a-camp.md) | security | mended | `an_emptied_file_leaves_a_camp_that_has_dropped_its_folder` |
@@ -794,6 +798,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
 | [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
+| [A removed ship that returned just after an emptying kept the file for good](a-returned-ship-kept-an-emptied-file.md) | promise | mended | `replacing.py a_returned_crew_keeps_an_emptied_file` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |

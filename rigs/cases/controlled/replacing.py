@@ -66,5 +66,25 @@ def a_returned_crew_keeps_an_emptied_file():
         expect(soon(lambda: not copies(bo, mate), 30), f"the ship keeps {len(copies(bo, mate))} of 8")
 
 
+@case
+def bring_home_leaves_a_file_behind_a_rename():
+    """A fork's abandoned side renames a folder in which this side attaches a file. Control: this side renames it."""
+    with Fleet() as fleet:
+        ada, cy, bo = fleet.found("ada:rothera cy:rothera bo:vessel", voters="ada cy", operators="bo")
+        ada.write("m/log", "Day 1.\n")
+        ada.put("m/a.pdf", b"a" * 999)
+        fleet.settle(ada, cy, bo)
+        until("bo has it", lambda: bo.has("m/a.pdf"))
+        fleet.split([ada, cy], [bo])
+        bo.cli("restore-council", "--reason", "the base is silent", "--yes")
+        ada.put("m/shore.pdf", b"s" * 999)
+        (ada if CONTROL else bo).cli("mv", "m", "manual")
+        bo.stop()
+        fleet.heal()
+        ada.cli("retire", "bo")
+        ada.command("bring-home", bo.dir)
+        expect(soon(lambda: "manual/shore.pdf" in ada.files(), 15), ada.cli("files"))
+
+
 if __name__ == "__main__":
     main()

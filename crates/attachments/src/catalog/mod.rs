@@ -86,6 +86,11 @@ impl File {
         self.lines.iter().any(|line| line.lineage.family.is_some())
     }
 
+    /// What it has in common with the files that it has replaced, and with those that have replaced it.
+    pub fn family(&self) -> u64 {
+        self.lines[0].family()
+    }
+
     /// Who first added it, and when. The trash does not change that.
     pub fn added(&self) -> Stamp {
         self.lines[0].lineage.added.unwrap_or(self.entry().stamp)
@@ -320,9 +325,10 @@ impl Catalog {
             && self.uses(blob).all(|it| it.contents.file != blob && it.contents.original != Some(blob))
     }
 
-    /// Who first added each of those.
-    pub(crate) fn adders(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
-        self.uses.get(&blob).into_iter().flatten().map(|line| line.lineage.added.unwrap_or(line.entry.stamp).by)
+    /// Who first added each of those, and its id.
+    pub(crate) fn adders(&self, blob: Blob) -> impl Iterator<Item = (PeerId, u64)> {
+        let lines = self.uses.get(&blob).into_iter().flatten();
+        lines.map(|line| (line.lineage.added.unwrap_or(line.entry.stamp).by, line.entry.id))
     }
 
     /// Whether a checkpoint has every line that keeps it.

@@ -102,9 +102,10 @@ impl OldFiles {
         let (mut all, mut nameless) = (Vec::new(), self.whole.clone());
         for (name, entry) in live.chain(additions.iter().map(|it| (it.path.clone(), it))).chain(trash) {
             let (contents, is_live) = (entry.contents, entry.state == catalog::State::Live);
+            let is_unsent = |blob| is_live && self.unsent.contains(&blob);
             contents.blobs().for_each(|blob| _ = nameless.remove(&blob));
-            all.extend(contents.original.and_then(|blob| file(format!("originals/{name}"), blob, false)));
-            all.extend(file(name, contents.file, is_live && self.unsent.contains(&contents.file)));
+            all.extend(contents.original.and_then(|blob| file(format!("originals/{name}"), blob, is_unsent(blob))));
+            all.extend(file(name, contents.file, is_unsent(contents.file)));
         }
         let nameless = nameless.into_iter().filter(|&it| catalog.orders(it).is_empty());
         all.extend(nameless.filter_map(|blob| file(blob.to_string(), blob, false)));

@@ -25,9 +25,24 @@ enum Event {
     Deleted,
     /// It was in the trash when the records began.
     FoundDeleted,
+    /// It came while an old disk was catching up, so this peer may have had it at any time since the event before.
+    ListedBefore,
+    DeletedBefore,
 }
 
-const EVENTS: [(Event, &str); 3] = [(Event::Listed, "L"), (Event::Deleted, "T"), (Event::FoundDeleted, "F")];
+const EVENTS: [(Event, &str); 5] = [
+    (Event::Listed, "L"),
+    (Event::Deleted, "T"),
+    (Event::FoundDeleted, "F"),
+    (Event::ListedBefore, "l"),
+    (Event::DeletedBefore, "t"),
+];
+
+impl Event {
+    fn lists(self) -> bool {
+        matches!(self, Event::Listed | Event::ListedBefore)
+    }
+}
 
 /// Where an attachment stood on this peer at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +53,7 @@ pub enum Then {
     Deleted,
     /// It had yet to come.
     Absent,
-    /// The records begin later, or the clock has shown that time twice.
+    /// The records begin later or have a gap there, or the clock has shown that time twice.
     Unknown,
 }
 
@@ -58,6 +73,8 @@ pub struct Arrivals {
     is_loaded: bool,
     /// Whether files that are found from now on have only just arrived.
     has_begun: bool,
+    /// When the disk was found to be old, in seconds. It may have forgotten whatever was done before.
+    old_at: Option<u64>,
     /// By this peer's clock, in the order in which things happened.
     times: Vec<u64>,
     files: BTreeMap<u64, Past>,
@@ -97,7 +114,7 @@ impl Arrivals {
     /// Returns the record, unless it says nothing new.
     fn take(&mut self, ms: u64, event: Event, id: u64, generation: u64, line: &str) -> Option<String> {
         let past = self.files.entry(id).or_default();
-        if past.events.last().is_none_or(|&(_, last)| (last == Event::Listed) != (event == Event::Listed)) {
+        if past.events.last().is_none_or(|&(_, last)| last.lists() != event.lists()) {
             self.times.extend(Some(ms).filter(|ms| self.times.last() != Some(ms)));
             past.events.push((self.times.len() - 1, event));
         } else if (past.generation, &*past.line) == (generation, line) {
@@ -105,6 +122,19 @@ impl Arrivals {
         }
         (past.generation, past.line) = (generation, line.into());
         Some(record(ms, event, id, past))
+    }
+
+    pub(super) fn note_old_disk(&mut self, now_ms: u64) {
+        self.old_at.get_or_insert(now_ms / 1000);
+    }
+
+    fn event_of(&self, entry: &Entry) -> Event {
+        match (entry.state == State::Live, self.old_at.is_some_and(|it| entry.stamp.at <= it)) {
+            (true, false) => Event::Listed,
+            (false, false) => Event::Deleted,
+            (true, true) => Event::ListedBefore,
+            (false, true) => Event::DeletedBefore,
+        }
     }
 
     /// Takes in the `catalog` as it has just been read. The `generations` are those of the folders' tables.
@@ -123,8 +153,7 @@ impl Arrivals {
         let standing = BTreeMap::from_iter(lines.map(|line| (line.0.id, line)));
         let mut news = Vec::from_iter(standing.values().map(|&(entry, line)| {
             let (ms, event) = match (self.has_begun, entry.state == State::Live) {
-                (true, true) => (now_ms, Event::Listed),
-                (true, false) => (now_ms, Event::Deleted),
+                (true, _) => (now_ms, self.event_of(entry)),
                 // An earlier build kept no records, so there is only the author's word.
                 (false, true) if entry.stamp.at.saturating_add(1) < now_ms / 1000 => {
                     (entry.stamp.at * 1000, Event::Listed)
@@ -172,7 +201,7 @@ impl Arrivals {
         let lines = added.iter().flat_map(|it| catalog.live()[&it.path].lines());
         let news = Vec::from_iter(lines.filter_map(|(entry, line)| {
             let generation = generations.get(&*folder_of(&entry.path)).copied().unwrap_or_default();
-            self.take(now_ms, Event::Listed, entry.id, generation, line)
+            self.take(now_ms, self.event_of(entry), entry.id, generation, line)
         }));
         self.save(&news);
         true
@@ -223,8 +252,12 @@ impl Arrivals {
         let meanings = Vec::from_iter((0..=self.times.len()).filter(may_lie_at));
         move |id| {
             let events = self.files.get(&id).map_or(&[][..], |it| &it.events);
-            let then = |&passed: &usize| match (events.iter().rfind(|it| it.0 < passed), events.first()) {
-                (Some((_, Event::Listed)), _) => Then::Listed,
+            let then = |&passed: &usize| match (
+                events.iter().rfind(|it| it.0 < passed),
+                events.iter().find(|it| it.0 >= passed),
+            ) {
+                (_, Some((_, Event::ListedBefore | Event::DeletedBefore))) => Then::Unknown,
+                (Some((_, event)), _) if event.lists() => Then::Listed,
                 (Some(_), _) => Then::Deleted,
                 (None, None | Some((_, Event::FoundDeleted))) => Then::Unknown,
                 (None, Some(_)) => Then::Absent,

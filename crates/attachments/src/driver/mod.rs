@@ -232,14 +232,17 @@ impl Attachments {
             let (now, news) = tables::read(node, before);
             Ok((Standing::of(node, &now), now, news, node.profile.metered || node.peer.network().is_metered()))
         });
-        let (standing, now, tables::News { readings, names, crew, members, sites, generations, now_ms }, is_metered) =
-            read.await?;
+        let (standing, now, news, is_metered) = read.await?;
+        let tables::News { readings, names, crew, members, sites, generations, now_ms, may_be_old } = news;
         let (vantage, had_tables) = (now.vantage.clone(), std::mem::replace(bookmark, now).has_tables());
         if had_tables || standing.has_tables || self.0.disk.path("").exists() {
             let take_in = move |state: &mut State| {
                 (state.names, state.members, state.sites) = (names, members, sites);
                 state.keeper.presume_metered(is_metered);
                 state.keeper.set_crew(crew);
+                if may_be_old {
+                    state.arrivals.note_old_disk(now_ms);
+                }
                 let added = state.keeper.read_tables(readings, vantage.clone()).unwrap_or_default();
                 if !state.arrivals.note_added(state.keeper.catalog(), &added, &generations, now_ms) {
                     state.arrivals.note(state.keeper.catalog(), &vantage, &generations, now_ms);

@@ -6,6 +6,7 @@ use driftline_node::engine::NodeView;
 use driftline_protocol::api::{Firmness, Revision, TableLine};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::ledger::Standing;
 use driftline_protocol::{Folders, HeldTable, Tables};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -81,11 +82,12 @@ pub struct News {
     pub generations: BTreeMap<String, u64>,
     /// By the peer's clock.
     pub now_ms: u64,
+    pub may_be_old: bool,
 }
 
 impl News {
     fn of(
-        node: &NodeView,
+        node: &mut NodeView,
         readings: Vec<Reading>,
         names: BTreeMap<PeerId, String>,
         generations: BTreeMap<String, u64>,
@@ -95,7 +97,8 @@ impl News {
         let sites = BTreeSet::from_iter(members().map(|it| &it.profile.site));
         let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
         let gone = roster().filter(|it| it.standing.is_final() && Some(it.id) != node.peer.me());
-        let crew = Crew { here, gone: gone.map(|it| it.id).collect() };
+        let revoked = roster().filter(|it| it.standing == Standing::Revoked).map(|it| it.id).collect();
+        let crew = Crew { here, gone: gone.map(|it| it.id).collect(), revoked };
         News {
             readings,
             names,
@@ -104,6 +107,7 @@ impl News {
             sites: sites.len(),
             generations,
             now_ms: node.clock.wall_ms(),
+            may_be_old: Tables(&mut node.peer).may_be_old(),
         }
     }
 }

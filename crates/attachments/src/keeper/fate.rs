@@ -58,7 +58,25 @@ impl<D: Disk> Keeper<D> {
         let is_ours = |note| matches!(note, Note::Added(_) | Note::Carried | Note::Delivered(_));
         let mut adders = self.catalog.adders(blob).peekable();
         // What no table here lists has only been passed on, unless it has a note.
-        adders.peek().is_none() && !self.store.notes(blob).any(is_ours) || adders.any(|it| self.crew.is_elsewhere(it))
+        adders.peek().is_none() && !self.store.notes(blob).any(is_ours) || adders.any(|it| self.crew.is_elsewhere(it.0))
+    }
+
+    /// Returns whether the disk has taken that.
+    pub(super) fn note_whom_it_is_carried_for(&mut self, blob: Blob) -> bool {
+        let is_carried = self.store.has_note(blob, Note::Carried);
+        let mut adders = self.catalog.adders(blob).filter(|(by, _)| is_carried && self.crew.here.contains(by));
+        adders.all(|(by, id)| self.store.note(blob, Note::CarriedFor(by, id), "").is_ok())
+    }
+
+    /// Its line has gone with its author's revocation. The core warns of that line until an operator has decided about it.
+    fn is_revoked(&self, blob: Blob) -> bool {
+        let verdict = |note| match note {
+            Note::CarriedFor(by, id) => Some(self.crew.revoked.contains(&by) && !self.catalog.has_sent_away(id)),
+            Note::Added(_) => Some(false),
+            _ => None,
+        };
+        let are_all_revoked = self.store.notes(blob).filter_map(verdict).min() == Some(true);
+        are_all_revoked && self.vantage.is_complete && !self.catalog.keeps(blob)
     }
 
     /// Which answers count.
@@ -114,7 +132,7 @@ impl<D: Disk> Keeper<D> {
         // Until the proof, a peer with some folders cannot tell that it is not listed in another.
         let is_unwanted =
             self.is_doomed(blob) || self.is_emptied(blob) && (self.vantage.held.is_all() || self.has_ever_left(blob));
-        let is_at_stake = !is_delivered && !is_unwanted;
+        let is_at_stake = !is_delivered && !is_unwanted && !self.is_revoked(blob);
         let is_listed = self.catalog.uses(blob).next().is_some();
         Aim {
             want: None,

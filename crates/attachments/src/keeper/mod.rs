@@ -58,6 +58,8 @@ pub struct Crew {
     pub here: BTreeSet<PeerId>,
     /// They are retired or revoked.
     pub gone: BTreeSet<PeerId>,
+    /// Those of them that are revoked.
+    pub revoked: BTreeSet<PeerId>,
 }
 
 impl Crew {
@@ -223,8 +225,11 @@ impl<D: Disk> Keeper<D> {
     fn note_delivery(&mut self, blob: Blob, is_delivered: bool) -> io::Result<()> {
         let new = is_delivered.then(|| Note::Delivered(self.doubts(blob)));
         new.map_or(Ok(()), |note| self.store.note(blob, note, ""))?;
-        let is_old =
-            |it: &Note| matches!(it, Note::Delivered(_)) && Some(*it) != new || *it == Note::Carried && is_delivered;
+        let is_old = |it: &Note| match it {
+            Note::Delivered(_) => Some(*it) != new,
+            Note::Carried | Note::CarriedFor(..) => is_delivered,
+            _ => false,
+        };
         Vec::from_iter(self.store.notes(blob).filter(is_old)).into_iter().try_for_each(|it| self.store.forget(blob, it))
     }
 
@@ -356,6 +361,7 @@ impl<D: Disk> Keeper<D> {
             is_noted &= self.note_delivery(blob, true).is_ok();
             aim = self.judge(blob);
         }
+        is_noted &= !aim.is_at_stake || self.note_whom_it_is_carried_for(blob);
         self.unnoted.extend((!is_noted).then_some(blob));
         self.exchange.set_aim(blob, Aim { want: self.want(blob), ..aim });
         if self.store.knows(blob) && self.is_doomed(blob) {

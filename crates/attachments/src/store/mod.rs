@@ -18,6 +18,7 @@ pub(crate) use slices::data_bytes;
 
 use crate::blob::Tag;
 use crate::{Blob, RANGE_BYTES};
+use driftline_protocol::identity::PeerId;
 use slices::tree_name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -55,6 +56,8 @@ pub enum Note {
     Added(u64),
     /// It came from a shipmate, so it may never have left this site.
     Carried,
+    /// It is carried, and that shipmate has added it for the entry with this id.
+    CarriedFor(PeerId, u64),
     /// Another site has had all of it, since the events that this number sums up. Zero stands for none.
     Delivered(u64),
     /// It has been listed again since the proof of the [order](crate::catalog::Order) with this number.
@@ -70,6 +73,7 @@ impl Note {
         match self {
             Note::Added(id) => format!("{blob}.added-{id:016x}"),
             Note::Carried => format!("{blob}.carried"),
+            Note::CarriedFor(by, id) => format!("{blob}.for{}-{id:016x}", by.0),
             Note::Delivered(0) => format!("{blob}.delivered"),
             Note::Delivered(since) => format!("{blob}.delivered-{since:016x}"),
             Note::Spared(order) => format!("{blob}.spared-{order:016x}"),
@@ -88,7 +92,7 @@ impl Note {
             "spared" => Some(Note::Spared(number)),
             "relinked" => Some(Note::Relinked(number)),
             "requested" => Some(Note::Requested),
-            _ => None,
+            _ => Some(Note::CarriedFor(PeerId(word.strip_prefix("for")?.parse().ok()?), number)),
         }
     }
 }
@@ -362,7 +366,7 @@ impl<D: Disk> Store<D> {
             if !text.is_empty() {
                 file.write_all_at(0, text.as_bytes()).and_then(|()| self.disk.sync(&note.name(blob)))?;
             }
-            if !matches!(note, Note::Carried | Note::Delivered(_)) {
+            if !matches!(note, Note::Carried | Note::CarriedFor(..) | Note::Delivered(_)) {
                 self.disk.sync_names()?;
             }
             self.notes.insert((blob, note));

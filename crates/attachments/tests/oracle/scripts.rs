@@ -5,6 +5,7 @@ use crate::{FREE, bytes};
 use driftline_attachments::catalog::IfTaken;
 use driftline_attachments::keeper::{Crew, Progress};
 use driftline_protocol::identity::PeerId;
+use std::collections::BTreeSet;
 
 fn two_sites() -> Fleet {
     Fleet::new(0, &[0, 1], vec![FREE; 2])
@@ -149,7 +150,11 @@ fn a_strays_second_listing_takes_no_path_from_a_later_file() {
 fn retire(fleet: &mut Fleet, gone: usize) {
     for peer in (0..fleet.peers.len()).filter(|&it| it != gone) {
         let here = (0..fleet.peers.len()).filter(|&it| fleet.peers[it].site == fleet.peers[peer].site);
-        let crew = Crew { here: here.map(|it| PeerId(it as u16)).collect(), gone: [PeerId(gone as u16)].into() };
+        let crew = Crew {
+            here: here.map(|it| PeerId(it as u16)).collect(),
+            gone: [PeerId(gone as u16)].into(),
+            ..Crew::default()
+        };
         fleet.peers[peer].keeper.set_crew(crew);
     }
 }
@@ -190,4 +195,23 @@ fn a_retirement_casts_no_doubt_on_the_files_of_members_elsewhere() {
     retire(&mut fleet, 3);
     fleet.drain();
     assert_eq!([0, 1].map(|peer| fleet.peers[peer].keeper.at_stake().count()), [0, 0]);
+}
+
+#[test]
+fn a_file_that_a_revocation_has_unlisted_is_not_at_stake() {
+    for is_revoked in [false, true] {
+        let mut fleet = Fleet::new(0, &[0, 1, 1], vec![FREE; 2]);
+        fleet.set_links(&[[1, 2]]);
+        fleet.add(1, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap();
+        fleet.share_table(1, 2, Some("ice"));
+        fleet.drain();
+        let (gone, vantage) = (BTreeSet::from([PeerId(1)]), fleet.tables.vantage(2));
+        let revoked = if is_revoked { gone.clone() } else { BTreeSet::new() };
+        let mate = &mut fleet.peers[2].keeper;
+        assert_eq!(mate.at_stake().count(), 1);
+        mate.set_crew(Crew { here: [1, 2].map(PeerId).into(), gone, revoked });
+        mate.read_tables(vec![(Some("ice".into()), Some(Vec::new()))], vantage);
+        mate.advance();
+        assert_eq!(mate.at_stake().count(), usize::from(!is_revoked));
+    }
 }

@@ -129,6 +129,43 @@ async fn going_back_restores_the_attachments_that_were_listed_here_then() {
 }
 
 #[tokio::test]
+async fn going_back_on_a_backup_guesses_at_no_attachment() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    is_the_council(&ada, &[&bo]).await;
+    put(&ada, "old.pdf", "old").await;
+    has(&bo, &["old.pdf=old"]).await;
+    bo.stop();
+    let backup = bo.path("backup");
+    assert!(std::process::Command::new("cp").arg("-a").arg(bo.folder.path()).arg(&backup).status().unwrap().success());
+    bo.start().await;
+    ada.says("rm old.pdf");
+    put(&ada, "new.pdf", "new").await;
+    has(&bo, &["new.pdf=new"]).await;
+    let moment = this_moment().await;
+    ada.says("rm new.pdf");
+    has_in_the_trash(&bo, 2).await;
+    bo.stop();
+    fs::remove_dir_all(bo.folder.path()).and_then(|()| fs::rename(backup, bo.folder.path())).unwrap();
+    bo.start().await;
+    has_in_the_trash(&bo, 2).await;
+    let said = String::from_utf8(bo.output(&format!("restore --all --before {moment} --yes"), "").stdout).unwrap();
+    assert_eq!(said.matches("cannot tell whether the attachment").count(), 2, "{said}");
+    assert_eq!(trashed(&bo).await.len(), 2);
+}
+
+#[tokio::test]
+async fn going_back_lists_no_replaced_version_though_its_successor_has_moved() {
+    let [ada] = fleet(["ada"], "").await;
+    let old = put(&ada, "manual/parts.pdf", "old").await;
+    let moment = this_moment().await;
+    crate::attachments::make(&ada, "new.pdf", 100);
+    crate::attachments::put(&ada, "manual/parts.pdf", "new.pdf", IfTaken::Replace(&old.hash)).await.unwrap();
+    ada.says("mv manual handbook");
+    ada.says(&format!("restore --all --before {moment} --yes"));
+    assert_eq!(crate::attachments::paths(&ada).await, ["handbook/parts.pdf"]);
+}
+
+#[tokio::test]
 async fn going_back_is_held_to_its_preview_and_one_protected_folder_stops_no_other() {
     let [ada, bo] = fleet(["ada", "bo"], "").await;
     for folder in ["ice", "manuals"] {

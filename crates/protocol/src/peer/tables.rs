@@ -126,6 +126,11 @@ impl Tables<'_, '_> {
         docs.iter().filter_map(held).collect()
     }
 
+    /// Whether this disk has shown a sign of being an old one, and has not been confirmed since.
+    pub fn may_be_old(&self) -> bool {
+        self.0.0.env.disk_age.may_be_old()
+    }
+
     /// Whether any is an old copy, which may lack lines of a checkpoint that this peer holds.
     pub fn shows_an_old_copy(&mut self) -> bool {
         let (Replica { documents, .. }, docs) = self.docs();

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
 /// The format of the slots. Raise it together with the folder's, and add the steps to `upgrade`.
-pub const FORMAT: u32 = 22;
+pub const FORMAT: u32 = 23;
 pub const HEAD: Slot = Kind::Head.slot(0);
 /// A disk that cannot rule out that some blob is an older one than was last written says so by a blob of this slot.
 pub const DOUBT: Slot = Kind::Head.slot(1);

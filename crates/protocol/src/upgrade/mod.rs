@@ -11,9 +11,9 @@ pub(crate) mod from_21;
 
 use crate::store::{Disk, DiskError, FORMAT, OLDEST_FORMAT, OldStore, Store};
 
-/// The steps from each format to the next, oldest first. Formats 19 and 21 only add to those before them.
+/// The steps from each format to the next, oldest first. Formats 19, 21 and 23 only add to those before them.
 const CONVERSIONS: [&[fn(&mut OldStore)]; (FORMAT - OLDEST_FORMAT) as usize] =
-    [from_16::STEPS, from_17::STEPS, &[], from_19::STEPS, &[], from_21::STEPS];
+    [from_16::STEPS, from_17::STEPS, &[], from_19::STEPS, &[], from_21::STEPS, &[]];
 
 /// Opens a store of any released format, as one of today's. The disk is converted by the first commit.
 pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {

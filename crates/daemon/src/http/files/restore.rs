@@ -24,10 +24,13 @@ fn outcomes(state: &State, goal: &Goal, me: Stamp, docs: &[Trashed]) -> Vec<(u64
         state.arrivals.deleted_at(id).is_some_and(is_near)
             && [at, at.saturating_add(1)].iter().any(|&at| deeds.contains(&(by, at, folder_of(path))))
     };
+    let families = HashSet::<_>::from_iter(catalog.live().values().map(catalog::File::family));
     let outcome_of = |(id, file): (u64, &catalog::File)| {
         let (entry, there) = (file.entry(), catalog.live().get(&file.entry().path));
         let is_replaced = entry.state == catalog::State::Replaced;
-        if there.is_some_and(|it| is_replaced || it.entry().contents.file == entry.contents.file) {
+        if is_replaced && families.contains(&file.family())
+            || there.is_some_and(|it| is_replaced || it.entry().contents.file == entry.contents.file)
+        {
             return None;
         }
         let was = |state| file.entries().any(|it| then(it.id) == state);

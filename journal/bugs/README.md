@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-872 mended, 59 partly mended, 77 open, and 11 that no program can mend.
+874 mended, 60 partly mended, 79 open, and 11 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -16,6 +16,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | wrong | open | see its file |
+| [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | open | `replacing.py bring_home_leaves_a_file_behind_a_rename` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
 | [In mid-return, `reports` says that the fleet has lacked no edit](reports-denies-edits-during-a-return.md) | wrong | open | `season.py reports_denies_edits_during_a_return` |
@@ -66,6 +67,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A file that is deleted for good goes on filling parcels](an-emptied-file-is-still-packed.md) | promise | open | `connectors.py emptied_file_is_still_sent` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
+| [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
@@ -128,6 +130,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
+| [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | partly mended | see its file |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
@@ -330,6 +333,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
 | [An edit went unsealed if its laptop slept through the absence](a-laptop-slept-through-its-absence.md) | wrong | mended | `an_edit_is_late_though_its_laptop_sleeps_through_the_absence` |
 | [Under `mirror`, a late close counted as a second load](a-late-close-counted-as-a-load.md) | wrong | mended | `a_late_close_is_no_second_load` |
+| [After `revoked-edits leave-out`, a shipmate warned for good of a last copy](a-left-out-file-stayed-unsent.md) | wrong | mended | `a_file_that_a_revocation_has_unlisted_is_not_at_stake` |
 | [`mirror --put-back` put a line under another heading](a-line-was-put-back-under-another-heading.md) | wrong | mended | `a_line_is_put_back_under_its_own_heading` |
 | [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
 | [A document shows another document's photograph, and settling two versions of a file breaks its links](a-log-showed-another-cameras-photograph.md) | wrong | mended | `two_cameras_that_use_one_name_keep_their_own_links` |
@@ -444,6 +448,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`give-up` began a document anew with a scrap, and not with what could be read](give-up-kept-only-a-scrap.md) | wrong | mended | `a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out` |
 | [A give-up was agreed before its successor had left the laptop](give-up-overtook-its-text.md) | wrong | mended | `a_successor_that_is_on_its_way_is_neither_missing_nor_made_empty` |
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
+| [`restore --all` restored the wrong attachments after a backup, or after a rename](going-back-misjudged-attachments.md) | wrong | mended | `going_back_on_a_backup_guesses_at_no_attachment` |
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
 | [A guest never gets a renamed folder, and at a camp cannot list](guest-lacks-moved-documents.md) | wrong | mended | `a_guest_gets_the_documents_that_were_moved_into_its_folder` |
 | [A guest was told to wait for contact that it had](guest-was-told-to-wait-for-contact.md) | wrong | mended | `a_guest_whose_ticket_is_with_a_stalled_council_is_not_told_to_wait_for_contact` |

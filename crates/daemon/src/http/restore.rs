@@ -192,6 +192,13 @@ async fn on_the_newest_text<T, F: Future<Output = Result<T, Problem>>>(attempt: 
 }
 
 async fn apply(app: &App, doc: Arc<str>, id: String, base: Revision, patches: Vec<Splice>) -> Answer<Saved> {
+    // Its user has been told that whatever goes stays in the history.
+    if patches.iter().any(|it| it.deleted > 0) && app.engine.glance(|node| Ok(node.chronicle.is_failing())).await? {
+        return Err(Code::DiskFull.because(
+            "the history cannot be written for now, so the present text could be lost; \
+             nothing was changed, so free some of the disk or use another laptop",
+        ));
+    }
     save(app.clone(), None, Request::Restore { doc, id, base, patches }).await
 }
 

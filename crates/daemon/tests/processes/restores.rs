@@ -291,3 +291,20 @@ async fn a_version_is_not_restored_over_an_unseen_one_or_in_the_trash_and_a_new_
     ada.client().put::<Value>("/v1/docs/log", &()).await.unwrap();
     assert!(ada.says(&format!("restore --all --before {before} --yes")).contains("log (2)"));
 }
+
+/// It needs a small volume of its own, and is skipped where a process may not mount one.
+#[tokio::test]
+async fn a_restore_takes_no_text_out_while_the_history_cannot_keep_it() {
+    let mut ada = alone(vec![("log".into(), "Day 1.".into())]).await;
+    edit(&ada, "log", 6, 0, " Day 2.").await;
+    let first = versions(&ada).await.pop().unwrap().id;
+    ada.stop();
+    if !crate::disks::start_on_a_small_volume_for(&mut ada, "history").await {
+        return;
+    }
+    until("it answers", async || ada.read("log").await.ok()).await;
+    edit(&ada, "log", 13, 0, " Day 3.").await;
+    until("it warns", async || ada.says("status").contains("history cannot be written").then_some(())).await;
+    ada.refuses(&format!("restore log --version {first}"), "history cannot be written");
+    ada.shows("Day 1. Day 2. Day 3.").await;
+}

@@ -262,6 +262,11 @@ impl Chronicle {
         }
     }
 
+    /// Whether its last try to write has failed, as on a disk that is nearly full.
+    pub fn is_failing(&self) -> bool {
+        self.queue().failing.is_some()
+    }
+
     /// What its user should know, as a clause.
     pub fn trouble(&self) -> Option<String> {
         let (headroom, queue) = (self.0.headroom.trouble(Instant::now()), self.queue());

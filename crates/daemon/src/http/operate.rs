@@ -345,7 +345,11 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId], event: EpochKind)
     );
     Expelled {
         obstacle: (!awaited.is_empty()).then_some(obstacle),
-        takes_out: (event == EpochKind::Revoked).then(|| super::revoked::takes_out(node, ledger, peers)),
+        takes_out: match event {
+            EpochKind::Revoked => Some(super::revoked::takes_out(node, ledger, peers)),
+            EpochKind::Retired => super::revoked::unheard_revocations(node, ledger, peers),
+            _ => None,
+        },
         names: node.names_of(peers),
         invited: node.names_of(&whom::invited_by(ledger, node.peer.me(), peers)),
         epoch: ledger.epoch(),

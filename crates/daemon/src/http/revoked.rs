@@ -8,8 +8,9 @@ use axum::extract::State;
 use driftline_node::engine::NodeView;
 use driftline_node::problem::Code;
 use driftline_protocol::api::{self, Request};
+use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::ledger::Ledger;
+use driftline_protocol::ledger::{EpochKind, Ledger};
 use driftline_protocol::naming::attachments_of;
 use driftline_protocol::selection::TOP;
 use driftline_protocol::{revoked_edits, unconfirmed_docs};
@@ -140,6 +141,25 @@ pub(super) fn last_copies(node: &mut NodeView, holders: &[PeerId]) -> Option<Las
     let can_be_saved = going.iter().any(|it| !it.is_asked_for || node.peer.network().contact().contains(it.holder));
     (!going.is_empty())
         .then(|| LastCopies { edits: format!("edits by {who} to {docs}, which a revocation took out"), can_be_saved })
+}
+
+/// For a retirement. A laptop lists a revoked peer's edits only once it has heard of the revocation, and a retired one never does.
+pub(super) fn unheard_revocations(node: &NodeView, ledger: &Ledger, holders: &[PeerId]) -> Option<String> {
+    let unheard = |&holder: &PeerId| {
+        let heard = ledger.roster().get(holder).map_or(Index(0), |it| it.admitted).max(ledger.row(holder));
+        let later = ledger.history().iter().filter(move |it| it.event == EpochKind::Revoked && it.index > heard);
+        later.flat_map(|it| &it.peers).map(move |&revoked| (node.name_of(holder), node.name_of(revoked)))
+    };
+    let (holders, revoked): (BTreeSet<_>, BTreeSet<_>) = holders.iter().flat_map(unheard).unzip();
+    let was = if revoked.len() == 1 { "was" } else { "were" };
+    (!holders.is_empty()).then(|| {
+        format!(
+            "{} may not have heard that {} {was} revoked, and may have revoked edits that no other laptop has. \
+             Those cannot be brought back afterwards: only its own `driftline reports` has their text.",
+            some_of(holders),
+            some_of(revoked)
+        )
+    })
 }
 
 /// What revoking these `peers` takes out, as far as this peer can know.

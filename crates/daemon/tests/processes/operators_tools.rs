@@ -340,6 +340,23 @@ async fn the_only_holder_of_revoked_edits_is_not_retired_until_someone_has_decid
 }
 
 #[tokio::test]
+async fn a_holder_that_is_retired_before_it_has_heard_of_a_revocation_is_named_and_warns() {
+    let [ada, mut bo, mut mate] = fleet(["ada", "bo", "mate"], "Day 1.").await;
+    is_the_council(&ada, &[&bo, &mate]).await;
+    ada.says("pause");
+    ada.reaches("it is cut off", |it| it.silence.is_some()).await;
+    bo.append("voyage", " Day 2.").await.unwrap();
+    mate.shows("Day 1. Day 2.").await;
+    [&mut bo, &mut mate].into_iter().for_each(|it| it.stop());
+    ada.says("revoke bo");
+    assert!(ada.says("retire mate --preview").contains("mate may not have heard that bo was revoked"));
+    assert!(ada.says("retire mate").contains("mate may not have heard that bo was revoked"));
+    ada.says("resume");
+    mate.start().await;
+    until("it warns", async || mate.says("status").contains("Only this laptop has edits by bo").then_some(())).await;
+}
+
+#[tokio::test]
 async fn dropping_one_folder_keeps_those_that_have_only_attachments_or_only_trash() {
     let [ada, bo] = fleet(["ada", "bo"], "").await;
     for name in ["crew/list", "old/plan"] {

@@ -13,11 +13,12 @@ use driftline_text::{Id, Version};
 /// The edits that revocations have taken out anywhere, and that can still be brought back.
 pub fn revoked_edits(Inspector(peer, _): &mut Inspector) -> Vec<RevokedEdits> {
     let Replica { documents, names, revoked, .. } = &mut peer.replica;
-    let Some((notes, ledger)) = documents.catalog.find(names.closings().current(FORKS)).zip(peer.council.ledger())
-    else {
-        return Vec::new();
-    };
-    let mut all = revoked.list(&mut peer.env, documents, notes);
+    let Some(ledger) = peer.council.ledger() else { return Vec::new() };
+    let notes = documents.catalog.find(names.closings().current(FORKS));
+    let mut all = notes.map(|notes| revoked.list(&mut peer.env, documents, notes)).unwrap_or_default();
+    if let Some(me) = documents.me().filter(|&me| ledger.roster().get(me).is_some_and(|it| it.standing.is_final())) {
+        all.extend(revoked.unlisted(&mut peer.env, me).into_iter().filter(|it| it.author != me));
+    }
     // A holder that is out for good can bring nothing back, but its own user must know what it has.
     let can_act = |holder| ledger.roster().get(holder).is_some_and(|it| !it.standing.is_final());
     all.retain(|it| can_act(it.holder) || Some(it.holder) == documents.me());

@@ -111,6 +111,14 @@ impl Revoked {
         open.map(|it| RevokedEdits { is_asked_for: wanted.contains(&it.key), ..it.clone() }).collect()
     }
 
+    /// What this peer holds and has not listed, as one that is out for good never will.
+    pub fn unlisted(&self, env: &mut Env, me: PeerId) -> Vec<RevokedEdits> {
+        let held = DroppedList::load(&mut env.store);
+        let lines = Vec::from_iter(held.iter().map(|edits| listing(edits, me)));
+        let all = lines.iter().filter_map(|line| split(line).and_then(|(_, key, rest)| parse_listing(key, rest)));
+        all.filter(|it| !self.lines.listed.contains_key(&it.key)).collect()
+    }
+
     /// The lines by which an operator answers the listings with these `keys`.
     pub fn answers(keys: &[u64], bring_back: bool) -> Vec<String> {
         keys.iter().map(|key| format!("{} {key}", if bring_back { "bring-back" } else { "leave-out" })).collect()

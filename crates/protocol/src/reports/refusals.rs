@@ -1,5 +1,6 @@
 //! Reports for the stranded changes that will never be issued again.
 
+use super::DroppedList;
 use super::cases::Case;
 use super::state::Reports;
 use crate::api::{Cause, Outcome};
@@ -7,6 +8,7 @@ use crate::change::{Change, DocId};
 use crate::documents::{Documents, stranded};
 use crate::env::Env;
 use crate::first::First;
+use crate::naming::is_hidden;
 use driftline_text::{Document, Version};
 
 impl Reports {
@@ -47,7 +49,14 @@ impl Reports {
             (Case::new(documents, change, Cause::Expulsion), (outcome, None))
         };
         self.log.write(&mut env.store, documents, &self.receipts, doc, ours.into_iter().map(judge).collect(), &copy);
-        dropped.retain(|change| documents.progress.is_void(change.span()) && change.inserts());
+        // They stay stranded, so each start comes here again.
+        let kept = Version::from_iter(DroppedList::load(&mut env.store).into_iter().flat_map(|it| it.ids));
+        dropped.retain(|change| documents.progress.is_void(change.span()));
+        if !is_hidden(documents.identity(doc)) {
+            let new = Vec::from_iter(dropped.iter().filter(|it| !kept.touches(it.span())).cloned());
+            DroppedList::add(&mut env.store, documents.identity(doc), &new, &copy);
+        }
+        dropped.retain(Change::inserts);
         self.report_dropped(env, documents, doc, dropped, &copy);
         self.log.settle(&mut env.store, documents.renumberings.all_first(delivered), &First::default());
         env.counts.bump("refused");

@@ -39,6 +39,24 @@ fn decide(fleet: &mut Fleet, bring_back: bool) {
 }
 
 #[test]
+fn a_holder_that_reads_of_the_revocation_and_of_its_own_retirement_together_knows_what_it_has() {
+    let mut fleet = at_sea();
+    fleet.append(LOST, " Fog.");
+    fleet.settle();
+    [LOST, COOK].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(BASE, Order::Revoke(vec![LOST]));
+    fleet.agree(BASE, Order::Retire(vec![MATE]));
+    fleet.heal();
+    for _ in 0..2 {
+        fleet.run_for(A_WHILE);
+        let held = fleet.inspect(MATE, driftline_protocol::revoked_edits).unwrap();
+        assert_eq!(Vec::from_iter(held.iter().map(|it| it.inserted)), [5]);
+        fleet.stop(MATE);
+        fleet.start(MATE);
+    }
+}
+
+#[test]
 fn what_is_brought_back_reads_as_it_did_aboard_though_holders_restart() {
     for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
         let (mut fleet, mut rng) = (at_sea(), SmallRng::seed_from_u64(seed));

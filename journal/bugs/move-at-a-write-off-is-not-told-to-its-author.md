@@ -1,7 +1,7 @@
 # An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author
 
 - Class: wrong
-- State: cannot be mended
+- State: partly mended
 - Found by: an independent tester of the disk fixes, in the simulator
 - Cases: `giving_up.py sound_author_is_not_told_of_a_move`
 - Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` and `an_author_whose_receipt_has_expired_is_told_of_the_write_off_that_moves_its_edit` in `rigs/lab/tests/simulated/mending.rs`
@@ -29,3 +29,7 @@ To send the outcomes with the write-off was not built: the leader has them only 
 A delta does that for every stream that has anything in the document (`through_cut`). The author now asks whether the character itself is in the new base. So one that was deleted and purged meanwhile also gives `unchecked`.
 
 **The cure.** While there is a receipt, the outcome [comes from the receipt](../reports-from-receipts.md): `moved`, `exact` or `absent`. Without one [there is no edit to report](../reports-from-receipts.md#what-no-program-can-mend), and its author has the loss.
+
+**Reported by ids.** That argument went too far. An author with a sound copy sees which of its own text stood right behind text that the new base lacks. With no receipt, that run of text now gets a report, with no client's id (`reports/written_off.rs`).
+It is `unchecked` and not `moved`, since a neighbour need not be the anchor, and it may span several edits. The second test above failed without it, once it demanded a report.
+What is left is an author whose receipt has expired and whose own copy is damaged too. It has only the loss.

@@ -57,7 +57,7 @@ impl Reports {
         let mut readable = FxHashMap::from_iter(readable.map(|change| (change.span(), change)));
         // Damage makes a document forget its level, and pass old write-offs again. What those moved was reported then.
         let new = doubtful.intersection(&self.kept.unpassed(documents, at));
-        let receipts = self.receipts.of(store, &documents.renumberings.all_first(new));
+        let receipts = self.receipts.of(store, &documents.renumberings.all_first(new.clone()));
         let saved = receipts.iter().filter(|it| it.doc == doc && may_have_moved(it));
         // One that has left no text may as well be lost, and has nothing that could have moved.
         let kept =
@@ -66,7 +66,16 @@ impl Reports {
             let left = |copy: &&Document| copy.stretches_of(ids).iter().map(|it| it.len()).sum::<usize>();
             as_it_reads(std::cmp::max_by_key(sound.as_ref().unwrap_or(base), base, left), ids)
         };
-        let changes = Vec::from_iter(kept.map(|ids| readable.remove(&ids).unwrap_or_else(|| stand_in(ids))));
+        let mut changes = Vec::from_iter(kept.map(|ids| readable.remove(&ids).unwrap_or_else(|| stand_in(ids))));
+        // Once a receipt has expired, only the text shows what stood right behind lost text.
+        if let Some(copy) = &sound {
+            let (runs, known) =
+                (copy.runs(0..copy.len()), documents.renumberings.all_current(self.receipts.ids().clone()));
+            let follows_lost_text = |[left, _]: &&[Span; 2]| is_gone(left.start.plus(left.len - 1).into(), copy);
+            let behind = runs.array_windows().filter(follows_lost_text).map(|&[_, run]| run);
+            let unknown = behind.filter(|&run| !known.touches(run) && new.covers(run));
+            changes.extend(unknown.filter(|&run| !base.stretches_of(run).is_empty()).map(stand_in));
+        }
         env.counts.add("kept by another's write-off", changes.len() as u64);
         self.note_put_back(store, documents, doc, changes);
     }

@@ -1084,10 +1084,10 @@ fn assert_that_a_sound_author_is_told_of_a_move(after: Duration) {
         fleet.run_for(Duration::from_secs(3600));
         write_off_without_the_author(&mut fleet, peers);
         if fleet.text(bo) == format!("Day 1.Ice.{entry}") {
-            match fleet.reports(bo).first() {
-                Some(report) => assert_eq!(report.outcome, Outcome::Moved),
-                None => assert!(after > Duration::from_secs(86_400) && !fleet.losses(bo).is_empty(), "it is not told"),
-            }
+            let report = fleet.reports(bo).into_iter().next().expect("it is told");
+            let has_expired = after > Duration::from_secs(86_400) && report.id.is_empty();
+            let outcome = if has_expired { Outcome::Unchecked } else { Outcome::Moved };
+            assert_eq!((report.outcome, &report.text), (outcome, &entry));
             moves += 1;
         }
     }

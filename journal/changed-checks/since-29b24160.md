@@ -10,3 +10,11 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | `without_inotify_a_rewording_stands_…`, `a_line_that_was_saved_twice_in_a_moment_can_be_corrected` | The text must still read as it was saved. The earlier wording must now be a conflict's side. |
 | `either_wording_of_a_conflict_can_be_deleted_in_the_file` | A new process reads the file and makes the choice. |
 | The judge of the random days | Stricter: a report excuses nothing, and a line that became a side must stay one through every later save. |
+
+## Old and damaged disks
+
+| Check | Change |
+|---|---|
+| `the_first_seeds_pass` | Stricter: seed 578 may no longer fail. |
+| `an_author_whose_receipt_has_expired_…` | Stricter: it demands a report with the edit's text, where a loss used to do. |
+| Two `known_issue_` tests, of a distant backlog and of a ledger that no disk has | Turned round. The second also demands that the two peers sync again. |

@@ -23,6 +23,8 @@ pub enum Purpose {
     Claim,
     /// A claim to put written-off text back.
     Homecoming,
+    /// It changes nothing. Its decision shows that this peer has read all that the council had decided.
+    NewestLedger,
     Profile,
     /// One that was issued without the council, or a newcomer that has used it.
     Ticket(TicketId),
@@ -133,7 +135,7 @@ impl Submissions {
                 Some(Work::Join)
             }
             Purpose::Guest(_) | Purpose::Crewmate(..) | Purpose::Parcel(_) => Some(Work::Return),
-            Purpose::Claim | Purpose::Homecoming => None,
+            Purpose::Claim | Purpose::Homecoming | Purpose::NewestLedger => None,
         };
         self.pending.iter().rev().filter_map(|(&number, purpose)| Some((work(purpose)?, number))).collect()
     }

@@ -2,7 +2,8 @@
 
 use crate::folders::{self, CREW};
 use driftline_lab::fleet::{Fleet, Plan};
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::{Rejection, Request};
 use driftline_protocol::store::{Harm, Kind, Region};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
@@ -108,6 +109,23 @@ fn a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_
         assert!(fleet.run_until(|fleet| fleet.append_as(ship, "reading-1", WORD).is_some()));
         assert_eq!(fleet.append_as(ship, "reading-1", WORD), ids, "after {pause:?}");
     }
+}
+
+/// The council has been away since the fleet began, so its newest checkpoint is held by having nothing.
+#[test]
+fn an_emptied_disk_knows_that_it_is_one_though_no_checkpoint_has_any_text() {
+    let plan = Plan { documents: Vec::new(), site_kbit: vec![10_000, 24], ..Plan::new(&[0, 1, 2], "") };
+    let (mut fleet, [base, ship, camp]) = (Fleet::new(plan), [0, 1, 2]);
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[base]);
+    fleet.create(ship, Fleet::LOG);
+    fleet.append(ship, &(letters(20_000) + WORD));
+    fleet.settle();
+    fleet.restore(camp, &Backup::default());
+    fleet.start(camp);
+    let read = Request::Read { doc: Fleet::LOG.into() };
+    fleet.run_to_the_moment(|fleet| !matches!(fleet.ask(camp, &read), Some(Err(Rejection::Joining))));
+    assert!(fleet.read(camp, Fleet::LOG).is_some_and(|it| it.text.contains(WORD)), "it has not caught up");
 }
 
 #[test]

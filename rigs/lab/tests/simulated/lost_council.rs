@@ -295,8 +295,7 @@ fn a_voter_and_its_running_copy_do_not_fork_across_a_partition() {
 }
 
 #[test]
-#[should_panic(expected = "it never joins again")]
-fn known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger() {
+fn a_peer_joins_again_though_no_disk_has_the_newest_ledger() {
     let (mut fleet, [ada, bo]) = Fleet::with_text([0, 1], "wind 40 kn");
     fleet.agree(ada, Order::SetVoters(vec![ada]));
     fleet.settle();
@@ -312,4 +311,8 @@ fn known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger() {
     fleet.settle();
     assert!(fleet.losses(bo).iter().any(|it| it.what == Lost::Text("wind 40 kn ice".into())));
     assert_eq!(fleet.inspect(bo, |it| it.state()), Some(State::Member), "it never joins again");
+    fleet.append(bo, "!");
+    fleet.settle();
+    assert!(fleet.text(ada).contains('!') && fleet.text(ada) == fleet.text(bo));
+    assert_eq!(fleet.markers(ada), 0);
 }

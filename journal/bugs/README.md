@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-874 mended, 60 partly mended, 79 open, and 11 that no program can mend.
+876 mended, 61 partly mended, 78 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -41,7 +41,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [If one laptop unpacks and another packs, files or a restored camp stay behind](laptops-that-share-the-post-stall-it.md) | hang | open | `connectors.py one_unpacks_and_another_packs` |
 | [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | hang | open | see its file |
-| [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | hang | open | `known_issue_a_peer_waits_for_good_when_no_disk_has_the_newest_ledger` |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
 | [A laptop that holds only some folders leaves its shipmates' other edits out of parcels](parcels-carry-only-their-packers-folders.md) | hang | open | `connectors.py laptop_with_fewer_folders_drops_its_shipmates_edits` |
 | [Putting many documents back takes the square of their number](putting-many-documents-back-is-slow.md) | hang | open | see its file |
@@ -90,7 +89,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A clock that is a month ahead drops an author's wordings for conflicts](wrong-clock-drops-the-sides-of-conflicts.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
 | [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so` |
-| [Retiring their holder dropped a revoked laptop's edits](retiring-a-holder-dropped-revoked-edits.md) | lost | partly mended | `the_only_holder_of_revoked_edits_is_not_retired_until_someone_has_decided` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | partly mended | `a_colleagues_line_that_has_outlasted_a_stale_save_can_be_corrected_in_the_reopened_file` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
@@ -103,12 +101,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | wrong | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | wrong | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
+| [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | partly mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | hang | partly mended | `a_claim_on_what_the_leader_holds_alive_waits_for_the_cut_and_is_denied` |
+| [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | hang | partly mended | `a_peer_joins_again_though_no_disk_has_the_newest_ledger` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | hang | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | hang | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
@@ -153,7 +153,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | wrong | cannot be mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
-| [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 | [With few file descriptors left, a peer answers reads and `status` with 503](few-descriptors-stop-reads.md) | promise | cannot be mended | see its file |
@@ -281,6 +280,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A restore to a wipe within the second of a clock step took out good work](restore-within-the-second-of-a-clock-step.md) | lost | mended | `a_restore_to_a_wipe_in_the_second_of_a_clock_step_takes_out_no_good_work` |
 | [A retired carrier kept a revoked laptop's edits, and a log that it alone had stayed deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | mended | `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` |
 | [A retired laptop silently dropped a shipmate's log that it alone had](retired-laptop-dropped-its-shipmates-log.md) | lost | mended | `a_laptop_that_is_shut_out_goes_on_showing_its_shipmates_log_and_names_it` |
+| [Retiring their holder dropped a revoked laptop's edits](retiring-a-holder-dropped-revoked-edits.md) | lost | mended | `the_only_holder_of_revoked_edits_is_not_retired_until_someone_has_decided` |
 | [After a write-off, a delete was both done again and named as lost, so that its retry deleted other text](retry-of-a-delete-that-was-done-again.md) | lost | mended | `a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect` |
 | [After a write-off, the retry of a lost delete takes other text, since its own was deleted again](retry-of-a-lost-rival-deletes-other-text.md) | lost | mended | `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` |
 | [A machine that was reverted with its memory used ids twice](revert-with-memory-used-ids-twice.md) | lost | mended | `a_revert_that_leaves_no_sign_keeps_both_texts` |
@@ -366,6 +366,7 @@ Tests that are expected to fail have "known issue" in their names.
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [The advice of `import` erased colleagues' work](advice-to-replace-erased-other-work.md) | wrong | mended | `the_advice_for_a_file_that_no_peer_has_concerns_only_that_file` |
+| [While no checkpoint had any text, an emptied disk passed for a sound one](an-emptied-disk-passed-for-sound-in-a-young-fleet.md) | wrong | mended | `an_emptied_disk_knows_that_it_is_one_though_no_checkpoint_has_any_text` |
 | [An old copy that was behind imposed a guess on a shipmate's order](an-old-copy-that-was-behind-imposed-a-guess.md) | wrong | mended | `an_old_copy_that_is_behind_takes_a_shipmates_order_among_text_that_it_lacks` |
 | [An edit with an older base made "58 psi" of 48 and 55, with no conflict](an-older-base-garbled-a-number.md) | wrong | mended | `two_changes_to_one_sentence_are_a_conflict_in_which_each_can_be_chosen` |
 | [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |

@@ -104,7 +104,10 @@ function titleFor(reports: Report[]): string {
 }
 
 function NoReports() {
-  const { carries_for } = status.value!;
+  const { carries_for, state } = status.value!;
+  if (state === "removed" || state === "rejoining") {
+    return <Empty title="Nothing to report yet">This laptop’s return is not over, so reports may follow.</Empty>;
+  }
   return carries_for.length > 0 ? (
     <Empty title="Keep this laptop’s documents">
       None of your own edits needs a report, but they may have the only copy of edits by {names(carries_for)}.

@@ -6,17 +6,26 @@ use crate::client::Client;
 use crate::http::losses::Loss;
 use crate::http::reorderings::{Reordering, ReorderingKind};
 use crate::http::reports::Report;
+use crate::http::status::Status;
 use anyhow::Result;
-use driftline_protocol::api::{MovedBy, Outcome, passages};
+use driftline_protocol::api::{MovedBy, Outcome, Reach, State, passages};
 
 pub async fn reports(peer: &Client, format: Format) -> Result<()> {
+    // Asked first, so that a return which ends meanwhile cannot make a short list pass for a whole one.
+    let status: Status = peer.get("/v1/status?members=false").await?;
     let mut notices = String::from_iter(peer.get::<Vec<Reordering>>("/v1/reorderings").await?.iter().map(reordering));
     notices += &losses::in_words(&peer.get::<Vec<Loss>>("/v1/losses").await?);
+    if matches!(status.state, State::Removed | State::Rejoining) {
+        notices +=
+            "This peer's return is not over, so more may be reported. `driftline status` says what it waits for.\n";
+    }
     format.print(&peer.get::<Vec<Report>>("/v1/reports").await?, |all| {
         if all.is_empty() && !notices.is_empty() {
             return notices;
+        } else if all.is_empty() && status.state == State::Member && status.reach == Reach::ThisPeer {
+            return "There is nothing to report so far. Some edits are not known to have reached another site.".into();
         } else if all.is_empty() {
-            return "There is nothing to report: the fleet has lacked none of this peer's edits.".into();
+            return "There is nothing to report.".into();
         }
         let rows = all.chunk_by(is_same_passage).map(|edits| {
             let (first, text) = (&edits[0], text_of(edits));

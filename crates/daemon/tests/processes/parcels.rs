@@ -116,6 +116,7 @@ async fn returns_from_a_removal_with(edits: usize) {
     }
     let mut post = Post(0);
     post.exchange_until("it is admitted", [&ada, &camp], async || ada.says("members").contains("returned")).await;
+    assert!(camp.says("reports").contains("return is not over"), "its edits are not home");
     camp.kill();
     camp.start_at_sea(["ada", "bo"]).await;
     post.exchange_until("its edits are home", [&ada, &camp], async || {

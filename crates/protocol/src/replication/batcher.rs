@@ -204,6 +204,12 @@ impl Batcher {
     fn begin_large(&mut self, channel: Channel, doc: DocId, change: Change, cx: &mut LinkContext) -> LargeChange {
         let (name, coding) = (cx.docs.identity(doc).clone(), self.medium.coding());
         let (large, message) = LargeChange::begin((doc, &name), change, coding, &mut self.their_parts, cx);
+        if self.is_thin() {
+            // The link may have become far slower than it was last found to be, and a later warning would queue behind the change.
+            self.warning.has_wanted |= channel == Channel::Live;
+            self.begin_warning(cx.network);
+            self.warn(cx.network);
+        }
         self.writer(channel, cx.network).flush(cx.network);
         self.date(channel, doc, cx);
         self.writer(channel, cx.network).send(&message, cx.network);

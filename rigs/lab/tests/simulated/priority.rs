@@ -137,7 +137,12 @@ fn a_paste_that_goes_as_bulk_does_not_pass_the_keystroke_that_it_follows() {
 /// After a moment for the word to come, the log is not called fresh until it has these words.
 #[track_caller]
 fn assert_stale_without(fleet: &mut Fleet, reader: usize, words: &str) {
-    fleet.run_for(Duration::from_secs(20));
+    assert_stale_after(fleet, Duration::from_secs(20), reader, words);
+}
+
+#[track_caller]
+fn assert_stale_after(fleet: &mut Fleet, moment: Duration, reader: usize, words: &str) {
+    fleet.run_for(moment);
     assert!(!fleet.text(reader).contains(words), "they came too soon");
     assert!(fleet.run_until(|fleet| {
         let (is_fresh, has_come) = (is_fresh(fleet, reader), fleet.text(reader).contains(words));
@@ -161,6 +166,24 @@ fn a_document_is_not_fresh_while_a_paste_is_on_its_way() {
         let paste = String::from_iter((0..bytes).map(|_| rng.random_range('!'..='~')));
         fleet.append(SHORE, &paste);
         assert_stale_without(&mut fleet, SHIP, &paste);
+    }
+}
+
+/// The shore cannot know that the link has become thin, so the warning must go first. It then waits for nothing that follows.
+#[test]
+fn the_warning_of_a_paste_goes_ahead_of_it() {
+    for (bytes, is_open) in [(9_000, false), (20_000, false), (20_000, true), (35_000, true)] {
+        let mut fleet = fleet();
+        set_rate(&mut fleet, 4);
+        is_open.then(|| fleet.toggle_watch(SHIP, Fleet::LOG, true));
+        fleet.run_for(Duration::from_secs(60));
+        // So that a checkpoint begins two seconds after the paste.
+        fleet.append(SHORE, " Wind 40 kn.");
+        fleet.run_for(Duration::from_secs(8));
+        let mut rng = SmallRng::seed_from_u64(1);
+        let paste = String::from_iter((0..bytes).map(|_| rng.random_range('!'..='~')));
+        fleet.append(SHORE, &paste);
+        assert_stale_after(&mut fleet, Duration::from_secs(4), SHIP, &paste);
     }
 }
 

@@ -16,11 +16,11 @@ const MOST_OPEN: usize = 8;
 pub(super) struct RecentReads(VecDeque<(DocId, Time)>);
 
 impl RecentReads {
-    /// A document that is not `held_back` only stays open, if it is.
-    pub fn note(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, held_back: bool) {
+    /// Unless the site `is_metered`, the document only stays open, if it is.
+    pub fn note(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, is_metered: bool) {
         match self.0.iter().position(|&(open, _)| open == doc) {
             Some(at) => _ = self.0.remove(at),
-            None if held_back => documents.demand_mut().want(&mut env.effects, doc),
+            None if is_metered => documents.demand_mut().want(&mut env.effects, doc),
             None => return,
         }
         self.0.push_back((doc, env.now + OPEN_FOR));

@@ -75,8 +75,7 @@ fn opening_or_reading_a_document_brings_what_was_held_back_before_it_is_called_f
 }
 
 #[test]
-#[should_panic(expected = "the second read is old")]
-fn known_issue_a_read_just_after_a_packet_fetches_what_is_held_back() {
+fn a_read_just_after_a_packet_fetches_what_is_held_back() {
     let mut fleet = fleet();
     fleet.run_to_the_moment(|fleet| !is_fresh(fleet, LAPTOP));
     fleet.run_to_the_moment(|fleet| is_fresh(fleet, LAPTOP));

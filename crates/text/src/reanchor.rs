@@ -22,16 +22,13 @@ pub struct Carrying {
     pub carried: Version,
     /// The stranded inserts that others may have seen, and typed just before.
     pub seen: Version,
-    /// This only makes a newer old copy, and nobody sees the edits arrive.
-    /// The targets of `carried` deletes then keep their order among the inserts too.
-    pub is_private: bool,
 }
 
 impl Document {
     /// Re-issues `stranded`, in order, and applies the new edits. Each keeps its ids and gets a fresh key.
     ///
     /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
-    /// left in `old` that is live here, so a passage reads as it did. Another's delete that is not settled may come to nothing, if
+    /// left in `old` that is live here, so a passage reads as it did. A delete that is not settled, even one of `stranded`, may come to nothing, if
     /// its author is revoked, so its targets still count. It stays behind newer text that a marker on its left
     /// is behind. One that others have seen also passes what they
     /// have put there since. A character that another carrier has moved is followed only by what was typed after it,
@@ -42,11 +39,10 @@ impl Document {
         &mut self,
         old: &Document,
         stranded: &[Edit],
-        Carrying { settled, carried, seen, is_private }: &Carrying,
+        Carrying { settled, carried, seen }: &Carrying,
     ) -> Result<Vec<Edit>, Error> {
         let pieces = self.outline().pieces;
-        // A crew's own deletes would have most of its inserts name a marker, which no preview or shed view has.
-        let is_for_good = |&delete: &Id| settled.contains(delete) || !is_private && carried.contains(delete);
+        let is_for_good = |&delete: &Id| settled.contains(delete);
         let deleted_for_good = pieces.iter().filter(|piece| piece.deletes.iter().any(is_for_good));
         let deleted_for_good = Version::from(deleted_for_good.map(|piece| piece.span).collect::<Vec<_>>());
         let may_show = |piece: &Piece| piece.is_live() || !piece.is_gap() && !deleted_for_good.touches(piece.span);
@@ -75,8 +71,7 @@ impl Document {
                 }
                 Edit::Delete { id, targets } => {
                     let targets = nameable(&mut new, targets, settled);
-                    let remove = if *is_private { Survivors::vacate } else { Survivors::remove };
-                    targets.iter().for_each(|&target| remove(&mut survivors, target));
+                    targets.iter().for_each(|&target| survivors.vacate(target));
                     let edit = Edit::Delete { id: *id, targets };
                     new.apply(&edit)?;
                     Ok(edit)

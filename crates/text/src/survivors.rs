@@ -116,15 +116,7 @@ impl Survivors {
         }
     }
 
-    pub fn remove(&mut self, span: Span) {
-        for (part, start) in self.ranks.parts(span) {
-            for set in [&mut self.in_order, &mut self.displaced, &mut self.vacated] {
-                set.remove(start, start + part.len);
-            }
-        }
-    }
-
-    /// Like `remove`, for a delete that may never be issued. Its targets can still be anchors.
+    /// For a delete that may yet come to nothing. Its targets can still be anchors.
     pub fn vacate(&mut self, span: Span) {
         for (part, start) in self.ranks.parts(span) {
             self.vacated.0.extend(self.in_order.remove(start, start + part.len));

@@ -60,7 +60,7 @@ pub(super) fn merge(env: &mut Env, documents: &mut Replacing, theirs: SharedCopy
         seen.merge(&stranded.provenance.seen);
     }
     let settled = Version::clone(&documents.level(doc).cut);
-    let carrying = Carrying { settled, carried, seen, is_private: true };
+    let carrying = Carrying { settled, carried, seen };
     let mut ours = Vec::new();
     if precedence == Precedence::Ours && documents.shows_old_copy(doc) && is_behind(documents, doc) {
         let mut keeps_both =
@@ -96,7 +96,7 @@ fn keeps_both_orders(
     let doc = documents.doc();
     let (mut ours, mut shared) = (stranded::changes(&mut env.store, doc), shared.to_vec());
     ours.retain(|change| !documents.holds(doc, change.span()) || documents.previews.hides(doc, change.span()));
-    let of_ours = Carrying { is_private: true, ..carrying(documents, doc) };
+    let of_ours = carrying(documents, doc);
     if first == Precedence::Ours {
         reanchor(&mut env.store, documents, doc, &mut copy, &ours, &of_ours);
         shared.retain(|change| !of_ours.carried.touches(change.span()));

@@ -22,7 +22,7 @@ pub(super) fn ground(
 pub(super) fn carrying(documents: &Documents, doc: DocId) -> Carrying {
     let StrandedDoc { ids, provenance, .. } = &documents.stranded[doc];
     let settled = Version::clone(&documents.level(doc).cut);
-    Carrying { settled, carried: ids.clone(), seen: provenance.seen.clone(), is_private: false }
+    Carrying { settled, carried: ids.clone(), seen: provenance.seen.clone() }
 }
 
 /// Applies `changes` to `copy`, each where it stood in the old copy, and returns them with their new anchors and basis. One

@@ -8,7 +8,7 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity, Provenance};
 use crate::documents::{Documents, Patches, Replacing, Transition, replace_visible};
 use crate::env::{EditEvent, Env};
-use driftline_text::{Carrying, Document, Id, Span, Version, stretches_around};
+use driftline_text::{Document, Id, Span, Version, stretches_around};
 
 /// Changes on their way to the stranded list.
 #[derive(Default)]
@@ -44,7 +44,7 @@ pub(super) fn strand(
         let is_back = |span| dead.touches(span) || documents.holds(doc, span) && !documents.previews.hides(doc, span);
         let (back, mut waiting): (_, Vec<_>) =
             stranded::changes(&mut env.store, doc).into_iter().partition(|change| is_back(change.span()));
-        let carrying = Carrying { is_private: true, ..carrying(documents, doc) };
+        let carrying = carrying(documents, doc);
         let has_place: Version = placed.iter().map(Change::span).collect();
         // A revoked author's changes go now. A delete of their text may be among those that are back, and name it no more.
         let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);

@@ -311,10 +311,9 @@ fn a_refreshed_copy_keeps_an_insert_behind_text_whose_delete_is_never_issued() {
     let insert = old.insert(id(2, 0), 7, " kn").unwrap();
     let delete = old.delete(id(3, 0), 4, 3).unwrap();
 
-    let (mut refreshed, mut carrying) = (new.clone(), Carrying { is_private: true, ..Carrying::default() });
+    let (mut refreshed, carrying) = (new.clone(), Carrying::default());
     refreshed.reanchor(&old, &[delete, insert.clone()], &carrying).unwrap();
     assert_eq!(refreshed.text(), "wind kn");
-    carrying.is_private = false;
     new.reanchor(&refreshed, &[insert], &carrying).unwrap();
     assert_eq!(new.text(), "wind 40 kn");
 }
@@ -328,9 +327,8 @@ fn a_refresh_does_not_follow_a_marker_past_text_that_another_carrier_has_put_bef
     let speed = old.insert(id(3, 0), 6, "40").unwrap();
     let delete = old.delete(id(4, 0), 5, 1).unwrap();
 
-    let mut carrying = Carrying { carried: version(&[&unit, &speed, &delete]), ..Carrying::default() };
+    let carrying = Carrying { carried: version(&[&unit, &speed, &delete]), ..Carrying::default() };
     new.reanchor(&old, &[delete, unit], &carrying).unwrap();
-    carrying.is_private = true;
     new.reanchor(&old, &[speed], &carrying).unwrap();
     assert_eq!(new.text(), "wind 40 kn");
 }

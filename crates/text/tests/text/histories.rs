@@ -102,8 +102,8 @@ fn check_reissue(
     let (named, originally): (Version, Version) = (edit.names().collect(), original.names().collect());
     if let Edit::Insert { id, anchor, .. } = edit {
         let left: Vec<Id> = old.0.iter().map(|item| item.id).take_while(|&other| other != id).collect();
-        // So does a marker whose deletes may yet come to nothing, unless the crew has deleted it too.
-        let may_be_back = |item: &&Item| !item.is_deleted_in(settled) && !item.is_deleted_in(carried);
+        // So does a marker whose deletes may yet come to nothing.
+        let may_be_back = |item: &&Item| !item.is_deleted_in(settled);
         let may_show: Version = new.0.iter().filter(may_be_back).map(|item| Span::from(item.id)).collect();
         let nearest = left.iter().copied().rfind(|&id| live.contains(id) || may_show.contains(id) && is_unpurged(id));
         // It also stays behind the newer text that stands before any marker on its left.

@@ -105,13 +105,9 @@ fn an_edit_comes_home_on_its_side_of_text_that_a_thief_has_hidden() {
 }
 
 #[test]
-fn an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_aboard_had_hidden() {
-    assert_eq!(come_home_beside_hidden_text(true, false), ("Log. Day 1:, ice, hail fog".into(), Outcome::Moved));
-}
-
-#[test]
-#[should_panic(expected = "it is not told")]
-fn known_issue_an_edit_is_exact_though_it_passed_new_text_that_a_thief_aboard_had_hidden() {
-    let (text, outcome) = come_home_beside_hidden_text(true, true);
-    assert!(text.ends_with("hail") || outcome == Outcome::Moved, "it is not told");
+fn an_edit_comes_home_on_its_side_of_text_that_a_thief_aboard_has_hidden() {
+    for is_the_fog_new in [false, true] {
+        let told = come_home_beside_hidden_text(true, is_the_fog_new);
+        assert_eq!(told, ("Log. Day 1: fog, ice, hail".into(), Outcome::Exact));
+    }
 }

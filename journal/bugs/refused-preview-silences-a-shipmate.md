@@ -1,10 +1,10 @@
 # A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come
 
 - Class: hang
-- State: partly mended
+- State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` in `crates/protocol/src/peer/tests/replica.rs`. `known_issue_another_site_whose_base_did_not_fit_is_asked_for_nothing_for_long` in `crates/protocol/src/peer/tests/replica.rs` is expected to fail
+- Test: `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` in `crates/protocol/src/peer/tests/replica.rs`, and `a_base_that_does_not_fit_holds_up_no_other_document_from_another_site` in `rigs/lab/tests/simulated/returns.rs`
 
 **How it showed.** As `APART` in voyage 771205009. A laptop's parent had caught up with the fleet, and the laptop did not subscribe to it.
 
@@ -14,6 +14,7 @@
 
 **Cost.** A preview that does not fit may cross the site's network twice a minute.
 
-**Independent reading.** By reading only, with nothing found. Between sites the pause can still be 68 minutes, for as long as one link lasts.
+**Between sites** the pause could still be 68 minutes, and held up every document. Now the long pause is the document's own (`replication/refusals.rs`). Subscriptions name it, its sender keeps it owed, and all else goes on after 32 s at most.
+Such a link does not count as idle or stuck, so nothing is confirmed or written off for it.
 
-**Reopened.** During that pause between sites, saved edits wait though there is contact, against S2. It has not been seen in a run.
+**Cost.** One more subscription at the end of each pause. With over eight documents paused, the whole link pauses as before, since to try each of thousands in turn would fill it.

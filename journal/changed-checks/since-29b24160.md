@@ -18,3 +18,11 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | `the_first_seeds_pass` | Stricter: seed 578 may no longer fail. |
 | `an_author_whose_receipt_has_expired_…` | Stricter: it demands a report with the edit's text, where a loss used to do. |
 | Two `known_issue_` tests, of a distant backlog and of a ledger that no disk has | Turned round. The second also demands that the two peers sync again. |
+
+## Returns
+
+| Check | Change |
+|---|---|
+| `an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_aboard_had_hidden` | It demanded the turned order, with a report. [The order no longer turns](../bugs/a-reissued-insert-changed-sides-unreported.md), so `an_edit_comes_home_on_its_side_of_text_that_a_thief_aboard_has_hidden` demands the right one, and `exact`. |
+| `check_reissue` in `crates/text/tests/text/histories.rs` | For the same reason, the one anchor that it allows may now be a marker that the crew has made. |
+| `refuse_bases_for_an_hour` in `crates/protocol/src/peer/tests/replica.rs` | It waits out [the document's own pause](../bugs/refused-preview-silences-a-shipmate.md) too, with the same limits. It also demands that the link's pause stays under a minute, which was a known issue. |

@@ -45,6 +45,8 @@ pub struct Holdings {
     pub lost: BTreeMap<DocId, Index>,
     /// Documents whose previews it has refused. They go with their markers until they are live.
     pub refused_previews: BTreeSet<DocId>,
+    /// Documents of which it takes no base before it has subscribed again.
+    pub paused: BTreeSet<DocId>,
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.

@@ -9,6 +9,7 @@ use super::freshness::Freshness;
 use super::message::{Garbage, Message};
 use super::old_streams::Fetch;
 use super::placement::Placement;
+use super::refusals::Refusals;
 use crate::catch_up::{Installing, NetChange, PartId, Unfit};
 use crate::change::DocId;
 use crate::codec::ChangeDecoder;
@@ -16,21 +17,12 @@ use crate::network::Channel;
 use crate::stub::RequestHash;
 use crate::time::Time;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 /// Once this much has gathered behind a base, the peer waits for its decoding.
 const MAX_UNHEARD_BYTES: usize = 16 << 20;
 /// A ledger or a subscription is counted apart. It comes ahead of the answers to its own fetch, so a limit that it passed
 /// would end every link. This is the most that the network takes in one message.
 const MAX_UNHEARD_LONG_BYTES: usize = 1 << 30;
-
-/// A base that does not fit is asked for whole, and that fits if the sender is sound. If more fail in a row than chance would
-/// explain, the pauses between subscriptions double, up to an hour or so.
-const PROMPT_REFUSALS: u32 = 4;
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const MAX_DOUBLINGS: u32 = 12;
-/// A shipmate may have only a preview that does not fit, and get the base at any moment. To ask it costs little.
-const MAX_LOCAL_DOUBLINGS: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Stage {
@@ -76,9 +68,7 @@ pub struct Intake {
     pub(super) question: Question,
     /// It does not subscribe again before this.
     pub ask_at: Time,
-    /// How many bases in a row did not fit.
-    refusals: u32,
-    is_local: bool,
+    pub(super) refusals: Refusals,
     /// By lane, each with its bytes of stubs; and by channel.
     pub(super) bases: [Option<Arriving<(NetChange, usize)>>; 2],
     pub(super) changes: [Option<ArrivingChange>; 2],
@@ -86,6 +76,7 @@ pub struct Intake {
     pub(super) decoders: [Option<Box<ChangeDecoder>>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
+    doc_of_installing: Option<DocId>,
     /// Its part stays until then, since a large one takes seconds.
     part_of_installing: Option<PartId>,
     /// The next message has a cut that rests on these streams, and is not heard until they have come.
@@ -97,7 +88,7 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(is_local: bool) -> Intake {
-        Intake { is_local, ..Intake::default() }
+        Intake { refusals: Refusals::new(is_local), ..Intake::default() }
     }
 
     pub fn reset(&mut self) {
@@ -124,6 +115,7 @@ impl Intake {
 
     pub fn is_idle(&self) -> bool {
         self.is_fed()
+            && !self.refusals.has_paused()
             && self.installing.is_none()
             && self.fetch.is_none()
             && self.unheard.is_empty()
@@ -159,9 +151,10 @@ impl Intake {
     /// What came of that.
     pub fn note_installed(&mut self, result: Result<(), Unfit>, docs: &mut DocAccess) {
         docs.delete_part(self.part_of_installing.take());
+        let doc = self.doc_of_installing.take().expect("a base was being installed");
         match result {
-            Ok(()) => self.refusals = 0,
-            Err(Unfit) => self.refuse_base(docs),
+            Ok(()) => self.refusals.note_fit(doc),
+            Err(Unfit) => self.refuse_base(doc, docs),
         }
     }
 
@@ -173,21 +166,23 @@ impl Intake {
     }
 
     pub fn install(&mut self, doc: DocId, change: NetChange, part: Option<PartId>, docs: &mut DocAccess) {
+        self.doc_of_installing = Some(doc);
         if !docs.has_memory_for(doc, &change) {
             // Its part stays, so that the next try costs the link little.
-            return self.refuse_base(docs);
+            return self.refuse_base(doc, docs);
         }
         match docs.begin_install(doc, change) {
             Ok(Some(installing)) => return (self.installing, self.part_of_installing) = (Some(installing), part),
             Ok(None) => {}
-            Err(Unfit) => self.refuse_base(docs),
+            Err(Unfit) => self.refuse_base(doc, docs),
         }
         docs.delete_part(part);
     }
 
     /// Whether something is arriving, or is said to be on its way, and the last base did fit.
     pub fn is_advancing(&self) -> bool {
-        self.refusals == 0
+        self.refusals.did_the_last_fit()
+            && !self.refusals.has_paused()
             && (self.freshness.is_being_paid()
                 || self.freshness.are_markers_coming()
                 || self.receiving_since().is_some()
@@ -195,7 +190,15 @@ impl Intake {
     }
 
     pub fn keeps_refusing(&self) -> bool {
-        self.refusals >= PROMPT_REFUSALS && self.stage != Stage::Fed
+        self.refusals.has_paused() || self.refusals.are_beyond_chance() && self.stage != Stage::Fed
+    }
+
+    /// Subscribes again if a document's pause is over. Returns when the next is.
+    pub fn end_pauses(&mut self, now: Time) -> Time {
+        if self.refusals.end_pauses(now) {
+            self.reset();
+        }
+        self.refusals.deadline()
     }
 
     pub fn check_invariants(&self) {
@@ -209,13 +212,9 @@ impl Intake {
         assert!(self.stage == Stage::Unsubscribed || self.serial > 0, "a subscription has a number");
     }
 
-    fn refuse_base(&mut self, docs: &mut DocAccess) {
+    fn refuse_base(&mut self, doc: DocId, docs: &mut DocAccess) {
         docs.counts().bump("unfit base");
-        self.refusals += 1;
-        if let Some(doublings) = self.refusals.checked_sub(PROMPT_REFUSALS) {
-            let most = if self.is_local { MAX_LOCAL_DOUBLINGS } else { MAX_DOUBLINGS };
-            self.ask_at = docs.now() + FIRST_PAUSE * (1 << doublings.min(most));
-        }
+        self.ask_at = self.refusals.note_unfit(doc, docs.now());
         self.reset();
     }
 

@@ -264,7 +264,7 @@ impl Link {
         }
     }
 
-    /// Why no documents pass, if one end has not read of the other or they do not fit. This peer has `read` so far.
+    /// Why documents do not pass, if one end has not read of the other or they do not fit. This peer has `read` so far.
     pub fn obstacle(&self, read: Index) -> Option<Cause> {
         let first_read = self.first_read?.position.index;
         if self.trust == Trust::Stranger {

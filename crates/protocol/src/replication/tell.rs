@@ -144,6 +144,7 @@ impl Feed {
             && !is_arriving
             && !self.has_backlog()
             && self.left_to_others.is_empty()
+            && self.theirs.paused.is_empty()
             && turn.upstream.is_none_or(Freshness::is_stuck);
         let flow = match turn.upstream.map_or(Some(&[][..]), Freshness::stuck_on) {
             _ if !is_stuck => Flow::Moving,

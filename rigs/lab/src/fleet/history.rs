@@ -13,6 +13,11 @@ impl Fleet {
         self.machines.iter_mut().for_each(|machine| machine.host.keep_history());
     }
 
+    /// See [`Host::limit_installs`](crate::host::Host::limit_installs).
+    pub fn limit_installs(&mut self, peer: usize, bytes: u64) {
+        self.machines[peer].host.limit_installs(bytes);
+    }
+
     /// The part of the history that is in the journal must end with the text that a read gives. Says whether there was one.
     pub fn read_history(&mut self, peer: usize, doc: &str) -> bool {
         let found = self.inspect(peer, |it| {

@@ -1,7 +1,7 @@
 //! Stands in for the driver's history, and checks each chapter that a peer tells.
 
 use super::Host;
-use driftline_protocol::chronicle::{Note, Shown, Step};
+use driftline_protocol::chronicle::{Note, Shown, Sink, Step, Work};
 use driftline_protocol::keep_history;
 
 impl Host {
@@ -14,6 +14,21 @@ impl Host {
             }
         };
         self.peer.iter_mut().for_each(|peer| keep_history(peer, Box::new(sink)));
+    }
+
+    /// Until its next start, the peer has only so many bytes of memory for putting a neighbour's base in place.
+    pub fn limit_installs(&mut self, bytes: u64) {
+        self.peer.iter_mut().for_each(|peer| keep_history(peer, Box::new(InstallLimit(bytes))));
+    }
+}
+
+struct InstallLimit(u64);
+
+impl Sink for InstallLimit {
+    fn take(&mut self, _: Note) {}
+
+    fn admits(&mut self, work: Work, least: u64, _: u64) -> bool {
+        work != Work::Install || least <= self.0
     }
 }
 

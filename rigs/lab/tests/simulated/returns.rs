@@ -526,3 +526,35 @@ fn a_claim_with_thousands_of_rivals_crosses_in_short_contacts() {
     assert!(fleet.run_until(|fleet| fleet.text(BASE).contains("Fire.")));
     assert!(has_crossed, "the claim never crosses");
 }
+
+#[test]
+fn a_base_that_does_not_fit_holds_up_no_other_document_from_another_site() {
+    let [shore, ship] = [0, 1];
+    let documents = [("log", "Day 1.".to_owned()), ("chart", "54 m. ".repeat(40_000))];
+    let documents = documents.map(|(name, text)| (name.to_owned(), text)).into();
+    let mut fleet = Fleet::new(Plan { documents, audit_chance: 0.0, ..Plan::new(&[0, 3], "") });
+    fleet.seat(shore, &[shore]);
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    let chart = fleet.read(shore, "chart").unwrap();
+    assert!(fleet.append_to(shore, &chart, &"60 m. ".repeat(10_000)));
+    crate::reports::remove_and_outrun(&mut fleet, &[ship]);
+    fleet.limit_installs(ship, 100_000);
+    fleet.heal();
+
+    for day in 2..8 {
+        fleet.run_for(Duration::from_secs(1800));
+        let words = format!(" Day {day}.");
+        fleet.append(shore, &words);
+        fleet.run_for(Duration::from_secs(60));
+        assert!(fleet.text(ship).ends_with(&words), "the log waits for the chart");
+    }
+    let refusals = fleet.counts()["unfit base"];
+    assert!((10..20).contains(&refusals), "the chart was sent {refusals} times");
+
+    fleet.limit_installs(ship, u64::MAX);
+    fleet.run_for(Duration::from_secs(4200));
+    assert_eq!(fleet.state(ship), Some(State::Member));
+    fleet.settle();
+    fleet.assert_promises_kept();
+}

@@ -692,14 +692,6 @@ fn a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute() {
     assert!((60..130).contains(&asked), "it asked {asked} times in an hour");
 }
 
-#[test]
-#[should_panic(expected = "all its documents wait")]
-fn known_issue_another_site_whose_base_did_not_fit_is_asked_for_nothing_for_long() {
-    let mut intake = Intake::new(false);
-    refuse_bases_for_an_hour(&mut intake);
-    assert!(intake.ask_at - Time::default() < Duration::from_secs(3600 + 300), "all its documents wait");
-}
-
 fn refuse_bases_for_an_hour(intake: &mut Intake) -> u32 {
     let ((mut env, mut replica), ledger) = (open(MemoryDisk::new(), 0, Wall::default()), found(3));
     replica.read_ledger(&mut env, &ledger, Some(ME));
@@ -711,7 +703,11 @@ fn refuse_bases_for_an_hour(intake: &mut Intake) -> u32 {
         let result = replica.install(&mut env, intake.take_decoded().unwrap());
         intake.note_installed(result, &mut replica.access(&mut env));
         assert_eq!(replica.documents.catalog[doc].fetch, Fetch::WholeBase);
-        (env.now, asked) = (intake.ask_at.max(env.now + Duration::from_secs(1)), asked + 1);
+        assert!(asked < 3 || intake.keeps_refusing());
+        assert!(intake.ask_at - env.now < Duration::from_secs(60), "all its documents wait");
+        let paused_until = Some(intake.end_pauses(env.now)).filter(|&until| until < Time::NEVER).unwrap_or_default();
+        (env.now, asked) = (intake.ask_at.max(paused_until).max(env.now + Duration::from_secs(1)), asked + 1);
+        intake.end_pauses(env.now);
     }
     assert!(intake.keeps_refusing());
     asked

@@ -18,6 +18,9 @@ pub enum Task {
     Sending,
 }
 
+/// A peer that runs this late is starved, and not merely in a rush.
+const STARVED_LAG: Duration = Duration::from_secs(2);
+
 /// Outside a poll nothing is rationed.
 #[derive(Default)]
 pub struct Allowance {
@@ -28,6 +31,14 @@ impl Allowance {
     /// For a turn that begins now, and may take so long on one core.
     pub fn of(time: Duration) -> Allowance {
         Allowance { turn: Some((Work::so_far(), time)) }
+    }
+
+    /// Just before the links speak. On a starved peer, hearing and seals spend all of every turn, and turns are few. A backlog
+    /// would advance by one step in each, which the changes that it has deferred can take too. So the links get a count of their own.
+    pub fn renew_if_starved(&mut self, lag: Duration) {
+        if lag >= STARVED_LAG {
+            self.turn = self.turn.take().map(|(_, time)| (Work::so_far(), 2 * time));
+        }
     }
 
     /// Whether this task has had its share.

@@ -634,6 +634,11 @@ pub fn slowness(network: &Network, now: Time) -> Duration {
     network.neighbours.slowness.at(now).max(network.lag())
 }
 
+/// How late this peer's own turns run, until it keeps time again.
+pub fn own_lag(network: &Network) -> Duration {
+    network.neighbours.present_lag()
+}
+
 /// For a turn whose packets must wait. If that lasts, it says so to the members that are waiting for one.
 pub fn tell_late(network: &mut Network, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
     let Some(late) = network.lag.excuse(now) else { return };

@@ -340,6 +340,10 @@ impl Neighbours {
         self.worst_lag
     }
 
+    pub fn present_lag(&self) -> Duration {
+        if self.has_recovered { Duration::ZERO } else { self.own_lag }
+    }
+
     pub fn set_own_lag(&mut self, lag: Duration, has_recovered: bool) {
         if lag > self.own_lag {
             self.counts.bump("lag grew");

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-876 mended, 61 partly mended, 78 open, and 10 that no program can mend.
+881 mended, 59 partly mended, 75 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,7 +10,6 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
-| [On a very thin link, a checkpoint delays the warning that a paste is on its way](a-checkpoint-delays-the-warning-of-a-paste.md) | wrong | open | see its file |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
 | [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | open | see its file |
@@ -19,7 +18,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | open | `replacing.py bring_home_leaves_a_file_behind_a_rename` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
-| [In mid-return, `reports` says that the fleet has lacked no edit](reports-denies-edits-during-a-return.md) | wrong | open | `season.py reports_denies_edits_during_a_return` |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | see its file |
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
@@ -62,7 +60,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | see its file |
 | [A ship that upgrades late is cut off, also by parcel](a-ship-that-upgrades-late-is-cut-off.md) | promise | open | see its file |
 | [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | open | see its file |
-| [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | open | `known_issue_a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [A file that is deleted for good goes on filling parcels](an-emptied-file-is-still-packed.md) | promise | open | `connectors.py emptied_file_is_still_sent` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
@@ -94,7 +91,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [A line that is added under the last entry can land in a colleague's new one](a-line-landed-in-a-colleagues-entry.md) | wrong | partly mended | `a line that %s types under an old entry stays in that entry` |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | partly mended | `one_writer_who_reopens_the_file_corrects_and_deletes_with_no_conflict` |
-| [An insert can pass text that a thief aboard had hidden, and be called exact](a-reissued-insert-changed-sides-unreported.md) | wrong | partly mended | `an_edit_comes_home_on_its_side_of_text_that_a_thief_has_hidden` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | partly mended | `a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try` |
@@ -112,7 +108,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | hang | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [A revoked laptop of the first release blocked `restore-council`](old-caller-blocked-a-restoration.md) | hang | partly mended | `a_caller_counts_only_if_it_could_be_a_member` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | partly mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
-| [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | hang | partly mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | hang | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | hang | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
@@ -321,6 +316,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A wrong clock ended the week in which a thief's wipe can be undone](wrong-clock-deleted-withheld-versions.md) | lost | mended | `withheld_versions_go_after_a_week_of_the_fleets_age_whatever_the_clock_says` |
 | [After a backup was put back, edits that were back were listed as taken out](a-backup-listed-edits-that-were-back.md) | wrong | mended | `a_holder_that_is_put_back_from_a_backup_does_not_list_what_is_back` |
 | [A laptop with chosen folders hid its trash after a wipe, and called a document deleted for good](a-camp-guessed-an-emptied-trash.md) | wrong | mended | `a laptop with chosen folders has the trash after a wipe, and does not guess that it was emptied` |
+| [On a very thin link, a checkpoint delays the warning that a paste is on its way](a-checkpoint-delays-the-warning-of-a-paste.md) | wrong | mended | `the_warning_of_a_paste_goes_ahead_of_it` |
 | [A rare choice dropped both versions of a line](a-choice-can-drop-both-versions-of-a-line.md) | wrong | mended | `a_choice_does_not_drop_both_versions_of_a_line` |
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
@@ -347,6 +343,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [A refresh could put an insert behind text that it stood before](a-refresh-followed-a-marker-past-carried-text.md) | wrong | mended | `a_refresh_does_not_follow_a_marker_past_text_that_another_carrier_has_put_before_it` |
 | [A refused Apply looked like a success](a-refused-apply-looked-like-a-success.md) | wrong | mended | `an Apply that is refused says so, though its conflict has gone` |
+| [An insert can pass text that a thief aboard had hidden, and be called exact](a-reissued-insert-changed-sides-unreported.md) | wrong | mended | `an_edit_comes_home_on_its_side_of_text_that_a_thief_has_hidden` |
 | [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
 | [A renamed attachment lost its file's changes, mode or spelling](a-renamed-attachment-left-its-file-behind.md) | wrong | mended | `a_changed_picture_follows_a_rename_but_replaces_no_twin_of_a_deleted_one` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
@@ -569,6 +566,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report of text that is not in the document pointed at a place that had moved on](report-kept-a-stale-position.md) | wrong | mended | `a_report_points_at_its_place_for_as_long_as_any_id_holds_that` |
 | [The page guessed why an edit had a report, and could be wrong](report-named-a-false-cause.md) | wrong | mended | `a_report_names_its_true_cause` |
 | [A report told of the revocation of an earlier laptop with the same name](report-told-a-namesakes-story.md) | wrong | mended | `a report does not tell of the revocation of an earlier laptop with the same name` |
+| [In mid-return, `reports` says that the fleet has lacked no edit](reports-denies-edits-during-a-return.md) | wrong | mended | `a_removed_camp_returns_by_parcel` |
 | [`policy` said that the council might still agree to what it had never asked for](request-that-was-never-made-called-pending.md) | wrong | mended | `a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending` |
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
 | [On a peer with some folders, a restore of all documents does not say that it leaves the rest](restore-all-does-not-name-its-folders.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
@@ -737,6 +735,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Python sent a huge append for ever, and waited a minute for a frozen peer](python-waited-past-its-patience.md) | hang | mended | `far_too_much_is_refused_like_a_little_too_much` |
 | [Python's `watch` stalled beside a sound peer](python-watch-stalled-on-a-burst.md) | hang | mended | `test_a_watch_reads_on_while_its_pong_waits_behind_a_burst` |
 | [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser long is previewed all the same, and its boxes tick their own lines` |
+| [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | hang | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [An older copy did not reach a damaged leader through a peer that was damaged too](remnant-stops-at-a-damaged-peer.md) | hang | mended | `an_older_copy_passes_through_a_peer_that_is_damaged_too` |
 | [One voter that kept restarting stopped cleanup](restarting-voter-stops-cleanup.md) | hang | mended | `markers_go_while_one_voter_keeps_restarting` |
 | [A quorum that came and went put a restoration off for good](restless-quorum-put-off-a-restoration.md) | hang | mended | `a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good` |
@@ -810,6 +809,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
 | [An answer for a camp was recorded twice, and put off its removal](an-answer-for-a-camp-recorded-twice.md) | promise | mended | `a_camp_that_answers_by_parcel_may_be_silent_four_times_as_long` |
+| [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | mended | `a_read_just_after_a_packet_fetches_what_is_held_back` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
 | [Three assumptions about Windows and macOS were wrong](assumptions-about-windows-and-macos.md) | promise | mended | see its file |

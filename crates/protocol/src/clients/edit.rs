@@ -35,7 +35,12 @@ pub enum Draft {
 }
 
 impl Draft {
-    pub(super) fn base(&self) -> Option<Revision> {
+    /// Whether it names no base, and its `attempt` no run. It could then take effect in any run.
+    pub fn is_bare(&self, attempt: &Attempt) -> bool {
+        attempt.run.is_none() && self.base().is_none()
+    }
+
+    fn base(&self) -> Option<Revision> {
         if let Draft::Patches(base, _) = self { *base } else { None }
     }
 }
@@ -61,7 +66,7 @@ pub fn save<'a>(
     attempt: Attempt,
     draft: Draft,
 ) -> Result<Reply, Rejection> {
-    let (is_bare, Attempt { id, run }) = (attempt.is_bare(&draft), attempt);
+    let (is_bare, Attempt { id, run }) = (draft.is_bare(&attempt), attempt);
     if !(1..=MAX_NAME_BYTES).contains(&id.len()) {
         return Err(Rejection::BadId);
     }

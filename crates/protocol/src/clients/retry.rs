@@ -1,6 +1,5 @@
 //! Saying what became of an edit that a client may have sent before: saved, lost, not saved, or in doubt.
 
-use super::edit::Draft;
 use super::read::shows;
 use crate::api::{Rejection, Reply, RunId};
 use crate::change::DocId;
@@ -17,13 +16,6 @@ pub struct Attempt {
     pub id: String,
     /// The only run in which it may take effect.
     pub run: Option<RunId>,
-}
-
-impl Attempt {
-    /// Whether it names neither a run nor a base, and so could take effect in any run.
-    pub fn is_bare(&self, draft: &Draft) -> bool {
-        self.run.is_none() && draft.base().is_none()
-    }
 }
 
 #[cfg(test)]

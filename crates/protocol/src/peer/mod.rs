@@ -26,6 +26,7 @@ mod inviting;
 mod known_tables;
 mod listed;
 mod lookup;
+mod lost_history;
 mod mail;
 mod muster;
 mod own_changes;

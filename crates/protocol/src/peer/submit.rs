@@ -1,14 +1,12 @@
 //! Putting motions to the council, and acting on its decisions: for a client, for a guest that wants to be let in, and to keep
 //! this peer's own profile current.
 
-use super::replica::Replica;
 use super::submissions::{Applicant, Purpose, Question};
 use super::{Peer, inviting, vouching};
 use crate::api::{Output, RequestId};
 use crate::identity::{Instance, Key, PeerId};
 use crate::ledger::{Denial, Ledger, Member, Motion, Standing};
 use crate::network::LinkId;
-use crate::repair;
 use crate::replication::{LinkContext, admission};
 use crate::time::Time;
 
@@ -148,11 +146,7 @@ impl Peer {
                 (Some(Purpose::Homecoming), _) => {
                     result.into_iter().for_each(|()| self.replica.homecoming.note_granted())
                 }
-                (Some(Purpose::NewestLedger), Ok(())) if self.is_ahead_of_ledger() => {
-                    let Replica { documents, reports, .. } = &mut self.replica;
-                    repair::drop_later_bases(&mut self.env, documents, reports);
-                    repair::audit(&mut self.env, documents, reports);
-                }
+                (Some(Purpose::NewestLedger), Ok(())) => super::lost_history::note_newest_ledger(self),
                 (Some(Purpose::Profile), _) => {
                     result.into_iter().for_each(|()| self.own_profile.note_agreed());
                     self.keep_profile_current();

@@ -181,7 +181,7 @@ pub struct Branch {
 
 impl Branch {
     pub fn new(now: Time, topology: &Topology) -> Branch {
-        let tree = Tree { lacks_majority: true, root: topology.rank(), folder: topology.folder() };
+        let tree = Tree { lacks_majority: true, root: topology.rank(), folder: topology.folder };
         let lineage = Lineage { tree, has_quorum: false, path: Vec::new() };
         Branch {
             above: None,
@@ -227,7 +227,7 @@ impl Branch {
         // No other site can join a peer that lacks folders, so it must be the one to move, however many it has beneath it.
         let lacks_majority =
             2 * count <= topology.members().len() || topology.is_partial || topology.gives_way_until.is_some();
-        let tree = Tree { lacks_majority, root: topology.root_rank(), folder: topology.folder() };
+        let tree = Tree { lacks_majority, root: topology.root_rank(), folder: topology.folder };
         self.as_root =
             Lineage { tree, has_quorum: topology.is_quorum(&beneath), path: topology.me().into_iter().collect() };
 

@@ -50,6 +50,8 @@ pub struct Topology {
     pub has_guests: bool,
     /// Of the site that its settings name.
     pub site_hash: SiteHash,
+    /// See [`Tree::folder`](crate::network::offer::Tree::folder).
+    pub folder: u16,
     profile: Profile,
     contacts: Vec<Key>,
     /// Keys that have shown that they joined since this roster. Until it changes, they count as contacts.
@@ -104,6 +106,10 @@ impl Topology {
             is_partial: false,
             folders: FolderHashes::default(),
             site_hash: site_hash(&config.profile.site),
+            folder: match config.profile.instance {
+                Instance::Copy(id) => 1 + (id % u64::from(u16::MAX)) as u16,
+                Instance::Original | Instance::Disputed => 0,
+            },
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             recognised: Vec::new(),
@@ -307,14 +313,6 @@ impl Topology {
             (false, true) => rank & !partial_rank(true),
             (false, false) => rank,
         })
-    }
-
-    /// See [`Tree::folder`](crate::network::offer::Tree::folder).
-    pub fn folder(&self) -> u16 {
-        match self.profile.instance {
-            Instance::Copy(id) => 1 + (id % u64::from(u16::MAX)) as u16,
-            Instance::Original | Instance::Disputed => 0,
-        }
     }
 
     pub fn has_address(&self) -> bool {

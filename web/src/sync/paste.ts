@@ -12,8 +12,6 @@ interface Kept {
   text: string;
 }
 
-/** So that one edit can hold the patches. The longest stay. */
-const MOST_KEPT = 2000;
 const LINE = /[^\n]*\n|[^\n]+/g;
 const WORD = /[^\s。、，；！？]+/gu;
 const TOKEN = new RegExp(`${WORD.source}|\\r\\n|[^]`, "gu");
@@ -51,8 +49,7 @@ function unchanged(old: string, newer: string): Kept[] {
       text: it.text,
     })),
   );
-  const longest = [...lines, ...words].sort((a, b) => b.text.length - a.text.length).slice(0, MOST_KEPT);
-  return longest.sort((a, b) => a.old - b.old);
+  return [...lines, ...words].sort((a, b) => a.old - b.old);
 }
 
 /** Two wordings share some words by chance. So any but those at their ends stay only if half of the shorter one does. */

@@ -74,7 +74,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       attaching(() => session.name.peek()),
       controlCharacters,
       wholeCharacters(),
-      logEntries(me),
+      logEntries(me, () => session.isGuarded.peek()),
       // Its filter must come first, and they run from the last.
       dragging,
       pointing,
@@ -129,6 +129,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       { annotations: writtenBy.of(author) },
     ),
   );
+  session.cursor = () => view.state.selection.main.head;
   session.onChanges = (changes, author) => {
     if (!changes.empty) held.receive({ changes, author });
   };
@@ -144,8 +145,10 @@ function behindOwnTyping(view: EditorView, session: Session, changes: ChangeSet)
   const { empty, head } = view.state.selection.main;
   let selection: EditorSelection | undefined;
   changes.iterChanges((from, _to, start, _end, inserted) => {
-    const end = empty && from === head ? session.endOfReturningTyping(inserted.toString()) : undefined;
-    if (end !== undefined) selection = EditorSelection.single(start + end);
+    // It comes back in front of any keys that were typed meanwhile, and is then awaited no longer.
+    const isAtTheCursor = empty && from === head;
+    const end = session.endOfReturningTyping(inserted.toString(), !isAtTheCursor);
+    if (isAtTheCursor && end !== undefined) selection = EditorSelection.single(start + end);
   });
   return selection;
 }

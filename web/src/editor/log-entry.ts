@@ -14,6 +14,9 @@ const TYPED_WITHIN_MS = 30 * 60_000;
 
 const writer = Facet.define<string, string>({ combine: ([name]) => name });
 
+/** Whether the user's last typing is out of the editor for now. The cursor then only seems to be on the last line. */
+const isTypingAway = Facet.define<() => boolean, () => boolean>({ combine: ([ask]) => ask });
+
 const closedAt = StateEffect.define<number>({ map: (at, changes) => changes.mapPos(at, 1) });
 
 /** Where the line break stands that closes the user's last entry. */
@@ -40,6 +43,7 @@ const closeTheLastLine = EditorState.transactionFilter.of((transaction) => {
   const onlyAdds = newDoc.length > end && changes.mapPos(end, -1) === end && !changes.touchesRange(-1, end - 1);
   if (!isInput || !onlyAdds || startState.doc.lineAt(end).length > 0 || newSelection.ranges.length > 1)
     return transaction;
+  if (startState.facet(isTypingAway)()) return transaction;
   const added = newDoc.sliceString(end);
   const isOpen = !added.endsWith("\n");
   // Behind the break that closes the last entry, it could land under a colleague's new heading. A draft cannot be moved.
@@ -60,7 +64,12 @@ const closeTheLastLine = EditorState.transactionFilter.of((transaction) => {
 });
 
 /** What is begun on the empty last line gets its closing line break with the first key. */
-export const logEntries = (name: string) => [writer.of(name), closingBreak, closeTheLastLine];
+export const logEntries = (name: string, isAway: () => boolean) => [
+  writer.of(name),
+  isTypingAway.of(isAway),
+  closingBreak,
+  closeTheLastLine,
+];
 
 /** Starts an entry at the end of the document, headed with the time and the writer's name. */
 export function addLogEntry(view: EditorView, name: string): void {

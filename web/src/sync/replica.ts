@@ -236,6 +236,15 @@ export class Replica {
     return this.inherited?.hunks ?? describe(this.saved, this.pending);
   }
 
+  /** The same, but one that has this offset of the editor inside it ends there. */
+  hunksUpTo(cursor: number): Hunk[] {
+    const ends: (number | undefined)[] = [];
+    this.pending.iterChangedRanges((_from, _to, from, to) =>
+      ends.push(from <= cursor && cursor < to ? cursor - from : undefined),
+    );
+    return this.hunks().map((hunk, index) => ({ ...hunk, text: hunk.text.slice(0, ends[index]) }));
+  }
+
   draft(now = 0): Draft {
     if (this.inherited) return this.inherited;
     const rest = this.unsent.empty ? [] : describe(this.saved.apply(this.sentChanges, standIns("sent")), this.unsent);

@@ -63,6 +63,8 @@ export class Session {
   readonly takesOldText = signal(false);
   /** `author` is null where the peer cannot say. */
   onChanges: (changes: ChangeSet, author: string | null) => void = () => {};
+  /** Where the editor's cursor is. */
+  cursor: () => number = () => Infinity;
 
   private socket!: WebSocket;
   /** What this socket calls the document. */
@@ -78,7 +80,9 @@ export class Session {
   private mayLackIds = false;
   /** Shared typing that has left the editor, and may come back with the next text. */
   private listed: Hunk[] = [];
-  /** What has yet to come back of it. If the other tab had to place it anew, that can be later than the text. */
+  /** The same without what stood behind the cursor, such as the line break that closes an entry. New keys go on from this. */
+  private beforeTheCursor: Hunk[] = [];
+  /** What has yet to come back of that. If the other tab had to place it anew, that can be later than the text. */
   private returning: string[] = [];
   /** The other tab's edit. It is sent from here too, so that the next text has it, and new keys can go behind it. */
   private theirs?: Sent;
@@ -119,9 +123,9 @@ export class Session {
   }
 
   /** If this text, which is just coming from the peer, has the user's own as another tab has saved it: where that ends. */
-  endOfReturningTyping(text: string): number | undefined {
+  endOfReturningTyping(text: string, mustBeWhole = false): number | undefined {
     for (const [index, own] of this.returning.entries()) {
-      const end = endOfOwn(own, text);
+      const end = mustBeWhole && !text.includes(own) ? undefined : endOfOwn(own, text);
       if (end === undefined) continue;
       this.returning[index] = own.slice(end);
       return end;
@@ -173,11 +177,12 @@ export class Session {
     this.answer = undefined;
     this.reconnect(0);
     this.listed.push(...this.replica.hunks());
-    this.returning = this.listed.map(({ text }) => text);
+    this.beforeTheCursor.push(...this.replica.hunksUpTo(this.cursor()));
+    this.returning = this.beforeTheCursor.map(({ text }) => text);
     const theirs = this.owner.sentElsewhere?.() ?? this.theirs;
     const typed = theirs && insertedBy(theirs.request.patches);
     // What the user has taken back here is not sent from here.
-    this.theirs = typed && this.returning.some((text) => text.includes(typed)) ? theirs : undefined;
+    this.theirs = typed && this.listed.some(({ text }) => text.includes(typed)) ? theirs : undefined;
     this.isGuarded.value = this.listed.length > 0;
     this.show(this.replica.giveUp(true), null, "unknown");
     this.flush();
@@ -309,8 +314,8 @@ export class Session {
       // is believed, unless the text speaks against it.
       if (replica.unanswered || !areUntouched(Copy.of(text), replica.hunks())) answer = "forgotten";
     }
-    this.show(replica.reset(text, answer, this.listed), null, answer === "forgotten" ? "unknown" : "no-place");
-    [this.isLive, this.answer, this.listed] = [true, undefined, []];
+    this.show(replica.reset(text, answer, this.beforeTheCursor), null, answer === "forgotten" ? "unknown" : "no-place");
+    [this.isLive, this.answer, this.listed, this.beforeTheCursor] = [true, undefined, [], []];
     this.theirs = undefined;
     this.isGuarded.value = false;
   }

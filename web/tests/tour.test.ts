@@ -112,7 +112,7 @@ test("it goes on when the visitor settles the conflict, and another browser gets
     await takeStep(page, step);
   await laptops(page)[0].getByRole("button", { name: "Use this wording" }).first().click();
   await laptops(page)[0].getByRole("button", { name: "Apply" }).click();
-  await comesToSay(page, "One click settles it");
+  await comesToSay(page, "One choice settles it");
   const [station] = laptops(await openTour(await newProfile(), address));
   await station.getByText("to 45 psi").waitFor();
 });

@@ -115,10 +115,18 @@ export function Refusal() {
 function Wording(props: { of: string; text: string; context?: string[]; children: ComponentChildren }) {
   const { context } = props;
   const words = props.text.trim() ? props.text : <i class="faint">nothing</i>;
+  // On a narrow screen the line's start can fill the box.
+  const box = useRef<HTMLElement>(null);
+  useLayoutEffect(() => {
+    const [mark, { top, bottom }] = [box.current!.querySelector("mark"), box.current!.getBoundingClientRect()];
+    const first = mark?.getClientRects()[0];
+    if (first && (first.bottom > bottom || first.top < top))
+      box.current!.scrollTop += first.top - top - first.height / 4;
+  }, [props.text, context?.[0]]);
   return (
     <div class={context ? "merged" : ""}>
       <dt>{props.of}</dt>
-      <dd class="wording" dir="auto" tabIndex={0}>
+      <dd ref={box} class="wording" dir="auto" tabIndex={0}>
         {context ? [context[0], <mark>{words}</mark>, context[1]] : words}
       </dd>
       <dd class="choices screen-only">{props.children}</dd>

@@ -77,7 +77,7 @@ export const STEPS: Record<StepName, Step> = {
     act: ({ doc, station }) => settlePressure(doc, station).then(() => "settled"),
   },
   settled: {
-    title: "One click settles it for everyone in contact",
+    title: "One choice settles it for everyone in contact",
     text: "The choice travels like any edit, and the warning goes with it. Had both sides made the same choice while they were apart, it would still stand only once.",
     button: "Show the ship’s report",
     act: async () => "report",

@@ -12,7 +12,7 @@ import { MODIFIER, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
-import { mayWrite, secondsSince, status } from "../peer/status";
+import { isProtected, mayWrite, secondsSince, status } from "../peer/status";
 import type { Attachment, Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -36,6 +36,7 @@ export function DocumentsPage() {
   const [isCreating, setCreating] = useState(false);
   const words = route.value.query.get("q") ?? "";
   const folder = route.value.query.get("folder") ?? "";
+  const named = words.trim() ? files.filter(({ path }) => isNamedBy(words, path)) : [];
   useTitle("Documents");
   useLayoutEffect(() => focusSearch(true), []);
 
@@ -61,16 +62,16 @@ export function DocumentsPage() {
           />
           <kbd class="wide-only">{MODIFIER} K</kbd>
         </label>
-        <button class="primary" hidden={!mayWrite.value} onClick={() => setCreating(true)}>
+        <button class="primary" hidden={!mayWrite.value || isProtected(`${folder}/`)} onClick={() => setCreating(true)}>
           New document
         </button>
       </div>
       {words.trim() ? (
-        <SearchResults words={words} />
+        <SearchResults words={words} hasFiles={named.length > 0} />
       ) : (
         listings && <Library listings={listings} files={files} folder={folder} />
       )}
-      {words.trim() && <FileList files={files.filter(({ path }) => isNamedBy(words, path))} />}
+      <FileList files={named} />
       {!words.trim() && !listings && <NoAnswer />}
       {listings && <HeldFolders />}
       {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
@@ -78,11 +79,22 @@ export function DocumentsPage() {
   );
 }
 
-function isNamedBy(words: string, path: string): boolean {
-  return words
+/** Letters that Unicode does not take apart, as the peer's search has them. */
+const AS_TYPED: Record<string, string> = { ø: "o", ł: "l", đ: "d", ı: "i", æ: "ae", œ: "oe", ß: "ss" };
+
+function folded(text: string): string {
+  const bare = text
+    .normalize("NFKD")
     .toLowerCase()
+    .replace(/[\u0300-\u036f]/g, "");
+  return bare.replace(/[øłđıæœß]/g, (letter) => AS_TYPED[letter]);
+}
+
+function isNamedBy(words: string, path: string): boolean {
+  const name = folded(path);
+  return folded(words)
     .split(/[\s"]+/)
-    .every((word) => path.toLowerCase().includes(word));
+    .every((word) => name.includes(word));
 }
 
 function openBestResult(event: KeyboardEvent) {

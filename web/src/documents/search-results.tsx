@@ -20,7 +20,7 @@ const ellipsis = (context: string) => (countCodePoints(context) < CONTEXT ? "" :
 /** Enter was pressed on these words. Their best hit opens once their own results are drawn. */
 export const wordsToOpen = signal<string>();
 
-export function SearchResults({ words }: { words: string }) {
+export function SearchResults({ words, hasFiles }: { words: string; hasFiles: boolean }) {
   const [limit, setLimit] = useRemembered("results", AT_FIRST);
   const [answer, setAnswer] = useState<{ words: string; limit: number; found: Found[]; error?: string }>();
   // One search at a time: whatever is typed meanwhile is asked for when the answer comes.
@@ -61,6 +61,8 @@ export function SearchResults({ words }: { words: string }) {
   const hasMore = found.length > answer.limit;
   const leftOut = unread.length > 0 && `Not searched, since this laptop waits for the rest: ${unread.join(", ")}`;
   if (error) return <Empty title="Cannot search just now">{error}</Empty>;
+  if (found.length === 0 && hasFiles)
+    return <p class="faint caption">{leftOut || `No document has all of this: ${answer.words}`}</p>;
   if (found.length === 0 && leftOut) return <Empty title="Nothing found so far">{leftOut}</Empty>;
   if (found.length === 0) return <Empty title="Nothing found">No document has all of this: {answer.words}</Empty>;
   return (

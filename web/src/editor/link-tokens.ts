@@ -33,7 +33,9 @@ export function directLinks({ tokens, Token, md }: StateCore, links: Links): voi
   let depth = 0;
   function picture(token: Token): Token[] {
     const target = targetOf(token, "src", links);
-    const [, alt, width = token.attrGet("width")] = /^(.*?)(?:\|(\d+)(?:x\d+)?)?$/s.exec(token.content)!;
+    const [, alt, width = token.attrGet("width")] = /^(.*?)(?:\|(\d+)(?:x\d+)?)?$/s.exec(
+      md.utils.unescapeAll(token.content),
+    )!;
     if (typeof target === "object" && target.kind === "file" && isPicture(target.name)) {
       const data = Object.entries({ path: target.name, alt, width: /^\d+(?=(px)?$)/.exec(String(width))?.[0] ?? "" });
       const attributes = data.map(([name, value]) => ` data-${name}="${md.utils.escapeHtml(value)}"`).join("");

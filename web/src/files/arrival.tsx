@@ -1,9 +1,8 @@
 import { bytes } from "../format";
 import { useAction } from "../parts/hooks";
-import { ask } from "../peer/api";
 import { mayWrite } from "../peer/status";
 import type { Attachment } from "../peer/types";
-import { filePath, listAgain } from "./list";
+import { fetchPath, listAgain, request, requests } from "./list";
 
 const WAITS = {
   budget: "Waiting for more budget, since the rest is kept for text",
@@ -15,8 +14,9 @@ const WAITS = {
 export function Arrival({ file, part }: { file: Attachment; part?: "original" }) {
   const { size, received, state, held_by } = part ? file[part]! : file;
   const action = useAction();
-  const button = (label: string, method: string) => {
-    const send = () => ask(method, `${filePath(file.path)}/fetch${part ? `?part=${part}` : ""}`).then(listAgain);
+  const path = fetchPath(file.path, part);
+  const button = (label: string, isWanted: boolean) => {
+    const send = () => request(path, isWanted).then(listAgain);
     // It may stand inside a link.
     return <button onClick={(event) => (event.preventDefault(), action.run(send))}>{label}</button>;
   };
@@ -24,11 +24,12 @@ export function Arrival({ file, part }: { file: Attachment; part?: "original" })
   if (state === "here") return null;
   return (
     <span class="arrival">
-      {state === "on-request" && (mayWrite.value ? button(`Fetch ${bytes(size - received)}`, "POST") : "Not fetched")}
+      {state === "on-request" && (mayWrite.value ? button(`Fetch ${bytes(size - received)}`, true) : "Not fetched")}
       {state === "fetching" && <progress max={size} value={received} aria-label={`Fetching ${file.path}`} />}
       {state === "fetching" && share}
       {state === "waiting" && `${WAITS[held_by ?? "holder"]}: ${share}`}
       {state === "no-room" && `This laptop has no room for its ${bytes(size)}`}
+      {state !== "on-request" && requests.value.has(path) && button("Cancel", false)}
       {action.error && (
         <span class="error" role="alert">
           {action.error}

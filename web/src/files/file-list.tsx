@@ -3,12 +3,11 @@
 import { bytes, count, splitName } from "../format";
 import { useAction } from "../parts/hooks";
 import { Some } from "../parts/some";
-import { ask } from "../peer/api";
 import { mayWrite } from "../peer/status";
 import type { Attachment } from "../peer/types";
 import { fileLink } from "../route";
 import { Arrival } from "./arrival";
-import { filePath, listAgain } from "./list";
+import { fetchPath, listAgain, request } from "./list";
 import "./files.css";
 
 const total = (sizes: number[]) => bytes(sizes.reduce((sum, size) => sum + size, 0));
@@ -18,7 +17,7 @@ export function FileList({ files, prefix = "" }: { files: Attachment[]; prefix?:
   const action = useAction();
   const unfetched = files.filter(({ state }) => state === "on-request");
   async function fetchAll() {
-    for (const { path } of unfetched) await ask("POST", `${filePath(path)}/fetch`);
+    for (const { path } of unfetched) await request(fetchPath(path), true);
     await listAgain();
   }
   if (files.length === 0) return null;

@@ -1,6 +1,6 @@
 // One attachment: shown if the browser can, and what can be done with it.
 
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { bytes, splitName, utc } from "../format";
 import { RenameDialog } from "../names/dialogs";
 import { Dialog } from "../parts/dialog";
@@ -29,7 +29,14 @@ const kindOf = (name: string) => typeOf(name) ?? /\.\w+$/.exec(name)?.[0].toLowe
 export function FilePage({ path }: { path: string }) {
   const all = useAttachments();
   useTitle(splitName(path).file);
+  const last = useRef<{ file: Attachment; among: Map<string, Attachment> }>(undefined);
+  if (all?.has(path)) last.current = { file: all.get(path)!, among: all };
+  const { file, among } = last.current ?? {};
+  const isRenamed = (it: Attachment) => it.hash === file!.hash && !among!.has(it.path);
+  const renamed = all && !all.has(path) && file?.path === path ? [...all.values()].find(isRenamed) : undefined;
+  useLayoutEffect(() => renamed && replaceRoute(fileLink(renamed.path)), [renamed?.path]);
   if (!all) return <NoAnswer />;
+  if (renamed) return null;
   if (all.has(path)) return <Shown file={all.get(path)!} all={[...all.values()]} />;
   return (
     <Empty title="No such file here">

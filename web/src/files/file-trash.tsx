@@ -7,7 +7,7 @@ import { useAction } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask } from "../peer/api";
 import { pollAgain } from "../peer/polling";
-import { mayWrite } from "../peer/status";
+import { isProtected, mayWrite } from "../peer/status";
 import type { Attachment, TrashedAttachment } from "../peer/types";
 import { fileLink } from "../route";
 import { attachments, filePath, listAgain } from "./list";
@@ -61,7 +61,10 @@ export function FileTrash({ files, isOperator }: { files: TrashedAttachment[]; i
                 <button class="quiet" hidden={!isOperator} onClick={() => setDoomed(file)}>
                   Delete for good
                 </button>
-                <button hidden={!mayWrite.value} onClick={() => action.run(() => restore(file))}>
+                <button
+                  hidden={!mayWrite.value || isProtected(file.path)}
+                  onClick={() => action.run(() => restore(file))}
+                >
                   Restore
                 </button>
               </li>

@@ -17,6 +17,17 @@ let [version, asked, followers, stop] = ["", 0, 0, () => {}];
 
 export const filePath = (path: string) => `/files/${encodeURIComponent(path)}`;
 
+/** The fetches that this tab has asked for, by their paths in the API. Others may be the peer's own, which nobody can withdraw. */
+export const requests = signal(new Set<string>());
+
+export const fetchPath = (path: string, part?: "original") => `${filePath(path)}/fetch${part ? `?part=${part}` : ""}`;
+
+export async function request(path: string, isWanted: boolean): Promise<void> {
+  await ask(isWanted ? "POST" : "DELETE", path);
+  const others = [...requests.peek()].filter((it) => it !== path);
+  requests.value = new Set(isWanted ? [...others, path] : others);
+}
+
 export async function listAgain(): Promise<void> {
   const mine = (asked = Math.max(asked + 1, Date.now()));
   const list = await ask<Attachments>("GET", "/files");

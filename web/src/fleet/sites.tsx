@@ -4,8 +4,9 @@ import { useState } from "preact/hooks";
 import { ago, number } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
+import { usePolled } from "../peer/polling";
 import { secondsSince, status } from "../peer/status";
-import type { Fleet, Member } from "../peer/types";
+import type { Fleet, Member, ParcelSite } from "../peer/types";
 import { type Leaving, WAYS_OUT } from "./dialogs";
 import { versionOf } from "./versions";
 
@@ -22,6 +23,7 @@ interface Props {
 export function Sites({ fleet, onLeave }: Props) {
   const [filter, setFilter] = useState("");
   const [opened, setOpened] = useState<string>();
+  const byParcel = new Map(usePolled<ParcelSite[]>("/parcels", 5000)?.map(({ site, heard }) => [site, heard]));
   const blockers = new Set(fleet.blockers.map(({ key }) => key));
   const condition = ({ key, standing, in_contact }: Member): Condition =>
     standing !== "member" ? "out" : blockers.has(key) ? "waiting" : in_contact ? "well" : "away";
@@ -71,7 +73,7 @@ export function Sites({ fleet, onLeave }: Props) {
                     <span class={`dot ${condition(member)}`} title={member.name} />
                   ))}
                 </span>
-                <small>{describeContact(members)}</small>
+                <small>{describeContact(members, byParcel.get(site))}</small>
               </button>
             ))}
           </div>
@@ -118,12 +120,13 @@ function waysOut({ key, standing }: Member): Leaving["way"][] {
   return standing === "member" ? ["remove", "retire", "revoke"] : ["retire", "revoke"];
 }
 
-function describeContact(members: Member[]): string {
+function describeContact(members: Member[], lastParcel?: number | null): string {
   // A laptop that can return says more about its site than those that it has replaced.
   const standings = new Set(members.map(({ standing }) => standing));
   if (!standings.has("member")) return standings.has("removed") ? "removed" : [...standings].join(" or ");
   if (members.some(({ in_contact }) => in_contact)) return "in contact";
   const last = Math.max(...members.map(({ last_contact }) => last_contact ?? 0));
+  if (lastParcel && lastParcel >= last) return `a parcel read ${ago(secondsSince(lastParcel))}`;
   return last > 0 ? `heard ${ago(secondsSince(last))}` : "not heard from";
 }
 

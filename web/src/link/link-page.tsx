@@ -1,6 +1,6 @@
 // What the site's link has carried, and the rules for it: a pause, a budget and a schedule.
 
-import { mayManage } from "../peer/status";
+import { contact, mayManage } from "../peer/status";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { bytes } from "../format";
@@ -28,6 +28,8 @@ export function LinkPage() {
     return () => void (saidByPage.value = "");
   }, [usage?.summary]);
   if (!usage) return <NoAnswer />;
+  // The last answer stays through a failure.
+  const isSilent = contact.value === "silent";
   const order = (verb: string) => () => action.run(() => ask("POST", `/${verb}`).then(pollAgain));
   const tile = (label: string, value: string, rest: ComponentChildren) => (
     <div class="card">
@@ -57,14 +59,17 @@ export function LinkPage() {
         )}
       </div>
       <p role="status">
-        <span class={`dot ${usage.in_use ? "well" : "away"}`} /> <Sentence text={withControls(usage)} />
+        <span class={`dot ${usage.in_use && !isSilent ? "well" : "away"}`} />{" "}
+        <Sentence
+          text={isSilent ? "Driftline is not answering, so the link may be out of use." : withControls(usage)}
+        />
       </p>
       <Failure error={action.error} />
       <dl class="tiles">
         {tile("Today", bytes(usage.today), "in UTC")}
         {tile("This month", bytes(usage.month), usage.budget ? `of ${bytes(usage.budget)}` : "with no budget")}
         {tile("Next month", usage.renews, "")}
-        {!usage.in_use
+        {!usage.in_use || isSilent
           ? tile("Typing shows", "Only here", usage.silence ? "until the link goes on" : "")
           : tile(
               "Typing shows",

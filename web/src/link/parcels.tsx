@@ -7,7 +7,7 @@ import { useAction } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, explain, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
-import { mayManage } from "../peer/status";
+import { mayManage, status } from "../peer/status";
 import type { Pack, ParcelSite, Unpacked } from "../peer/types";
 import { Failure } from "./failure";
 
@@ -111,6 +111,7 @@ function UnpackForm() {
       setResults([...told]);
     }
     pollAgain();
+    return told.every(({ hasFailed }) => !hasFailed);
   }
   function pick(input: HTMLInputElement) {
     const files = [...(input.files ?? [])].sort((one, next) => one.name.localeCompare(next.name));
@@ -122,8 +123,7 @@ function UnpackForm() {
     const form = event.currentTarget as HTMLFormElement;
     const mail = String(new FormData(form).get("mail"));
     if (mail.trim() === "") return picker.current!.click();
-    form.reset();
-    void action.run(() => unpack([["The pasted text", new Blob([mail])]]));
+    void action.run(async () => (await unpack([["The pasted text", new Blob([mail])]])) && form.reset());
   }
   return (
     <form class="card" onSubmit={submit}>
@@ -150,7 +150,7 @@ function Exchanges({ sites }: { sites: ParcelSite[] }) {
   return (
     <section class="card">
       <h2>Parcels</h2>
-      <table>
+      <table class="exchanges">
         <thead>
           <tr>
             <th>Site</th>
@@ -163,8 +163,8 @@ function Exchanges({ sites }: { sites: ParcelSite[] }) {
           {sites.map((site) => (
             <tr key={site.site}>
               <td>{site.site}</td>
-              <td>{when(site.packed)}</td>
-              <td>{when(site.heard)}</td>
+              <td data-label="Packed for it">{when(site.packed)}</td>
+              <td data-label="Heard from it">{when(site.heard)}</td>
               <td>{stateOf(site)}</td>
             </tr>
           ))}
@@ -174,9 +174,15 @@ function Exchanges({ sites }: { sites: ParcelSite[] }) {
   );
 }
 
-function stateOf({ acknowledged, waiting, arriving, leaving }: ParcelSite): string {
+function stateOf({ packed, heard, acknowledged, waiting, arriving, leaving }: ParcelSite): string {
+  // A camp's new edits are not confirmed, so `acknowledged` says nothing of them.
+  const hasAll = acknowledged && status.value?.reach !== "this-peer";
   const notes = [
-    acknowledged ? "It has acknowledged all that is confirmed." : "It has not acknowledged the latest edits.",
+    packed !== null && packed > (heard ?? 0)
+      ? "No answer has come since the last pack, which may not have arrived."
+      : hasAll
+        ? "It has acknowledged all that is confirmed."
+        : "It has not acknowledged the latest edits.",
     leaving.of > 0 && `It has ${bytes(leaving.bytes)} of ${bytes(leaving.of)} that go in several parcels.`,
     arriving.of > 0 && `${bytes(arriving.bytes)} of ${bytes(arriving.of)} have come in several parcels.`,
     waiting > 0 && `Kept until more has come: ${count(waiting, "parcel")}.`,

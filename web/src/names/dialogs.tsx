@@ -42,7 +42,9 @@ export function RenameDialog({ name, path, check, hash, onDone, onClose }: Props
       </label>
       <p class="faint">
         A slash puts it in a folder.{" "}
-        {hash ? "Links to it are not changed." : "Edits that others make meanwhile follow it."}
+        {hash
+          ? "Links to it are not changed."
+          : "Edits that others make meanwhile follow it. Links are not changed, so its pictures may not show in another folder."}
       </p>
     </Dialog>
   );

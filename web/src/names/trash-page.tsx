@@ -11,7 +11,7 @@ import { useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
-import { mayWrite, status } from "../peer/status";
+import { isProtected, mayWrite, status } from "../peer/status";
 import type { Filed, Refiled, Trashed, TrashedAttachment } from "../peer/types";
 import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -21,7 +21,7 @@ import "./names.css";
 const WHOLE = "/trash?viewer=page";
 const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
 
-type Filled = [folder: string, documents: number];
+type Filled = [folder: string, documents: number, attachments: number];
 
 interface Doomed {
   what: string;
@@ -62,7 +62,10 @@ export function TrashPage() {
       </>
     );
   const unedited = trash.filter(({ edited }) => !edited).length;
-  const filled = filledFolders(trash);
+  const filled = filledFolders(
+    trash.filter(({ name }) => !isProtected(name)),
+    files.filter(({ path, replaced }) => !replaced && !isProtected(path)),
+  );
   return (
     <div class="page">
       <div class="heading">
@@ -107,7 +110,7 @@ export function TrashPage() {
                     Delete for good
                   </button>
                 )}
-                <RestoreButton identity={identity} onDone={(now) => onRestored([now])} />
+                {!isProtected(name) && <RestoreButton identity={identity} onDone={(now) => onRestored([now])} />}
               </li>
             ))}
           </ul>
@@ -120,12 +123,20 @@ export function TrashPage() {
   );
 }
 
-/** The folders that have several documents in the trash, the last to lose one first. */
-function filledFolders(trash: Trashed[]): Filled[] {
-  const counts = new Map<string, number>();
-  for (const folder of trash.flatMap(({ name }) => foldersAround(name)))
-    counts.set(folder, (counts.get(folder) ?? 0) + 1);
-  return [...counts].filter(([, documents]) => documents > 1);
+/** The folders that have a document and something more in the trash, the last to lose one first. */
+function filledFolders(trash: Trashed[], files: TrashedAttachment[]): Filled[] {
+  const [documents, attachments] = [trash.map(({ name }) => name), files.map(({ path }) => path)].map((names) =>
+    Map.groupBy(
+      names.flatMap((name) => foldersAround(name)),
+      (folder) => folder,
+    ),
+  );
+  const all = Array.from(documents, ([folder, { length }]): Filled => [
+    folder,
+    length,
+    attachments.get(folder)?.length ?? 0,
+  ]);
+  return all.filter(([, documents, attachments]) => documents + attachments > 1);
 }
 
 function RestoreFolderDialog({
@@ -147,9 +158,10 @@ function RestoreFolderDialog({
       <label>
         Take back all that the trash has of
         <select name="folder">
-          {folders.map(([folder, documents]) => (
+          {folders.map(([folder, documents, attachments]) => (
             <option value={folder}>
-              {folder} ({count(documents, "document")})
+              {folder} ({count(documents, "document")}
+              {attachments > 0 && ", with its attachments"})
             </option>
           ))}
         </select>

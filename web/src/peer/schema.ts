@@ -695,6 +695,7 @@ export interface Period {
 
 export interface Person {
   devices: Device[];
+  has_digits: boolean;
   name: string;
   role: Role;
 }

@@ -46,6 +46,9 @@ export const mayOperate = computed(() => !!status.value?.operator && status.valu
 /** Whether the user decides for this laptop and its site, as a person on their own device does not. */
 export const mayManage = computed(() => !!status.value && status.value.person === null);
 
+/** A laptop's reports are of whatever was written on it or carried by it, which a reader or one of its people need not have written. */
+export const areReportsOwn = computed(() => mayManage.value && !status.value!.read_only);
+
 /** What the user's writing is signed with, as the peer names authors. */
 export const writer = computed(() => {
   const { person, name } = status.value ?? {};

@@ -1,13 +1,14 @@
 // For the laptop's owner: serving the page to the site, and who may sign in.
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Dialog } from "../parts/dialog";
 import { useAction, useTitle } from "../parts/hooks";
 import { Sentence } from "../parts/sentence";
 import { ask, isOnTheLaptop, pageAddress, Problem } from "../peer/api";
-import { pollAgain, usePolled } from "../peer/polling";
+import { pollAgain, repeat, usePolled } from "../peer/polling";
+import { status } from "../peer/status";
 import type { Device, Lan, Pairing, Person } from "../peer/types";
 import { NoAnswer } from "../status/no-answer";
 import "./people.css";
@@ -61,7 +62,7 @@ export function PeoplePage() {
         <section key={person.name} class="card">
           <div class="heading">
             <h2>
-              {person.name} {person.role === "read" && <span class="tag">read only</span>}
+              {person.name} {(person.role === "read" || status.value?.read_only) && <span class="tag">read only</span>}
             </h2>
             <span class="actions">
               <button onClick={() => action.run(() => pair(person.name).then(show))}>Pair a device</button>
@@ -100,6 +101,7 @@ export function PeoplePage() {
           </label>
           <label class="choice">
             <input name="rights" type="radio" value="write" defaultChecked /> They may read and write
+            {status.value?.read_only && ", once this laptop may"}
           </label>
         </Dialog>
       )}
@@ -156,6 +158,10 @@ function Network({ lan: { on, address, fingerprint, problem } }: { lan: Lan }) {
 
 function Codes({ pairing, isDone, onClose }: { pairing: Pairing; isDone: boolean; onClose: () => void }) {
   const { name, address, is_shared, link, qr, digits } = pairing;
+  // The page's own list may be from before these digits.
+  const [areVoid, setVoid] = useState(false);
+  const take = (all: Person[]) => setVoid(!all.some((it) => it.name === name && it.has_digits));
+  useEffect(() => repeat(() => ask<Person[]>("GET", "/people").then(take, () => {}), 1500), [digits]);
   const squares = qr.flatMap((row, y) => [...row].map((square, x) => (square === "#" ? `M${x} ${y}h1v1h-1z` : "")));
   return (
     <Dialog title={isDone ? `${name} is signed in` : `Sign ${name} in`} onClose={onClose}>
@@ -172,7 +178,13 @@ function Codes({ pairing, isDone, onClose }: { pairing: Pairing; isDone: boolean
           <p>
             Scan this on their device. Or go to <b>{address}</b> there, and type
           </p>
-          <p class="digits-shown">{digits}</p>
+          {areVoid ? (
+            <p class="notice waiting" role="status">
+              The digits no longer work. Close this, and press Pair a device for new ones.
+            </p>
+          ) : (
+            <p class="digits-shown">{digits}</p>
+          )}
           <p class="faint">This signs one device in, within ten minutes.</p>
           <CopyButton text={link} label="Copy the link" />
         </>

@@ -8,7 +8,7 @@ import { useLoaded, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
 import { usePolled } from "../peer/polling";
-import { status } from "../peer/status";
+import { areReportsOwn, status } from "../peer/status";
 import type { Fleet, Reordering, Report, Status, Trashed } from "../peer/types";
 import { useRemembered } from "../visit";
 import { DocumentReport } from "./document-report";
@@ -99,7 +99,7 @@ export function ReportPage() {
 function titleFor(reports: Report[]): string {
   if (reports.length === 0) return "Text that has changed its order";
   const edits = count(reports.length, "edit");
-  if (reports.some(({ author }) => author)) return `What became of ${edits}`;
+  if (!areReportsOwn.value || reports.some(({ author }) => author)) return `What became of ${edits}`;
   return `What became of your ${reports.length === 1 ? "edit" : edits}`;
 }
 

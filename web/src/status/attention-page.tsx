@@ -37,7 +37,7 @@ export function AttentionPage() {
   const rows = [
     losses > 0 && (
       <Row link="#/losses" title="See what was lost">
-        Damage to a disk has cost this laptop something. Copy what you still need.
+        Something on this laptop has been lost, or may stand twice. Copy what you still need.
       </Row>
     ),
     hasNews && (

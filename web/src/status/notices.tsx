@@ -7,7 +7,7 @@ import { Undecided } from "../fleet/undecided";
 import { count, utc } from "../format";
 import { Sentence } from "../parts/sentence";
 import { proxyTrouble } from "../peer/proxy";
-import { isFinal, status } from "../peer/status";
+import { areReportsOwn, isFinal, status } from "../peer/status";
 import type { Status, Warning } from "../peer/types";
 import { hasNewReports, lastReorderingRead } from "../report/reading";
 import { route } from "../route";
@@ -76,7 +76,10 @@ export function Notices() {
       {isBack && hasNewReports.value && route.value.path !== "/report" && (
         <Notice tone="calm">
           <b>There is a new report.</b>{" "}
-          <a href="#/report">See what became of {peer.dropped < peer.reports ? "your" : "a revoked laptop’s"} edits</a>
+          <a href="#/report">
+            See what became of{" "}
+            {peer.dropped >= peer.reports ? "a revoked laptop’s" : areReportsOwn.value ? "your" : "some"} edits
+          </a>
         </Notice>
       )}
       {peer.reorderings > lastReorderingRead.value && route.value.path !== "/report" && (

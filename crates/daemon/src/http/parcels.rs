@@ -152,8 +152,11 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
         let name = format!("{from}-to-{to}-{number:05}-{part:0width$}of{parts}{suffix}");
         ParcelFile { name, base64: BASE64.encode(&contents) }
     }));
+    let exchanges = app.engine.glance(|node| Ok(correspondence(&mut node.peer))).await?;
+    let has_pieces = exchanges.iter().any(|it| it.site == site && it.leaving[1] > 0);
     let news = match documents {
         _ if awaits_return => "One of the two sites is removed, so text goes only once this has been answered.".into(),
+        0 if has_pieces => "It has what that site still lacks of the things that go in several parcels.".into(),
         0 if enclosed > 0 => "There is no new text.".into(),
         0 => "There is no new text, but send it all the same: it acknowledges what has come.".into(),
         _ => format!(

@@ -103,6 +103,16 @@ async fn a_camp_stays_in_step_for_a_month_by_parcels_of_which_a_third_are_lost()
     assert_eq!(usage["links"], serde_json::json!([]), "it has had no link");
 }
 
+#[tokio::test]
+async fn a_pack_with_the_rest_of_a_long_document_is_not_said_to_have_no_new_text() {
+    let [ada, _bo, camp] = base_and_camp("").await;
+    let noise = String::from_iter((0..1000).map(|_| driftline_node::hex(&driftline_node::random::<16>())));
+    camp.append("long", &noise).await.unwrap();
+    pack(&camp, &ada, "--max 4kB");
+    let said = camp.says(&format!("pack --for {} --max 4kB {}", ada.settings.site, ada.path("post").display()));
+    assert!(said.contains("still lacks") && !said.contains("no new text"), "{said}");
+}
+
 async fn returns_from_a_removal_with(edits: usize) {
     let [ada, _bo, mut camp] = base_and_camp("wind 40").await;
     ada.says("remove camp");

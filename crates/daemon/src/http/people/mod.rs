@@ -23,6 +23,8 @@ pub struct Person {
     pub role: Role,
     /// Those that are signed in as this person.
     pub devices: Vec<Device>,
+    /// The digits of their last pairing still work.
+    pub has_digits: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -38,10 +40,12 @@ pub struct Device {
 #[utoipa::path(get, path = "/v1/people", responses((status = OK, body = [Person])))]
 pub(super) async fn people(State(app): State<App>) -> Json<Vec<Person>> {
     let device = |it: &register::Paired| Device { id: it.id.clone(), name: it.name.clone(), since: it.since };
-    let mut all = Vec::from_iter(app.guard.people().entries().iter().map(|it| Person {
+    let people = app.guard.people();
+    let mut all = Vec::from_iter(people.entries().iter().map(|it| Person {
         name: it.name.to_string(),
         role: it.role(),
         devices: it.devices.iter().map(device).collect(),
+        has_digits: people.has_digits(&it.name),
     }));
     all.sort_by_cached_key(|it| it.name.to_lowercase());
     Json(all)

@@ -60,6 +60,10 @@ impl Pairings {
         }))
     }
 
+    pub fn has_digits(&self, person: &str) -> bool {
+        self.0.iter().any(|it| *it.person == *person && it.tries_left > 0 && it.began.elapsed() < LIFETIME)
+    }
+
     pub fn end(&mut self, person: &str) {
         self.0.retain(|it| *it.person != *person);
     }

@@ -65,6 +65,10 @@ impl Register {
         &self.entries
     }
 
+    pub fn has_digits(&self, person: &str) -> bool {
+        self.pairings.has_digits(person)
+    }
+
     /// Whether nobody but the owner can use this peer.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()

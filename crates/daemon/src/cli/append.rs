@@ -29,6 +29,7 @@ const READS_AHEAD: usize = 1 << 16;
 const LINE_ENDS: [char; 2] = ['\r', '\n'];
 /// Between two notes of bad bytes, since an instrument may have one in every line.
 const TIME_TO_REMIND: Duration = Duration::from_secs(3600);
+const BETWEEN_READS: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_millis(250);
 /// For an old disk to find a member that has the earlier lines.
 const TIME_TO_MEET: Duration = Duration::from_secs(30);
@@ -200,6 +201,11 @@ fn read_ahead(decoding: Decoding) -> Receiver<io::Result<String>> {
         loop {
             let (len, failure) = match io::stdin().read(&mut buffer) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                // Whoever shares the input has set it not to block.
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    std::thread::sleep(BETWEEN_READS);
+                    continue;
+                }
                 Err(error) => (0, Some(error)),
                 Ok(len) => (len, None),
             };

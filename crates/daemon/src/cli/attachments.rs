@@ -63,7 +63,8 @@ impl Attach {
         create(peer, &self.doc, false).await?;
         for path in &self.files {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let attached = async { attachments::attach(peer, &self.doc, &name, std::fs::File::open(path)?).await };
+            let attached =
+                async { attachments::attach(peer, &self.doc, name.trim(), std::fs::File::open(path)?).await };
             let file = attached.await.with_context(|| format!("cannot attach {}", path.display()))?;
             say(harmless(&format!("Attached {} ({}).", file.path, bytes(file.size))))?;
         }
@@ -168,12 +169,18 @@ async fn await_all(peer: &Client, wanted: &[&File], original: bool, total: u64) 
         bar.set_position(total.saturating_sub(lacking.iter().map(|(_, it)| it.size - it.received).sum()));
         match lacking.iter().min_by_key(|(_, it)| it.state != FileState::Fetching) {
             None => break,
-            Some((_, part)) if part.state == FileState::Fetching => stirred_at = Instant::now(),
+            Some((_, part)) if part.state == FileState::Fetching => {
+                stirred_at = Instant::now();
+                bar.set_message("Fetching");
+            }
             Some((path, part)) if part.state == FileState::NoRoom => bail!("the disk has no room for {path}"),
-            Some((path, _)) => ensure!(
-                stirred_at.elapsed() < PATIENCE,
-                "no peer in reach has {path}, or the link is paused or near its budget; it will come by itself when it can"
-            ),
+            Some((path, part)) => {
+                ensure!(
+                    stirred_at.elapsed() < PATIENCE,
+                    "no peer in reach has {path}, or the link is paused or near its budget; it will come by itself when it can"
+                );
+                words::say_why(&bar, format!("Waiting for {}", awaited(part.held_by)));
+            }
         }
         version = Some(now.version);
     }
@@ -182,6 +189,14 @@ async fn await_all(peer: &Client, wanted: &[&File], original: bool, total: u64) 
         "{} here.",
         if let [only] = wanted { harmless(&only.path) + " is" } else { count(wanted.len(), "file") + " are" }
     ))
+}
+
+fn awaited(hold: Option<FileHold>) -> &'static str {
+    match hold {
+        Some(FileHold::Budget) => "more budget",
+        Some(FileHold::Silence) => "the link, which is paused or off its schedule",
+        None => "a peer that has it and may send it",
+    }
 }
 
 fn percent(part: u64, whole: u64) -> u64 {
@@ -199,12 +214,7 @@ fn list_of(files: &[File]) -> String {
             (FileState::Fetching, _) => format!("fetching, {}%", percent(file.received, file.size)),
             (FileState::OnRequest, _) => "on request".into(),
             (FileState::Waiting, _) => {
-                let what = match file.held_by {
-                    Some(FileHold::Budget) => "more budget",
-                    Some(FileHold::Silence) => "the link, which is paused or off its schedule",
-                    None => "a peer that has it and may send it",
-                };
-                format!("waiting for {what}, {}%", percent(file.received, file.size))
+                format!("waiting for {}, {}%", awaited(file.held_by), percent(file.received, file.size))
             }
             (FileState::NoRoom, _) => "no room on the disk".into(),
         };

@@ -219,6 +219,10 @@ pub fn main() -> ExitCode {
 
 async fn execute(Line { dir, command }: Line) -> Result<()> {
     let is_default = dir.is_none();
+    anyhow::ensure!(
+        !matches!(command, Command::Demo(_)) || dir == std::env::var_os("DRIFTLINE_DIR").map(PathBuf::from),
+        "the demo takes no --dir; it keeps its peers in a temporary folder, which TMPDIR chooses"
+    );
     let dir = dir.or_else(usual_folder).context("name a folder with --dir")?;
     let folder = Folder::new(&dir);
     let at = if is_default { String::new() } else { format!(" --dir {}", dir.display()) };

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::wait::{Remedy, Work};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[derive(Args)]
 pub struct Ask {
@@ -49,7 +49,8 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
 }
 
 async fn wait(peer: &Client) -> Result<()> {
-    let bar = words::progress("Waiting for contact", 0);
+    const BETWEEN_LINES: Duration = Duration::from_secs(60);
+    let (bar, mut next_line) = (words::progress("Waiting", 0), Instant::now() + Duration::from_secs(2));
     loop {
         let status: Status = peer.get("/v1/status?members=false").await?;
         match (&status.catch_up, status.state, &status.problem) {
@@ -63,7 +64,12 @@ async fn wait(peer: &Client) -> Result<()> {
             }
             (None, _, problem) => {
                 let reason = status.waits.first().map(|wait| wait.reason.clone());
-                bar.set_message(harmless(&problem.clone().or(reason).unwrap_or("Waiting for contact".into())));
+                let reason = harmless(&problem.clone().or(reason).unwrap_or("Waiting for contact".into()));
+                // A reason may have a count of seconds in it, and a short wait needs none.
+                if !bar.is_hidden() || next_line <= Instant::now() {
+                    words::say_why(&bar, reason);
+                    next_line = Instant::now() + BETWEEN_LINES;
+                }
             }
         }
         tokio::time::sleep(Duration::from_millis(200)).await;

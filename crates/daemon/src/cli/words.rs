@@ -89,6 +89,14 @@ pub fn transfer(doing: &'static str, bytes: u64) -> ProgressBar {
     ticking(ProgressBar::new(bytes).with_message(doing).with_style(style.expect("the template is right")))
 }
 
+/// Says why its work waits. Where no bar is drawn, each new reason gets a line.
+pub fn say_why(bar: &ProgressBar, reason: String) {
+    if bar.is_hidden() && bar.message() != reason {
+        eprintln!("{reason}");
+    }
+    bar.set_message(reason);
+}
+
 /// The same for work whose length is not known. It goes when it is dropped.
 pub fn busy(doing: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template("{spinner} {msg}, {elapsed}").expect("the template is right");

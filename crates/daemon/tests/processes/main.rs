@@ -54,6 +54,7 @@ mod saved_files;
 mod search;
 mod service;
 mod shell;
+mod small_faults;
 mod station;
 mod strangers;
 mod strays;

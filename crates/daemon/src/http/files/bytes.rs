@@ -163,8 +163,9 @@ pub(in crate::http) async fn attach(
         let path = apart_from_twins(&app, path).await?;
         app.attachments.require_writable(&path).await?;
         // Otherwise the link would be taken for part of the last list or table.
-        let gap = if text.is_empty() || text.ends_with("\n\n") { "" } else { "\n" };
-        Ok((companions.of(path, IfTaken::GoBeside, true)?, doc.identity, gap))
+        let end = if text.rfind('\n').is_some_and(|at| text[..at].ends_with('\r')) { "\r\n" } else { "\n" };
+        let gap = if text.is_empty() || text.ends_with(&end.repeat(2)) { "" } else { end };
+        Ok((companions.of(path, IfTaken::GoBeside, true)?, doc.identity, [gap, end]))
     };
     // A first try that was saved counts, whatever would be refused now.
     let check = async {
@@ -182,12 +183,12 @@ pub(in crate::http) async fn attach(
     if is_a_retry && let Some(first) = attached_before(&app, file.blob(), name.clone()).await? {
         return Ok(Json(first));
     }
-    let (added, doc, gap) = checked?;
+    let (added, doc, [gap, end]) = checked?;
     let Json(file) = describe(&app, &app.attachments.add(file, added).await?).await?;
     let id = id.unwrap_or_else(|| driftline_node::hex(&driftline_node::random::<12>()));
     let claim = crate::http::people::Claim::of(&app.engine, &caller, doc.clone(), &id).await;
     let (_, ids) =
-        app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}\n", link_to(&file)) }).await?;
+        app.engine.save(Request::AppendLines { doc, id, text: format!("{gap}{}{end}", link_to(&file)) }).await?;
     app.credits.note(claim, ids.0);
     Ok(Json(file))
 }

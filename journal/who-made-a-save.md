@@ -47,4 +47,4 @@ Of the 240 saves that `few_saves_of_a_careful_person_make_a_conflict` draws for 
 An editor or an indexer that reads the file after each save should cost what the third row did at first. So should a container that forbids fanotify.
 A mirror takes four of a user's 128 fanotify queues.
 
-**Wrong guess.** That a file's own reports are all that a save must offer again. A renamed document has them under its old path (seed 41000160).
+**Wrong guess.** That the reports say what a save must offer again. A renamed document has them under its old path (seed 41000160), and `git clean` removes them (52000069). The file's versions say it now, in `versions/offers.rs`.

@@ -17,6 +17,10 @@ pub trait Probe {
     fn can_swap(&self) -> bool {
         true
     }
+    /// A user has few queues for that, and a test that does all by itself has no use for them.
+    fn may_tell_processes_apart(&self) -> bool {
+        true
+    }
     /// Gets what would go to standard error.
     fn hear(&self, line: &str);
 }

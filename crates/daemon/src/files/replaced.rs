@@ -3,10 +3,8 @@
 
 use super::base::digest;
 use super::lines::Lines;
-use super::versions::Offer;
 use super::{Bases, compare};
 use crate::client::{Client, document_path};
-use crate::http::conflicts::Conflict;
 use crate::http::documents::Saved;
 use anyhow::{Context, Result};
 use cap_std::fs::Dir;
@@ -15,14 +13,11 @@ use driftline_node::ids::{Ids, Patch};
 use driftline_text::Id;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
 /// Of one file. The lines of older ones are still in its history.
 const MAX_REPORTS: usize = 100;
-/// Of one conflict. A place that is overwritten more often holds a gauge, each of whose saves would send all its values.
-const MAX_REPORTS_OFFERED: usize = 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
@@ -86,25 +81,6 @@ impl Report {
         }
         Ok(self.store(&bases, None)?)
     }
-}
-
-/// The lines of these `reports` that only a conflict's side has, and neither of the `texts`.
-pub(super) fn offers(reports: &[Report], conflicts: &[Conflict], texts: [&str; 2]) -> Vec<Offer> {
-    if reports.is_empty() {
-        return Vec::new();
-    }
-    let present = HashSet::<_>::from_iter(texts.into_iter().flat_map(str::lines));
-    let offer = |it: &Conflict| {
-        let mut had = HashSet::<_>::from_iter(it.sides.iter().flat_map(|side| side.had.lines()).map(str::trim));
-        let mut is_only_there =
-            |line: &&String| !present.contains(&***line) && !line.trim().is_empty() && had.remove(line.trim());
-        let offered =
-            reports.iter().rev().map(|it| Vec::from_iter(it.replaced.lines.iter().filter(&mut is_only_there)));
-        let offered = Vec::from_iter(offered.filter(|lines| !lines.is_empty()).take(MAX_REPORTS_OFFERED));
-        let lines = Vec::from_iter(offered.into_iter().rev().flatten().cloned());
-        (!lines.is_empty()).then(|| Offer { place: it.position..it.position + it.text.chars().count(), lines })
-    };
-    conflicts.iter().filter_map(offer).collect()
 }
 
 fn position_of(id: Id, runs: &[Ids]) -> Option<usize> {

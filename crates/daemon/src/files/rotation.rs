@@ -60,7 +60,8 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
     // Each newer file waits for the import of the next older, so its base is still that of before the rotation.
     let base_of = |other: &Path| bases.get(other).ok().flatten();
     let has_left = |other: &Path, its: &Base| !peek(&bases.root, other).is_ok_and(|bytes| its.is_start_of(&bytes));
-    let others = others(bases, &Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default(), file);
+    let walk = Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default();
+    let others = Vec::from_iter(others(bases, &walk, file));
     let is_the_log_begun_anew = || {
         let mut logs = others.iter().filter(|it| it.file_name().and_then(|it| it.to_str()) == log_of(file));
         // An empty one may have been moved, and not have come back yet.
@@ -87,7 +88,7 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
         };
         Some(Proof { rotation, other: other.clone(), is_imported })
     };
-    others.iter().filter_map(proof).max_by_key(|it| (it.rotation, it.is_imported))
+    others.iter().copied().filter_map(proof).max_by_key(|it| (it.rotation, it.is_imported))
 }
 
 /// Gives a log that has been moved to a name of its archives an empty file, or `mirror` would put the old one back. Returns whether
@@ -96,11 +97,11 @@ pub fn begin_anew_if_moved(bases: &Bases, walk: &Walk, file: &Path, former: Opti
     let Some(base) = bases.get(file)?.filter(|it| !it.text.is_empty() && !has_a_kept_name(file)) else {
         return Ok(false);
     };
-    let is_its_archive = |other: &PathBuf| {
+    let is_its_archive = |other: &&PathBuf| {
         is_an_archive_of(file, other) && is_recent(bases, other, file, former) && has(bases, other, &base)
     };
-    match others(bases, walk, file).into_iter().find(is_its_archive) {
-        Some(archive) => bases.create_like(file, &archive).map(|_| true),
+    match others(bases, walk, file).find(is_its_archive) {
+        Some(archive) => bases.create_like(file, archive).map(|_| true),
         None => Ok(false),
     }
 }
@@ -120,10 +121,10 @@ fn is_a_log(base: &Base) -> bool {
     base.versions.as_ref().is_some_and(|it| it.is_of_a_log())
 }
 
-fn others(bases: &Bases, walk: &Walk, file: &Path) -> Vec<PathBuf> {
+fn others<'a>(bases: &'a Bases, walk: &'a Walk, file: &'a Path) -> impl Iterator<Item = &'a PathBuf> {
     let is_a_file = |it: &Path| bases.root.symlink_metadata(it).is_ok_and(|it| it.is_file());
-    let packed = walk.left_out.iter().map(|it| &it.0).filter(|it| is_packed(it) && is_a_file(it));
-    walk.files.iter().chain(packed).filter(|it| *it != file && !has_a_kept_name(it)).cloned().collect()
+    let packed = walk.left_out.iter().map(|it| &it.0).filter(move |it| is_packed(it) && is_a_file(it));
+    walk.files.iter().chain(packed).filter(move |it| *it != file && !has_a_kept_name(it))
 }
 
 pub fn is_packed(file: &Path) -> bool {

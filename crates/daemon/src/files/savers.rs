@@ -4,6 +4,7 @@
 //! Only the [`Contacts`] of each process tell them apart. To look at those empties their record, so several records run
 //! side by side, and the oldest is spent on each save that is in doubt.
 
+use super::probe;
 use super::versions::Saver;
 use crate::platform::{Contact, Contacts};
 use cap_std::fs::Dir;
@@ -41,7 +42,9 @@ struct Trail {
 
 impl Savers {
     pub fn watch(&mut self, root: &Dir, folder: &Path) {
-        if !std::mem::replace(&mut self.has_tried, true) {
+        if !std::mem::replace(&mut self.has_tried, true)
+            && probe::attached().is_none_or(|it| it.may_tell_processes_apart())
+        {
             let record = |contacts| {
                 let (trails, bases_since, has_missed_some) = Default::default();
                 Record { contacts, trails, bases_since, has_missed_some }

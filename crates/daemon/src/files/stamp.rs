@@ -11,7 +11,7 @@ pub const PAUSE: Duration = Duration::from_millis(250);
 /// Changes with every save, whether that is by truncation or by rename.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Stamp {
-    bytes: u64,
+    pub bytes: u64,
     mark: [i64; 3],
 }
 

@@ -203,6 +203,11 @@ async fn so_does_one_who_has_begun_the_file() {
         it.shows("Log\n").await;
         assert_eq!(it.0.read("plan").await.unwrap().text, text);
     }
+    for knots in 10..25 {
+        editor.write(&it.0.path("work/gauge"), &format!("wind: {knots}\n"));
+        Shell::start().read(&it.0.path("work/gauge"));
+        it.shows("Log\n").await;
+    }
 }
 
 #[tokio::test]

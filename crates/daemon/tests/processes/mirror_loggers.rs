@@ -143,6 +143,25 @@ async fn a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines() 
     }
 }
 
+/// So it is after a ship has left a thief's council, when its edits have come back under new ids.
+#[tokio::test]
+async fn a_save_does_not_wait_for_edits_that_a_peer_lacks_though_it_has_caught_up() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Wind 10\n").await;
+    keep_a_copy(&mut ada).await;
+    bo.stop();
+    let _mirror = mirror(&ada);
+    write(&ada, "log", "At sea\n").await;
+    has(&ada, "work/log", Some("Wind 10\nAt sea\n")).await;
+    end_of_the_look(&ada, "other").await;
+    put_the_copy_back(&mut ada).await;
+    write_and_close(&ada.path("work/log"), "Wind 12\nAt sea\n");
+    write(&ada, "log", "At sea\n").await;
+    bo.start().await;
+    bo.shows("Wind 12\nAt sea\n").await;
+    write(&bo, "log", "Ashore\n").await;
+    has(&ada, "work/log", Some("Wind 12\nAt sea\nAshore\n")).await;
+}
+
 #[tokio::test]
 async fn an_archive_or_a_copy_of_a_file_in_utf_8_is_read_so_whatever_the_loggers_encoding() {
     let [ada] = fleet(["ada"], "-10°C Tromsø\n").await;

@@ -54,6 +54,38 @@ async fn a_log_has_only_its_new_rows_after_each_kind_of_rotation() {
 }
 
 #[tokio::test]
+async fn a_log_that_is_rotated_while_no_mirror_runs_is_not_doubled() {
+    for options in ["nocreate", "nocreate, compress", "nocreate, olddir old, createolddir", "create"] {
+        let mut it = Stepped::of("").await;
+        for day in 1..=4 {
+            let row = format!("{day} noon,12\n");
+            logger(&it.0).write_all(row.as_bytes()).unwrap();
+            println!("{options}, day {day}");
+            it.shows(&row).await;
+            rotate(&it, options);
+            it.1 = driftline::files::Watch::open(&it.0.folder, &it.0.path("work"), Default::default()).unwrap();
+            it.look().await;
+            it.shows("").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files() {
+    let rows = "Calm\n".repeat(60_000);
+    let mut it = Stepped::of(&rows).await;
+    it.1 = driftline::files::Watch::open(&it.0.folder, &it.0.path("work"), Default::default()).unwrap();
+    it.1.max_tripwires = 0;
+    it.look().await;
+    logger(&it.0).write_all(b"Wind 10 kn\n").unwrap();
+    it.look().await;
+    // Only a logger's line stays in the text. It is that way in which takes no comparison of all the lines.
+    put_file(&it.0, "work/log", &format!("{rows}Wind 12 kn\n"));
+    it.look().await;
+    assert!(it.0.read("log").await.unwrap().text.contains("Wind 10 kn"));
+}
+
+#[tokio::test]
 async fn the_empty_archives_of_quiet_days_move_up_like_any_others() {
     for options in ["create", "nocreate", "copytruncate"] {
         let (mut it, mut days) = (Stepped::of("").await, Vec::new());

@@ -270,6 +270,8 @@ impl Bases {
         if displaced.as_ref().map_or_else(|| !file.is_some_and(is_old), |bytes| bytes != base.text.as_bytes()) {
             if let Some(file) = file.filter(|_| displaced.is_some()) {
                 kept = self.keep_if_needed(&draft, file)?;
+                // While the note stands, since nothing else would lead the next command to it.
+                let _or_it_is_kept = change(|| self.root.remove_file(&draft));
             }
             self.remove(&new.replace(".new", ".next"))?;
             change(|| self.dir.rename(new, &self.dir, new.replace(".new", ".base")))?;
@@ -369,6 +371,33 @@ mod tests {
             assert_eq!(root.read_to_string(file).unwrap(), text);
             root.write(file, "edited").unwrap();
             assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, text);
+        }
+    }
+
+    #[test]
+    fn a_kill_leaves_no_draft_once_the_file_has_its_new_text() {
+        struct Kill(std::cell::Cell<i32>);
+        impl crate::files::probe::Probe for Kill {
+            fn before_change(&self) -> io::Result<()> {
+                if self.0.replace(self.0.get() - 1) == 0 { std::panic::resume_unwind(Box::new(())) } else { Ok(()) }
+            }
+
+            fn hear(&self, _: &str) {}
+        }
+        for step in 0.. {
+            let folder = tempfile::tempdir().unwrap();
+            let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+            let (file, open) = (Path::new("log"), || Bases::open(&root).unwrap());
+            open().replace_file(file, None, &base("old")).unwrap();
+            crate::files::probe::attach(std::rc::Rc::new(Kill(step.into())));
+            let replace = || open().replace_file(file, Some(b"old"), &base("new")).unwrap();
+            if std::panic::catch_unwind(std::panic::AssertUnwindSafe(replace)).is_ok() {
+                return;
+            } else if root.read(file).unwrap() == b"old" {
+                replace();
+            }
+            assert_eq!(open().get(file).unwrap().unwrap().text, "new");
+            assert!(!root.exists(draft_of(file)), "step {step}");
         }
     }
 

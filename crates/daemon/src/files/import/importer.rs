@@ -8,7 +8,7 @@ use crate::client::segment;
 use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, Idle, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
-use crate::files::replaced::{Report, offers};
+use crate::files::replaced::Report;
 use crate::files::rotation::{self, AwaitsItsArchive};
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
@@ -211,9 +211,7 @@ impl Importer<'_> {
             ensure!(self.options.is_mirror, "{news}; that empty document is in the trash now, so import it again");
             return Ok(Outcome::Warning(format!("{news}, so it becomes an attachment")));
         }
-        let is_a_loggers = |bases: &&Bases| base.is_start_of(bytes) && bases.may_be_written_to(self.file, &base);
-        if let Some(bases) = self.bases.filter(|_| self.options.is_mirror && has_lost_edits(&held)).filter(is_a_loggers)
-        {
+        if let Some(bases) = self.bases.filter(|_| self.options.is_mirror && has_lost_edits(&held)) {
             warn_of_lost_edits(name, &bases.set_a_copy_aside(self.file, &mut base, &mut held)?);
         }
         let rotation =
@@ -295,9 +293,7 @@ impl Importer<'_> {
                     reading = read(versions, Some(saver));
                 }
                 let Reading { text, origins, mut doubts, overruled: lines, replaced: doubtful, versions, .. } = reading;
-                let reports = self.bases.filter(|_| !conflicts.is_empty()).map_or(Ok(Vec::new()), Bases::reports)?;
-                let reports = Vec::from_iter(reports.into_iter().filter(|it| it.identity == held.identity));
-                doubts.offers = offers(&reports, &conflicts, [&held.text, &contents.text]);
+                doubts.offers = versions.offers(&conflicts, [&held.text, &contents.text]);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
                 (contents.doubts, contents.versions, overruled, replaced) = (doubts, Some(versions), lines, doubtful);
             }
@@ -475,8 +471,14 @@ impl Importer<'_> {
     /// Text that the peer has yet to get would count as deleted, or be typed a second time.
     /// It may be on its way even if every member is in contact, and no neighbour has more to send.
     fn require_edits(&self, held: &Compared) -> Result<()> {
+        let waits = !held.lacks.is_empty() && !self.expects_no_edits();
         ensure!(
-            held.lacks.is_empty() || self.expects_no_edits(),
+            !waits || !has_lost_edits(held),
+            "it has saved edits that this peer lacks, though it has caught up; wait if a member that is out of contact \
+             may have them, and go on with --force if they are lost, or have come back as new edits"
+        );
+        ensure!(
+            !waits,
             "it has saved edits that this peer lacks, and another member may still bring them; \
              wait for that, or go on with --force if they are lost for good"
         );

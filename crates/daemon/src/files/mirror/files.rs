@@ -5,9 +5,6 @@ use crate::files::writes::Writes;
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
-/// Each takes a page of memory.
-const MAX_TRIPWIRES: usize = 10_000;
-
 #[derive(Default)]
 pub struct Files {
     pub awake: BTreeMap<PathBuf, File>,
@@ -43,8 +40,8 @@ impl Files {
         }
     }
 
-    pub fn spare_tripwires(&self) -> std::ops::Range<usize> {
+    pub fn spare_tripwires(&self, most: usize) -> std::ops::Range<usize> {
         let awake = self.awake.values().filter(|file| file.tripwire.is_some() && file.is_imported).count();
-        self.sleeping_tripwires + awake..MAX_TRIPWIRES
+        self.sleeping_tripwires + awake..most
     }
 }

@@ -34,8 +34,9 @@ use lifelines::Lifelines;
 use listing::Listing;
 use lookout::Lookout;
 use spare_bases::SpareBases;
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -49,6 +50,10 @@ const LOOKS_AT_A_LOG: u32 = 8;
 const TIME_TO_FINISH: Duration = Duration::from_secs(5);
 /// Nothing announces that the folder's path has come to lead elsewhere, so that is asked this often.
 const BETWEEN_CHECKS: Duration = Duration::from_secs(1);
+/// Each takes a page of memory.
+const MAX_TRIPWIRES: usize = 10_000;
+/// Such a file gets one beyond those. Without it, each line that a logger adds would be compared with all the others.
+const LONG_FILE_BYTES: u64 = 256 << 10;
 
 pub struct Watch {
     folder: Folder,
@@ -83,6 +88,8 @@ pub struct Watch {
     announcement: Option<Announcement>,
     /// [`TIME_TO_FINISH`], but in tests.
     pub patience: Duration,
+    /// [`MAX_TRIPWIRES`], but in tests.
+    pub max_tripwires: usize,
 }
 
 impl Watch {
@@ -114,6 +121,7 @@ impl Watch {
             has_a_stray_file: true,
             announcement: None,
             patience: TIME_TO_FINISH,
+            max_tripwires: MAX_TRIPWIRES,
         })
     }
 
@@ -319,11 +327,11 @@ impl Watch {
 
     async fn import_saves(&mut self, peer: &Client) -> Result<()> {
         let (bases, mut saves) = (Bases::open_to_read(&self.root)?, Vec::new());
-        let mut spare_tripwires = self.files.spare_tripwires();
+        let mut spare_tripwires = self.files.spare_tripwires(self.max_tripwires);
         for (path, file) in &mut self.files.awake {
             if !file.is_imported && file.restless.is_multiple_of(LOOKS_AT_A_LOG) && file.may_be_tried() {
                 // Before the file is read, so that no later save escapes it.
-                let tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, path));
+                let tripwire = lay_tripwire(&self.root, path, file.stamp, &mut spare_tripwires);
                 file.is_imported =
                     file.stamp.is_none() || peek(&self.root, path).is_ok_and(|bytes| bases.is_in_step(path, &bytes));
                 file.was_gone &= !file.is_imported || file.stamp.is_none();
@@ -435,6 +443,15 @@ impl Watch {
             self.give_out_files(&exporter).await?;
             (self.has_a_stray_file, due) = (false, self.due_among(&self.listing.all));
         }
+        // A log may have been rotated before the first look, or since this one began.
+        let (root, walk) = (&self.root, OnceCell::new());
+        due.retain(|(_, path)| {
+            let walk = || walk.get_or_init(|| Walk::of(root, Path::new(""), Some(&exporter.bases)).unwrap_or_default());
+            let is_gone = Stamp::of(root, path).is_none() && exporter.bases.knows(path);
+            let former = self.files.get(path).and_then(|it| it.former_stamp);
+            !is_gone || !begin_anew_if_moved(&exporter.bases, walk(), path, former).unwrap_or(false)
+        });
+        self.walk.take_if(|_| walk.get().is_some());
         for (_, path) in &due {
             let file = self.files.wake(path, &self.writes);
             exporter.reads.insert(path.clone(), file.map_or(Reads::UNSEEN, |file| file.reads(&self.root, path)));
@@ -445,7 +462,7 @@ impl Watch {
             (outcome.with_context(|| format!("cannot export {name}")), path, version)
         };
         let exported: Vec<_> = stream::iter(due).map(export).buffer_unordered(FILES_AT_ONCE).collect().await;
-        let mut spare_tripwires = self.files.spare_tripwires();
+        let mut spare_tripwires = self.files.spare_tripwires(self.max_tripwires);
         for (outcome, path, version) in exported {
             let (stamp, file) = (Stamp::of(&self.root, &path), self.files.awake.entry(path.clone()).or_default());
             let is_new_file = match &outcome {
@@ -457,7 +474,7 @@ impl Watch {
                 self.writes.has_a_new_base(&path);
             }
             if is_new_file {
-                file.tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, &path));
+                file.tripwire = lay_tripwire(&self.root, &path, stamp, &mut spare_tripwires);
             }
             // If it has been saved to meanwhile, the next look finds a new stamp.
             let is_as_written = stamp == file.stamp
@@ -518,6 +535,11 @@ impl Watch {
         self.troubles = (troubles, Instant::now());
         Ok(())
     }
+}
+
+fn lay_tripwire(root: &Dir, path: &Path, stamp: Option<Stamp>, spare: &mut Range<usize>) -> Option<Tripwire> {
+    let is_due = stamp.is_some_and(|it| it.bytes >= LONG_FILE_BYTES) || spare.next().is_some();
+    is_due.then(|| Tripwire::lay(root, path))?
 }
 
 fn open_root(path: &Path) -> Result<Dir> {

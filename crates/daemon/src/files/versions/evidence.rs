@@ -93,7 +93,10 @@ impl Versions {
     /// Whether this `saver` has had the last version. An editor may read the file just before it saves an older buffer,
     /// so it must be known to have loaded no version that the save could come from.
     pub(super) fn has_had_the_last(&self, saver: Saver, file: &Lines) -> bool {
-        let oldest = self.arrivals(file).oldest(1);
+        // Whoever began the file has had nothing older to load.
+        let first = self.entries.iter().map(|it| it.born).min().filter(|_| !saver.is_new);
+        let first = first.filter(|first| self.saves.first() == Some(first)).unwrap_or(0);
+        let oldest = self.arrivals(file).oldest(1).max(first);
         let first_heard = (self.last + 1).saturating_sub(saver.versions_heard).min(self.last);
         let unseen = if saver.is_new { &[Kind::Absent, Kind::Unseen][..] } else { &[Kind::Unseen] };
         self.has_met_the_last(saver)

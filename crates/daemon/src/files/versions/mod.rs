@@ -6,13 +6,15 @@
 mod evidence;
 mod format_4;
 mod loads;
+mod offers;
 mod reading;
 #[cfg(test)]
 mod tests;
 
 pub use format_4::Unseen;
 pub use loads::{Reads, Saver};
-pub use reading::{Doubts, Known, Offer, Reading};
+pub use offers::Offer;
+pub use reading::{Doubts, Known, Reading};
 
 use super::base::digest;
 use super::common::{Pair, Stretch, common};

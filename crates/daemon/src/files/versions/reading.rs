@@ -6,7 +6,7 @@
 
 use super::evidence::{Fate, Grounds, is_another_value, rewords_all};
 use super::loads::{Kind, Saver};
-use super::{Entry, Source, Versions, hash, hashes};
+use super::{Entry, Offer, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
 use crate::files::origins::{Origin, Origins};
@@ -62,13 +62,6 @@ pub struct Doubts {
     pub offers: Vec<Offer>,
     /// The base is a copy, so the document may have got the file's changes by way of another.
     pub may_be_in_already: bool,
-}
-
-/// A conflict, and those lines of its sides that no editor is known to have deleted.
-pub struct Offer {
-    /// Its characters in the document.
-    pub place: Range<usize>,
-    pub lines: Vec<String>,
 }
 
 impl Doubts {

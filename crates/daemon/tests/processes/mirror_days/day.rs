@@ -84,6 +84,10 @@ impl probe::Probe for Scene {
         !self.is_a_share.get()
     }
 
+    fn may_tell_processes_apart(&self) -> bool {
+        self.desk.borrow().sessions.is_some()
+    }
+
     fn hear(&self, line: &str) {
         self.told.borrow_mut().push_str(line);
         self.desk.borrow_mut().story.push(format!("    {}", &line[..line.floor_char_boundary(170)]));

@@ -89,7 +89,7 @@ async fn days_that_once_went_wrong_go_well() {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.live(true).await, Ok(()), "seed {seed}:\n{}", day.story());
     }
-    for seed in [7700067, 9980063] {
+    for seed in [7700067, 9980063, 52000069] {
         let mut day = Day::begin(&ada, seed).await;
         assert_eq!(day.with_cleanings().live(false).await, Ok(()), "seed {seed}:\n{}", day.story());
     }

@@ -98,10 +98,9 @@ impl Versions {
         let first = first.filter(|first| self.saves.first() == Some(first)).unwrap_or(0);
         let oldest = self.arrivals(file).oldest(1).max(first);
         let first_heard = (self.last + 1).saturating_sub(saver.versions_heard).min(self.last);
-        let unseen = if saver.is_new { &[Kind::Absent, Kind::Unseen][..] } else { &[Kind::Unseen] };
         self.has_met_the_last(saver)
             && self.loads.among(oldest..first_heard).is_none()
-            && self.loads.only(unseen).among(oldest..self.last).is_none()
+            && self.loads.uncounted().among(oldest..self.last) <= (!saver.is_new).then_some(Kind::Absent)
     }
 
     /// Whether the save only takes rival wordings from lines that are `contested`. An idle editor that has just one of the

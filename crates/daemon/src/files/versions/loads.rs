@@ -127,9 +127,9 @@ impl Loads {
         self.all.iter().filter(is_among).map(|it| it.kind).max()
     }
 
-    /// Those of these `kinds`.
-    pub fn only(&self, kinds: &[Kind]) -> Loads {
-        Loads { all: self.all.iter().copied().filter(|it| kinds.contains(&it.kind)).collect(), ..*self }
+    /// Those that stand for any number of buffers, since nobody has counted them.
+    pub fn uncounted(&self) -> Loads {
+        Loads { all: self.all.iter().copied().filter(|it| it.count == u8::MAX).collect(), ..*self }
     }
 
     /// The newest version that was seen to be read.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-881 mended, 59 partly mended, 75 open, and 10 that no program can mend.
+888 mended, 61 partly mended, 68 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,7 +12,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
-| [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | wrong | open | see its file |
 | [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | open | `replacing.py bring_home_leaves_a_file_behind_a_rename` |
@@ -23,12 +22,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
-| [The page makes false statements about parcels, the link and losses](the-page-misstates-parcels-links-and-losses.md) | wrong | open | see its file |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | open | see its file |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | see its file |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
-| [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | open | `connectors.py renamed_folder_never_comes_by_parcel` |
 | [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | open | `connectors.py request_does_not_pass_from_camp_to_camp` |
@@ -38,7 +35,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [If one laptop unpacks and another packs, files or a restored camp stay behind](laptops-that-share-the-post-stall-it.md) | hang | open | `connectors.py one_unpacks_and_another_packs` |
-| [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | hang | open | see its file |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
 | [A laptop that holds only some folders leaves its shipmates' other edits out of parcels](parcels-carry-only-their-packers-folders.md) | hang | open | `connectors.py laptop_with_fewer_folders_drops_its_shipmates_edits` |
 | [Putting many documents back takes the square of their number](putting-many-documents-back-is-slow.md) | hang | open | see its file |
@@ -52,7 +48,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | see its file |
 | [A rename at sea ends a folder's protection, with no warning](a-crossed-rename-ends-a-protection.md) | promise | open | `operating.py crossed_rename_ends_a_protection` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
-| [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | open | see its file |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
@@ -68,14 +63,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
-| [Small gaps in the trash, search and dialogs of the page](gaps-in-the-page.md) | promise | open | see its file |
 | [After history's files are damaged, a listed version can become unreadable though its chapter is sound](listed-version-went-after-damage.md) | promise | open | `known_issue_after_damage_a_listed_version_can_go_though_it_is_owed` |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
 | [At a camp, people are not named in a document that has changed folder](people-are-not-named-in-a-moved-document.md) | promise | open | `recorded.py person_is_not_named_in_a_moved_document` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
-| [Two waits give no reason, and other small faults of the command line](small-faults-of-the-command-line.md) | promise | open | see its file |
 | [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [A tablet can be given the wrong address, or the wrong advice](tablets-are-misdirected.md) | promise | open | `ordinary.py qr_code_names_the_vpn` |
@@ -100,6 +93,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
+| [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | partly mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
@@ -130,6 +124,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Each new attachment takes longer for every one that exists](each-new-attachment-cost-more.md) | promise | partly mended | `a_new_file_has_no_other_looked_at_again` |
+| [Small gaps in the trash, search and dialogs of the page](gaps-in-the-page.md) | promise | partly mended | `search finds an attachment without its accents, and does not say that it found nothing` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
@@ -353,10 +348,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
 | [A rival's line could stand outside its conflict's mark](a-rivals-line-can-stand-outside-its-mark.md) | wrong | mended | `a_rivals_line_is_one_conflict_with_the_text_that_was_typed_anew_though_lines_were_added_after_that` |
 | [Under `mirror --encoding`, a rotation garbled the whole log](a-rotation-garbled-a-log-under-an-encoding.md) | wrong | mended | `an_archive_or_a_copy_of_a_file_in_utf_8_is_read_so_whatever_the_loggers_encoding` |
+| [A log that was rotated while `mirror` was stopped stood twice](a-rotation-with-no-mirror-doubled-the-log.md) | wrong | mended | `a_log_that_is_rotated_while_no_mirror_runs_is_not_doubled` |
 | [The retry of a saved edit was refused as protected](a-saved-edit-was-called-protected.md) | wrong | mended | `a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receipts` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [A side lacked a word whose copy had gone as spare, and to choose it deleted that word](a-side-lacked-a-word-that-went-as-a-spare-copy.md) | wrong | mended | `no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_left` |
+| [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | mended | `a woken tab types on in its new entry, %s that is back` |
 | [A laptop with a wrecked table answers without its own edit, which a shipmate in contact has](a-wrecked-laptop-answers-before-its-shipmate-has-helped.md) | wrong | mended | `a_damaged_laptop_at_sea_answers_only_once_it_has_its_edit_back_from_its_shipmate` |
 | [An edit that a write-off had kept was called absent while its peer caught up with a second one](absent-before-a-second-write-off.md) | wrong | mended | `every_kept_history_passes` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
@@ -614,6 +611,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
+| [The page makes false statements about parcels, the link and losses](the-page-misstates-parcels-links-and-losses.md) | wrong | mended | `a lost pack is not called acknowledged, a failed mail stays, and Fleet counts a parcel as news` |
 | [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
@@ -716,6 +714,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer that had been mended never offered its copy to a damaged leader](mended-peer-offered-no-remnant.md) | hang | mended | `a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader` |
 | [After a one-way outage, a parent never sends on a metered link again](metered-link-stays-stalled-one-way.md) | hang | mended | `every_kept_history_passes` |
 | [One mishap stopped all of a mirror](mirror-stopped-for-one-mishap.md) | hang | mended | `a_mirror_goes_on_when_its_folder_is_moved_or_its_bases_are_removed` |
+| [A mirror waits for good if a file is saved during a ship's return](mirror-waits-after-a-ships-return.md) | hang | mended | `a_save_does_not_wait_for_edits_that_a_peer_lacks_though_it_has_caught_up` |
 | [After a start on a full disk, Python never found the peer](never-announced-after-a-full-disk.md) | hang | mended | `a_peer_that_could_not_say_where_it_runs_does_so_once_it_can` |
 | [A newcomer took a ledger of over 16 MiB for garbage, and never joined](newcomer-took-a-large-ledger-for-garbage.md) | hang | mended | `a_newcomer_joins_though_the_ledger_is_over_16_mib` |
 | [Newcomers were locked out of text that they held](newcomers-were-locked-out.md) | hang | mended | `two_newcomers_that_are_cut_off_together_go_on_with_what_has_come` |
@@ -799,6 +798,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
 | [A click away from a document was undone if it was renamed or deleted at that moment](a-click-away-from-a-document-was-undone.md) | promise | mended | `a click that leaves a document is not undone by the news that it is in the trash` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
+| [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | mended | `a_kill_leaves_no_draft_once_the_file_has_its_new_text` |
+| [On the page, a paste with many changes brought back what a colleague had deleted](a-large-paste-on-the-page-undid-a-delete.md) | promise | mended | `so does one that changes thousands of lines` |
 | [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
 | [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
 | [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
@@ -998,6 +999,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer that was always stopped within seconds never compacted](short-lives-never-compact.md) | promise | mended | `a_laptop_that_never_runs_for_long_still_compacts` |
 | [At a silent site, a laptop that had lost its data did not talk to its shipmate](silent-to-its-shipmate-after-a-lost-disk.md) | promise | mended | `a_laptop_that_loses_its_data_at_a_paused_site_fetches_it_from_its_shipmate` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
+| [Two waits give no reason, and other small faults of the command line](small-faults-of-the-command-line.md) | promise | mended | `a_fetch_says_why_it_waits` |
 | [Small faults of the editor and the Fleet page](small-faults-of-the-editor-and-fleet-pages.md) | promise | mended | `Ctrl E works with Caps Lock on` |
 | [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | mended | `a restore says what the document is called, if its name has been used again` |
 | [Some photographs get a bad preview, size or ending](some-photographs-are-shrunk-or-measured-badly.md) | promise | mended | `a_photograph_is_measured_as_it_stands_upright` |

@@ -61,8 +61,6 @@ so the fleet's age stood still on a leader that unpacked, and no lock-out ended.
 ## Not done
 
 - Live links still speak their own format. The ledger's state, rows and motions travel as the bytes that were signed, so a new field there is not skipped. Nothing is frozen.
-- Joining a fleet, or a folder, by parcel.
-- A lone voter that restarts more often than two exchanges take is never confirmed, and a laptop answers it only in its own parcels.
-- An attachment that has crossed by parcel is not marked as delivered where it was added.
+- Joining a fleet by parcel. [The site's post](the-sites-post.md) has what was done later.
 - A site with no word on record, and no row, is sent the whole ledger and the whole cut. In an old fleet that is megabytes, once.
 - A base with many markers is coded within the request, and not as a job.

@@ -13,3 +13,4 @@
 **Fix.** Every peer keeps each entry's last line in [`attachment-log`](../attachments-in-the-operators-tools.md). A line that went with a table that was given up is written again as it was, five minutes later.
 
 **What is left.** A table that was damaged everywhere before any peer had read it with this version has no such record. `doctor --salvage` writes those bytes out under their hashes.
+If the author is still a member it lists them again, [even without the folder](an-author-without-the-folder-never-listed-its-file-again.md). If it is gone too, no disk has the paths. To list the bytes under their hashes would be a guess: a thief's file that was left out looks the same.

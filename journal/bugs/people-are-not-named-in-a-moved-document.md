@@ -1,10 +1,15 @@
 # At a camp, people are not named in a document that has changed folder
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent test of the operator's tools
-- Cases: `recorded.py person_is_not_named_in_a_moved_document`, `operating.py camp_forgets_who_wrote`
+- Cases: `person_is_not_named_in_a_moved_document`, `camp_forgets_who_wrote`
+- Test: `a_camp_holds_the_typists_of_a_document_that_was_moved_in`
 
 **How it shows.** History credits a person's typing to the laptop, on every peer.
 
-**Cause,** by reading. `table_of` in `credits.rs` files names under the document's first folder. The camp does not hold that one, and the refusal is ignored.
+**Cause.** Names are filed in a table of the document's first folder. The camp did not hold that, and the refusal was ignored.
+
+**Fix.** That table goes wherever one of the folder's documents does. So the camp also names those who typed before the move.
+
+**Cost.** Up to 256 kB for each such folder, and its changes. The fleet's own table would have charged every site for the typing in every renamed folder.

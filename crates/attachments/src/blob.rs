@@ -13,6 +13,10 @@ pub const RANGE_BYTES: u64 = 16 << 10;
 pub(crate) struct Tag([u8; 8]);
 
 impl Tag {
+    pub(crate) fn number(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
+
     /// The reverse of its `Display`.
     pub(crate) fn parse(text: &str) -> Option<Tag> {
         u64::from_str_radix(text, 16).ok().map(|it| Tag(it.to_be_bytes()))

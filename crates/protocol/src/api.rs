@@ -16,11 +16,13 @@ mod tables;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 pub use forks::{AbandonedCopy, Brought};
-pub use parcels::{Awaited, BadParcel, Correspondence, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed, Unpacked};
+pub use parcels::{
+    Awaited, BadParcel, Correspondence, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed, Unpacked, Wish,
+};
 pub use protection::Protection;
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
-pub use tables::{Firmness, Rewrite, Table, TableLine};
+pub use tables::{Firmness, Rewrite, Table, TableEnd, TableLine};
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};

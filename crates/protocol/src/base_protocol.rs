@@ -42,6 +42,8 @@ pub struct Bundle {
     /// Bytes for the features above the core.
     #[prost(bytes = "vec", repeated, tag = "12")]
     pub enclosures: Vec<Vec<u8>>,
+    #[prost(message, optional, tag = "13")]
+    pub listing: Option<Listing>,
 }
 
 /// The repeated messages of a [`Bundle`], read without their contents. An empty one takes two bytes, and hundreds in memory.
@@ -135,6 +137,27 @@ pub struct Holdings {
     /// The names of the enclosures that it wants.
     #[prost(fixed64, repeated, tag = "6")]
     pub wishes: Vec<u64>,
+    /// For each of those, how many sites have passed it on by parcel. None has if this is shorter.
+    #[prost(bytes = "vec", tag = "7")]
+    pub wish_hops: Vec<u8>,
+    /// Its `folders` and those that it means to join, while it awaits any.
+    #[prost(bytes = "vec", optional, tag = "8")]
+    pub sought: Option<Vec<u8>>,
+    /// The folders that its user has asked for, unless that is all. It will need whatever is renamed or moved into them.
+    #[prost(bytes = "vec", optional, tag = "9")]
+    pub chosen: Option<Vec<u8>>,
+}
+
+/// Lets the reader join a `part`: there, checkpoint `at` has edits only of these documents, and of those that it holds.
+#[derive(Clone, PartialEq, Message)]
+pub struct Listing {
+    #[prost(bytes = "vec", tag = "1")]
+    pub part: Vec<u8>,
+    #[prost(uint64, tag = "2")]
+    pub at: u64,
+    /// Their identities.
+    #[prost(bytes = "vec", tag = "3")]
+    pub documents: Vec<u8>,
 }
 
 /// Some documents, each by the start of its identity's hash, and one checkpoint.
@@ -157,9 +180,24 @@ pub struct Presence {
     /// From a voter that has started, and must hear from every member before it decides again.
     #[prost(bytes = "vec", optional, tag = "3")]
     pub question: Option<Vec<u8>>,
-    /// To the last such question that the sender has read from the reader's site.
+    /// The sender's, if the last such question from the reader's site has named no `asker`.
     #[prost(bytes = "vec", optional, tag = "4")]
     pub answer: Option<Vec<u8>>,
+    /// Whose question it is. Before version 0.13.0, that was always the sender.
+    #[prost(uint32, optional, tag = "5")]
+    pub asker: Option<u32>,
+    /// To that question, from the laptops that are running.
+    #[prost(message, repeated, tag = "6")]
+    pub answers: Vec<Answer>,
+}
+
+/// Others carry it, so it has a tag that only its two ends can make.
+#[derive(Clone, PartialEq, Message)]
+pub struct Answer {
+    #[prost(uint32, tag = "1")]
+    pub from: u32,
+    #[prost(bytes = "vec", tag = "2")]
+    pub sealed: Vec<u8>,
 }
 
 /// All that the reader is taken to lack of one document.

@@ -4,7 +4,7 @@
 //! Whatever peers do while they are apart, the lines that stand afterwards are those that were added and not deleted. In all
 //! else a hidden document is like any other: it is sent, cleaned up and repaired by the same code.
 
-use crate::api::Rejection;
+use crate::api::{Rejection, TableEnd};
 use crate::change::DocId;
 use crate::documents::{Documents, look_at};
 use crate::env::Env;
@@ -12,6 +12,7 @@ use crate::naming::is_hidden;
 use crate::recovery::Recovery;
 use driftline_text::{Document, Id, Span, Splice};
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
 /// One member of the set. Damage or a faulty member can leave any text, so skip a line that does not parse.
@@ -26,6 +27,23 @@ pub struct Line {
 /// In the order in which they stand, which is the same on every peer. It keeps no view.
 pub fn lines(env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<Vec<Line>, Rejection> {
     if documents.catalog[doc].exists() { look_at(env, documents, doc, lines_of) } else { Ok(Vec::new()) }
+}
+
+/// The lines that follow those of an earlier reading, and the new end. None unless all of those still stand, and come first.
+pub fn lines_after(document: &Document, end: TableEnd) -> Option<(Vec<Line>, TableEnd)> {
+    let end_at = |characters| {
+        let runs = document.runs(0..characters).into_iter().map(|it| (it.start.stream.0, it.start.counter, it.len));
+        let mut hasher = DefaultHasher::new();
+        runs.for_each(|run| run.hash(&mut hasher));
+        TableEnd { characters, ids: if characters == 0 { 0 } else { hasher.finish() } }
+    };
+    (end.characters <= document.len() && end_at(end.characters) == end && is_line_start(document, end.characters)).then(
+        || {
+            let mut lines = Vec::new();
+            for_each_line_in(document, end.characters..document.len(), |line, _| lines.push(line.clone()));
+            (lines, end_at(document.len()))
+        },
+    )
 }
 
 /// Deletes the lines that `remove` picks and appends `add`, in one change. Returns its ids, or None if there was nothing to do.

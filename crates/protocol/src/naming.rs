@@ -149,6 +149,8 @@ pub(crate) fn table_of(identity: &str) -> Option<(&str, Option<&str>)> {
 
 /// The name of each folder's table of attachments.
 pub const ATTACHMENTS: &str = "files";
+/// The same for the table of who has typed what in the documents that were created there. It goes wherever one of those does.
+pub const TYPISTS: &str = "typists";
 /// Ends a line of such a table that a revoked peer wrote, and that another has added again at an operator's word.
 pub const BROUGHT_BACK: &str = "\tbrought back";
 

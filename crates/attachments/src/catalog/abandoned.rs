@@ -3,6 +3,7 @@
 //! A line is added word for word. No change takes an entry's id out of the tables, and each line lists those that it follows.
 //! So a line comes home once, in whatever order the old folders come, and undoes nothing that was done here.
 
+use super::moves::Move;
 use super::{Catalog, Changes, Entry, Line, Row, State};
 use driftline_protocol::api::Firmness;
 use driftline_protocol::naming::BROUGHT_BACK;
@@ -26,6 +27,11 @@ impl Catalog {
         self.names(*id) || self.has_sent_away(*id) || self.orders(contents.file).iter().any(|it| it.id == *id)
     }
 
+    /// The folder whose table has this line, if it tells of a rename.
+    pub fn folder_of_a_move(line: &str) -> Option<String> {
+        Move::parse(line).map(|it| folder_of(&it.from).into())
+    }
+
     /// Those that are live, in the trash or emptied.
     pub fn standing_lines(&self) -> impl Iterator<Item = &str> {
         let lines = self.live.values().chain(self.trash.values()).flat_map(|file| &file.lines);
@@ -37,6 +43,16 @@ impl Changes<'_> {
     /// Writes a line again that went with a damaged table. That is nobody's change, so no protection stands in its way.
     pub fn add_as_it_was(&mut self, entry: &Entry, line: &str) {
         self.table_unchecked(&entry.path).add.push(line.into());
+    }
+
+    /// Takes in the other side's renames that are news here. This side's files then follow them, as its documents have.
+    pub fn bring_moves_home(&mut self, lines: &[String]) {
+        for (line, theirs) in lines.iter().filter_map(|line| Some((line, Move::parse(line)?))) {
+            let is_same = |it: &&Move| (it.number, &it.from, &it.to) == (theirs.number, &theirs.from, &theirs.to);
+            if !self.catalog.moves_around(&theirs.from).iter().any(is_same) {
+                self.table(&theirs.from).add.push(line.clone());
+            }
+        }
     }
 
     /// Returns the entries of those `lines` that are news here. If it `keeps_files`, none of this side goes to the trash.

@@ -4,8 +4,9 @@
 //! have them. A *proof* says that none had, once the order was stable. [`Changes::tidy`](super::Changes::tidy) writes it.
 //!
 //! It also says who has unpacked a blob from a parcel, since a site with no link can ask nobody.
+//! And it has the [offers](super::Changes::offer) of authors that cannot see whether their files are still listed.
 
-use super::{Line, Row};
+use super::{Entry, Line, Row};
 use crate::Blob;
 use crate::blob::Tag;
 use driftline_protocol::api::Firmness;
@@ -43,6 +44,9 @@ pub(super) fn copy_line(peer: PeerId, blob: Blob) -> String {
     format!("C\t{}\t{}", peer.0, blob.tag)
 }
 
+/// Then the entry's line follows.
+pub(super) const OFFER: &str = "A\t";
+
 /// What the fleet's table says.
 #[derive(Default)]
 pub(super) struct Emptyings {
@@ -50,6 +54,8 @@ pub(super) struct Emptyings {
     proofs: BTreeMap<(Tag, u64), Firmness>,
     numbers: BTreeSet<u64>,
     pub copies: BTreeSet<(Tag, PeerId)>,
+    /// By their lines.
+    pub offers: BTreeMap<String, Entry>,
 }
 
 impl Emptyings {
@@ -72,6 +78,7 @@ impl Emptyings {
                 *firmest = firmness.max(*firmest);
             }
             ["C", peer, tag, ..] => _ = self.copies.insert((Tag::parse(tag)?, PeerId(peer.parse().ok()?))),
+            ["A", ..] => _ = self.offers.insert(text.clone(), Entry::parse(text.strip_prefix(OFFER)?)?),
             _ => {}
         }
         Some(())

@@ -117,9 +117,6 @@ pub struct Catalog {
     /// By folder, and by the number of the line that has left.
     marks: BTreeMap<String, BTreeMap<u64, Vec<Mark>>>,
     emptyings: Emptyings,
-    /// Of each table as it was last read, and the folders that were held then.
-    digests: BTreeMap<Option<String>, appending::Digest>,
-    held: Selection,
     /// The lines that [steps](lineage) have made void, until a peer clears or marks them.
     void: Vec<Ended>,
     /// Those that have [left](departures) for another table.
@@ -140,7 +137,7 @@ pub struct Catalog {
 }
 
 /// One line of a table, as the core has it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     /// Without its line end.
     pub text: String,
@@ -174,26 +171,15 @@ impl Catalog {
     }
 
     /// Takes in the tables that have changed, on a peer that has those of the `held` folders.
-    /// If they have only gained new files at free paths, it returns those.
-    pub fn read(&mut self, tables: Vec<Reading>, held: &Selection) -> Option<Vec<Entry>> {
-        let is_same_view = std::mem::replace(&mut self.held, held.clone()) == *held;
-        is_same_view.then(|| self.read_appended(&tables)).flatten().or_else(|| {
-            self.read_anew(tables, held);
-            None
-        })
-    }
-
-    fn read_anew(&mut self, tables: Vec<Reading>, held: &Selection) {
-        self.note_digests(&tables);
+    pub fn read(&mut self, tables: Vec<Reading>, held: &Selection) {
         for (folder, rows) in tables {
             match folder {
                 Some(folder) => self.read_folder(folder, rows.unwrap_or_default()),
                 None => self.emptyings = Emptyings::of(&rows.unwrap_or_default()),
             }
         }
-        let Catalog { tables, receipts, moves, marks, emptyings, digests, .. } = std::mem::take(self);
-        *self =
-            Catalog { tables, receipts, moves, marks, emptyings, digests, held: held.clone(), ..Catalog::default() };
+        let Catalog { tables, receipts, moves, marks, emptyings, .. } = std::mem::take(self);
+        *self = Catalog { tables, receipts, moves, marks, emptyings, ..Catalog::default() };
         self.orders = self.emptyings.orders(self.emptied_lines());
         let mut lines = Vec::from_iter(self.tables.values().flatten().cloned());
         self.ids = lines.iter().map(|line| line.entry.id).collect();

@@ -5,8 +5,8 @@
 //! from which to list the blob again, and none has done so unseen. Only a new addition can, whose author has the bytes.
 
 use super::departures::{Ended, Mark};
-use super::emptyings::{order_line, proof_line};
-use super::{Catalog, Changes, Line, Order};
+use super::emptyings::{OFFER, order_line, proof_line};
+use super::{Catalog, Changes, Entry, Line, Order, State};
 use driftline_protocol::api::Firmness::{self, Stable};
 use driftline_protocol::identity::PeerId;
 use std::collections::BTreeSet;
@@ -38,6 +38,7 @@ impl Catalog {
     pub fn is_untidy(&self) -> bool {
         let is_unproven = |blob| !self.keeps(blob) && self.orders(blob).iter().any(|it| it.proof.is_none());
         !self.left.is_empty()
+            || !self.emptyings.offers.is_empty()
             || self.has_crossed_renames()
             || self.emptied_lines().any(|line| line.entry.contents.blobs().any(is_unproven))
             || self.heirless().next().is_some()
@@ -45,6 +46,11 @@ impl Catalog {
 }
 
 impl Changes<'_> {
+    /// For an author that does not hold the entry's folder: [`Changes::tidy`] is to list it again if no table has a trace of it.
+    pub fn offer(&mut self, entry: &Entry) {
+        self.fleets_table().add.push(format!("{OFFER}{}", entry.line()));
+    }
+
     /// For an operator.
     pub fn tell_of_emptyings(&mut self, by: PeerId) {
         for Line { number, entry, .. } in self.catalog.untold(by) {
@@ -56,6 +62,14 @@ impl Changes<'_> {
     /// Any such may do it, and one is enough. Repeat it until nothing changes.
     pub fn tidy(&mut self) {
         let catalog = self.catalog;
+        let mut offered = BTreeSet::new();
+        for (line, entry) in &catalog.emptyings.offers {
+            self.fleets_table().remove.push(line.clone());
+            if entry.state == State::Live && !catalog.has_a_trace_of(entry) {
+                offered.extend(entry.contents.blobs());
+                self.add_as_it_was(entry, &entry.line());
+            }
+        }
         let is_stable = |marks: &[Mark]| marks.iter().any(|it| it.firmness == Stable);
         // A peer that loses sight of the file must first have had the chance to spare it.
         let is_known = |order: &Order| order.proof.is_none_or(|it| it == Stable);
@@ -75,7 +89,7 @@ impl Changes<'_> {
             marks.for_each(|mark| self.table_unchecked(&line.entry.path).remove.push(mark.text.clone()));
         }
         let emptied = BTreeSet::from_iter(catalog.emptied_lines().flat_map(|line| line.entry.contents.blobs()));
-        for blob in emptied.into_iter().filter(|&blob| !catalog.keeps(blob)) {
+        for blob in emptied.into_iter().filter(|&blob| !catalog.keeps(blob) && !offered.contains(&blob)) {
             let orders = catalog.orders(blob);
             if orders.iter().map(|it| it.firmness).min() == Some(Firmness::Stable) {
                 let unproven = orders.iter().filter(|it| it.proof.is_none());

@@ -2,7 +2,7 @@
 
 use super::{Attachments, Files, State, blocking, disk_problem};
 use crate::Blob;
-use crate::catalog::{self, Catalog, Entry, Homecoming, Row, TABLE};
+use crate::catalog::{self, Catalog, Changes, Entry, Homecoming, Row, TABLE};
 use crate::store::{Disk, Note};
 use driftline_node::Folder;
 use driftline_node::disk::{BadPages, ScratchDisk};
@@ -24,7 +24,7 @@ const TRY_AGAIN: Duration = Duration::from_secs(10);
 /// What an old disk lists.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct OldList {
-    /// Those that stand in its tables.
+    /// Those that stand in its tables, and those that tell of renames.
     lines: Vec<OldLine>,
     /// As its owner first added them. They count for the entries that have no other line.
     additions: Vec<String>,
@@ -49,9 +49,9 @@ pub struct OldFile {
     pub name: String,
     /// What they should be.
     pub blob: Blob,
-    /// Where they are.
-    pub bytes: PathBuf,
-    /// It is listed, and the fleet may have no other copy.
+    /// Where they are. None if there are none.
+    pub bytes: Option<PathBuf>,
+    /// It is listed, and the fleet may have no other copy, or may not have heard of it.
     pub is_unsent: bool,
 }
 
@@ -66,7 +66,11 @@ impl OldFiles {
         let mut catalog = Catalog::default();
         catalog.read(rows.collect(), &Selection::ALL);
         let standing = HashSet::<&str>::from_iter(catalog.standing_lines());
-        let lines = tables.into_iter().flat_map(|it| it.1).flatten().filter(|it| standing.contains(&*it.text));
+        let lines = tables
+            .into_iter()
+            .flat_map(|it| it.1)
+            .flatten()
+            .filter(|it| standing.contains(&*it.text) || Catalog::folder_of_a_move(&it.text).is_some());
         let (mut list, disk) = (OldList { lines: lines.collect(), additions: Vec::new() }, Files::of(folder));
         let [mut whole, mut unsent, mut sent] = [(); 3].map(|()| BTreeSet::new());
         for name in disk.list()? {
@@ -98,14 +102,23 @@ impl OldFiles {
         let additions = Vec::from_iter(additions.filter(|it| !catalog.has_a_trace_of(it)));
         let live = catalog.live().iter().map(|(path, file)| (path.clone(), file.entry()));
         let trash = catalog.trash().values().map(|file| (format!("trash/{}", file.entry().path), file.entry()));
-        let file = |name, blob, is_unsent| Some(OldFile { name, blob, bytes: self.bytes_of(blob)?, is_unsent });
+        let file = |name, blob: Blob, is_unsent| {
+            let bytes = self.bytes_of(blob);
+            (bytes.is_some() || blob.size() == 0).then_some(OldFile { name, blob, bytes, is_unsent })
+        };
+        let uncut = self.list.lines.iter().filter(|it| !it.is_cut).filter_map(|it| Entry::parse(&it.text));
+        let uncut = HashSet::<u64>::from_iter(uncut.map(|it| it.id));
+        let own = HashSet::<u64>::from_iter(self.list.additions.iter().filter_map(|it| Some(Entry::parse(it)?.id)));
+        // An empty file has no note.
+        let is_unheard_of =
+            |it: &Entry| uncut.contains(&it.id) && (own.contains(&it.id) || it.contents.file.size() == 0);
         let (mut all, mut nameless) = (Vec::new(), self.whole.clone());
         for (name, entry) in live.chain(additions.iter().map(|it| (it.path.clone(), it))).chain(trash) {
             let (contents, is_live) = (entry.contents, entry.state == catalog::State::Live);
             let is_unsent = |blob| is_live && self.unsent.contains(&blob);
             contents.blobs().for_each(|blob| _ = nameless.remove(&blob));
             all.extend(contents.original.and_then(|blob| file(format!("originals/{name}"), blob, is_unsent(blob))));
-            all.extend(file(name, contents.file, is_unsent(contents.file)));
+            all.extend(file(name, contents.file, is_unsent(contents.file) || is_live && is_unheard_of(entry)));
         }
         let nameless = nameless.into_iter().filter(|&it| catalog.orders(it).is_empty());
         all.extend(nameless.filter_map(|blob| file(blob.to_string(), blob, false)));
@@ -113,7 +126,18 @@ impl OldFiles {
     }
 }
 
+/// The lines that tell of renames, by folder.
+type Moves = BTreeMap<String, Vec<String>>;
+
 impl OldList {
+    fn moves(&self, is_admitted: impl Fn(Option<Key>) -> bool) -> Moves {
+        let mut moves = Moves::new();
+        for OldLine { text, .. } in self.lines.iter().filter(|it| is_admitted(it.author)) {
+            Catalog::folder_of_a_move(text).into_iter().for_each(|it| moves.entry(it).or_default().push(text.clone()));
+        }
+        moves
+    }
+
     /// For a disk whose owner may be revoked.
     pub fn without_additions(self) -> OldList {
         OldList { additions: Vec::new(), ..self }
@@ -177,8 +201,10 @@ impl Attachments {
         revoked: Vec<Key>,
         keeps_files: bool,
     ) -> Result<BroughtFiles, Problem> {
-        let lines = self.admitted(list, move |author| author.is_some_and(|it| !revoked.contains(&it))).await?;
-        let brought = self.bring_lines(&lines, keeps_files).await;
+        let is_admitted = move |author: Option<Key>| author.is_some_and(|it| !revoked.contains(&it));
+        let moves = list.moves(&is_admitted);
+        let lines = self.admitted(list, is_admitted).await?;
+        let brought = self.bring_lines(&lines, moves, keeps_files).await;
         let (ids, uploads) = (HashSet::<u64>::from_iter(lines.iter().map(|it| it.0.id)), self.held_uploads().clone());
         let drafts = BTreeMap::from_iter(uploads.iter().map(|it| (it.blob(), it.draft.clone())));
         let take_in = self.step(move |State { keeper, .. }| {
@@ -201,7 +227,7 @@ impl Attachments {
     }
 
     /// One folder at a time, so that one which is protected or not held stops no other.
-    async fn bring_lines(&self, lines: &[(Entry, String)], keeps_files: bool) -> BroughtFiles {
+    async fn bring_lines(&self, lines: &[(Entry, String)], moves: Moves, keeps_files: bool) -> BroughtFiles {
         let (mut by_folder, mut brought) = (BTreeMap::<String, Vec<String>>::new(), BroughtFiles::default());
         for (entry, line) in lines {
             by_folder.entry(folder_of(&entry.path).into()).or_default().push(line.clone());
@@ -210,6 +236,18 @@ impl Attachments {
             match self.change(false, move |changes, _| Ok(changes.bring_home(&lines, keeps_files))).await {
                 Ok(news) => brought.news.extend(news),
                 Err(problem) => brought.refused.push((folder, problem)),
+            }
+        }
+        // They come last, or the files that the other side has moved itself would set out to follow.
+        for (folder, moves) in moves {
+            let plan = move |changes: &mut Changes, _: &Catalog| {
+                changes.bring_moves_home(&moves);
+                Ok(())
+            };
+            if let Err(problem) = self.change(false, plan).await
+                && brought.refused.iter().all(|it| it.0 != folder)
+            {
+                brought.refused.push((folder, problem));
             }
         }
         brought
@@ -231,8 +269,9 @@ impl Attachments {
         // Its additions have their notes, by which they are listed again unless a line tells of them.
         let read = read.await.inspect_err(|error| tracing::warn!("cannot read {}: {error}", place.display()));
         let list = read.map(|it| it.list).unwrap_or_default().without_additions();
+        let moves = list.moves(|author| author == Some(me));
         let lines = self.admitted(list, move |author| author == Some(me)).await?;
-        for (folder, problem) in self.bring_lines(&lines, false).await.refused {
+        for (folder, problem) in self.bring_lines(&lines, moves, false).await.refused {
             if problem.status >= 500 {
                 return Err(problem);
             }

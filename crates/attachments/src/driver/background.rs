@@ -23,6 +23,9 @@ const BETWEEN_SCRUBS: Duration = Duration::from_secs(7 * 86_400);
 /// The tables give no word of checkpoints, so while anything waits for one they are looked at again, less and less often.
 const AWAIT_CHECKPOINT: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(20);
 
+/// What goes through every file is done no more often while the tables keep changing.
+const BETWEEN_SURVEYS: Duration = Duration::from_secs(1);
+
 /// An addition is listed again only if no line has named it at two looks so far apart. A shipmate may yet bring its line.
 const UNLISTED_FOR: Duration = Duration::from_secs(300);
 
@@ -43,13 +46,17 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
     let (mut unlisted, mut list_again_at) = (BTreeSet::new(), None);
     let (mut follow_at, mut has_followed) = (None, false);
     let (mut tidy_at, mut tidy_gap) = (None, AWAIT_CHECKPOINT.start);
+    let (mut next_survey, mut survey_at) = (Instant::now(), None);
     // A laptop that is started each day may never finish a pass, so the first begins anywhere.
     let mut first_share = Some(usize::from(driftline_node::random::<1>()[0]));
     loop {
-        let (mut reads, mut retries, mut scrubs) = (false, false, false);
+        let (mut reads, mut retries, mut scrubs, mut is_hurried) = (false, false, false, false);
         tokio::select! {
             count = listener.recv_many(&mut news, NEWS_IN_A_STEP) => if count == 0 { return },
-            Ok(()) = edition.changed() => (reads, tidy_gap) = (true, AWAIT_CHECKPOINT.start),
+            Ok(()) = edition.changed() => {
+                (reads, tidy_gap, is_hurried) = (true, AWAIT_CHECKPOINT.start, Instant::now() < next_survey);
+            }
+            Some(()) = due(survey_at) => reads = true,
             () = attachments.0.wake.notified() => {
                 retry_at.get_or_insert_with(|| after(RETRY));
                 continue;
@@ -70,6 +77,12 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             }
         }
         let standing = if reads { attachments.refresh().await.ok() } else { None };
+        let surveys = reads && !is_hurried;
+        if surveys {
+            (next_survey, survey_at) = (after(BETWEEN_SURVEYS), None);
+        } else if reads {
+            survey_at = Some(next_survey);
+        }
         // Other features have tables too.
         is_in_use |= retries || reads && standing.as_ref().is_none_or(|it| it.has_tables);
         if !is_in_use && news.is_empty() {
@@ -78,7 +91,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
         if reads && !standing.as_ref().is_some_and(|it| it.is_complete) {
             retry_at.get_or_insert_with(|| after(RETRY));
         }
-        if let Some(standing) = standing.as_ref().filter(|it| it.is_complete && follow_at.is_none()) {
+        if let Some(standing) = standing.as_ref().filter(|it| surveys && it.is_complete && follow_at.is_none()) {
             let authors = attachments.glance(|state| state.keeper.catalog().authors_of_strays(&standing.chosen)).await;
             let share = f64::from(driftline_node::random::<1>()[0]) / 256.0;
             let wait = match authors.contains(&standing.stamp.by) {
@@ -98,10 +111,11 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             let blobs = keeper.store().blobs();
             let start = share.and_then(|share| blobs.iter().nth(blobs.len() * share / 256).copied());
             let has_more_to_scrub = scrubs && keeper.scrub(start, RANGES_IN_A_SCRUB_STEP);
-            let unlisted = reads.then(|| keeper.unlisted().into_iter().chain(arrivals.orphans().map(|it| it.0)));
+            let own = || keeper.unlisted().into_iter().chain(keeper.out_of_sight());
+            let unlisted = surveys.then(|| own().chain(arrivals.orphans().map(|it| it.0)));
             let unlisted = unlisted.map(|entries| BTreeSet::from_iter(entries.map(|it| it.id)));
             let is_untold = || operator.is_some_and(|me| keeper.catalog().has_untold_emptyings(me));
-            let waits = reads && (keeper.awaits_checkpoint() || is_untold());
+            let waits = surveys && (keeper.awaits_checkpoint() || is_untold());
             (has_more_to_scrub, !keeper.store().blobs().is_empty(), unlisted, waits)
         });
         let (has_more_to_scrub, has_blobs, now_unlisted, waits) = step.await;

@@ -110,6 +110,7 @@ pub struct Standing {
     is_operator: bool,
     is_to_tidy: bool,
     is_silent: bool,
+    setbacks: u64,
 }
 
 impl Standing {
@@ -124,6 +125,7 @@ impl Standing {
             is_operator: me.is_some_and(|me| me.is_operator()),
             is_to_tidy: tables::is_to_tidy(node, &bookmark.vantage),
             is_silent: node.silence.is_some(),
+            setbacks: bookmark.vantage.setbacks,
             is_joining: Tables(&mut node.peer).are_arriving(),
         }
     }
@@ -227,30 +229,54 @@ impl Attachments {
         if let Some(standing) = unchanged.await? {
             return Ok(standing);
         }
+        if bookmark.has_tables()
+            && let Some(standing) = self.take_in_tables(bookmark, true).await?
+        {
+            return Ok(standing);
+        }
+        Ok(self.take_in_tables(bookmark, false).await?.expect("all can always be read"))
+    }
+
+    /// None if reading `only_appended` lines will not do. Nothing has then changed.
+    async fn take_in_tables(
+        &self,
+        bookmark: &mut tables::Bookmark,
+        only_appended: bool,
+    ) -> Result<Option<Standing>, Problem> {
         let before = bookmark.clone();
         let read = self.0.engine.inspect(move |node| {
-            let (now, news) = tables::read(node, before);
-            Ok((Standing::of(node, &now), now, news, node.profile.metered || node.peer.network().is_metered()))
+            let Some((now, news)) = tables::read(node, before, only_appended) else { return Ok(None) };
+            Ok(Some((Standing::of(node, &now), now, news, node.profile.metered || node.peer.network().is_metered())))
         });
-        let (standing, now, news, is_metered) = read.await?;
+        let Some((standing, now, news, is_metered)) = read.await? else { return Ok(None) };
         let tables::News { readings, names, crew, members, sites, generations, now_ms, may_be_old } = news;
-        let (vantage, had_tables) = (now.vantage.clone(), std::mem::replace(bookmark, now).has_tables());
-        if had_tables || standing.has_tables || self.0.disk.path("").exists() {
-            let take_in = move |state: &mut State| {
-                (state.names, state.members, state.sites) = (names, members, sites);
-                state.keeper.presume_metered(is_metered);
-                state.keeper.set_crew(crew);
-                if may_be_old {
-                    state.arrivals.note_old_disk(now_ms);
-                }
-                let added = state.keeper.read_tables(readings, vantage.clone()).unwrap_or_default();
-                if !state.arrivals.note_added(state.keeper.catalog(), &added, &generations, now_ms) {
-                    state.arrivals.note(state.keeper.catalog(), &vantage, &generations, now_ms);
+        let (vantage, errands) = (now.vantage.clone(), now.errands.clone());
+        let take_in = move |state: &mut State| {
+            let added = match only_appended {
+                true => state.keeper.read_appended(readings, &vantage)?,
+                false => {
+                    state.keeper.read_tables(readings, vantage.clone());
+                    Vec::new()
                 }
             };
-            self.step(take_in).await;
+            (state.names, state.members, state.sites) = (names, members, sites);
+            state.keeper.presume_metered(is_metered);
+            state.keeper.set_crew(crew);
+            state.keeper.set_errands(&errands);
+            if may_be_old {
+                state.arrivals.note_old_disk(now_ms);
+            }
+            if !state.arrivals.note_added(state.keeper.catalog(), &added, &generations, now_ms) {
+                state.arrivals.note(state.keeper.catalog(), &vantage, &generations, now_ms);
+            }
+            Some(())
+        };
+        let is_in_use = bookmark.has_tables() || standing.has_tables || self.0.disk.path("").exists();
+        if is_in_use && self.step(take_in).await.is_none() {
+            return Ok(None);
         }
-        Ok(standing)
+        *bookmark = now;
+        Ok(Some(standing))
     }
 
     /// It sees all that this peer had heard of when it was called.
@@ -328,6 +354,7 @@ impl Attachments {
         if !is_current || !standing.is_current || !standing.is_complete {
             return Ok(());
         }
+        let setbacks = standing.setbacks;
         let planned = self.step(move |State { keeper, arrivals, .. }| {
             let (mut lost, mut orphans) =
                 (keeper.unlisted(), BTreeMap::from_iter(arrivals.orphans().map(|it| (it.0.id, it))));
@@ -342,9 +369,15 @@ impl Attachments {
                 tracing::warn!(path = entry.path, "the fleet has lost the entry of an attachment that was added here");
                 changes.add_again(entry);
             }
-            changes.rewrites()
+            let mut unseen = keeper.out_of_sight();
+            unseen.retain(|entry| ids.contains(&entry.id) && lost.iter().all(|it| it.id != entry.id));
+            unseen.iter().for_each(|entry| changes.offer(entry));
+            (changes.rewrites(), unseen)
         });
-        self.rewrite(planned.await, false).await
+        let (rewrites, offered) = planned.await;
+        self.rewrite(rewrites, false).await?;
+        let noted = self.step(move |state| offered.iter().try_for_each(|it| state.keeper.note_offered(it, setbacks)));
+        noted.await.map_err(disk_problem)
     }
 
     /// Writes what has been waiting for a checkpoint to be stable, if that falls to this peer.

@@ -3,17 +3,18 @@
 use crate::catalog::{Reading, Row, TABLE};
 use crate::keeper::{Crew, Vantage};
 use driftline_node::engine::NodeView;
-use driftline_protocol::api::{Firmness, Revision, TableLine};
+use driftline_protocol::api::{Firmness, Revision, TableEnd, TableLine, Wish};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::Standing;
-use driftline_protocol::{Folders, HeldTable, Tables};
+use driftline_protocol::{Folders, HeldTable, Tables, wishes_by_parcel};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How far one table has been read.
 #[derive(Clone, Copy)]
 struct Place {
     revision: Revision,
+    end: TableEnd,
     /// The newest and the stable checkpoint then. None if every line was stable, so that later ones change nothing.
     checkpoints: Option<[Index; 2]>,
 }
@@ -25,6 +26,7 @@ pub struct Bookmark {
     tables: BTreeMap<Option<String>, Option<Place>>,
     pub vantage: Vantage,
     epoch: u64,
+    pub errands: Vec<Wish>,
 }
 
 fn checkpoints(node: &NodeView) -> Option<[Index; 2]> {
@@ -40,9 +42,14 @@ impl Bookmark {
         !self.tables.is_empty()
     }
 
-    fn has_read(&self, held: &HeldTable, now: Option<[Index; 2]>) -> Option<Place> {
+    /// None if the lines that have been read may have become firmer.
+    fn place_of(&self, held: &HeldTable, now: Option<[Index; 2]>) -> Option<Place> {
         let place = self.tables.get(&held.table.folder).copied().flatten();
-        place.filter(|it| it.revision == held.revision && it.checkpoints.is_none_or(|then| Some(then) == now))
+        place.filter(|it| it.checkpoints.is_none_or(|then| Some(then) == now))
+    }
+
+    fn has_read(&self, held: &HeldTable, now: Option<[Index; 2]>) -> Option<Place> {
+        self.place_of(held, now).filter(|it| it.revision == held.revision)
     }
 
     fn vantage_now(&self, node: &mut NodeView) -> Vantage {
@@ -51,7 +58,7 @@ impl Bookmark {
         let (held, awaits) = (Folders(&node.peer).held().clone(), Folders(&node.peer).awaits_chosen());
         let is_complete =
             !awaits && !Tables(&mut node.peer).are_arriving() && self.tables.values().all(Option::is_some);
-        Vantage { held, is_complete, is_current }
+        Vantage { held, is_complete, is_current, setbacks: Tables(&mut node.peer).setbacks(TABLE) }
     }
 
     /// Whether [`read`] would find nothing new.
@@ -60,6 +67,7 @@ impl Bookmark {
         held.len() == self.tables.len()
             && held.iter().all(|it| self.has_read(it, now).is_some())
             && (self.epoch, &self.vantage) == (epoch(node), &self.vantage_now(node))
+            && self.errands == wishes_by_parcel(&node.peer)
     }
 }
 
@@ -112,7 +120,9 @@ impl News {
     }
 }
 
-pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
+/// With `only_appended`, the readings have only the new rows. It is None if anything else may have changed.
+pub fn read(node: &mut NodeView, mut before: Bookmark, only_appended: bool) -> Option<(Bookmark, News)> {
+    (!only_appended || before.epoch == epoch(node)).then_some(())?;
     let roster = node.peer.ledger().into_iter().flat_map(|ledger| ledger.roster().iter());
     let (names, is_operator): (BTreeMap<_, _>, BTreeMap<_, _>) =
         roster.map(|it| ((it.id, it.profile.name.clone()), (it.id, it.is_operator()))).unzip();
@@ -122,22 +132,27 @@ pub fn read(node: &mut NodeView, mut before: Bookmark) -> (Bookmark, News) {
     for held in tables.held(TABLE) {
         generations.extend(held.table.folder.clone().map(|folder| (folder, tables.generation(&held.table))));
         let mut place = before.has_read(&held, now);
+        let last = before.place_of(&held, now).filter(|_| only_appended);
+        (!only_appended || last.is_some()).then_some(())?;
         if place.is_none()
-            && let Ok(lines) = tables.firm_lines(&held.table)
+            && let Ok(read) = tables.lines_after(&held.table, last.map(|it| it.end).unwrap_or_default())
         {
-            let checkpoints = now.filter(|_| lines.iter().any(|&(_, firmness)| firmness < Firmness::Stable));
+            let (lines, end) = read?;
+            let is_firming = lines.iter().any(|&(_, firmness)| firmness < Firmness::Stable);
+            let checkpoints = now.filter(|_| is_firming || last.is_some_and(|it| it.checkpoints.is_some()));
             let row = |(TableLine { author, text }, firmness)| Row {
                 text,
                 is_operators: is_operator.get(&author) == Some(&true),
                 firmness,
             };
             readings.push((held.table.folder.clone(), Some(lines.into_iter().map(row).collect())));
-            place = Some(Place { revision: held.revision, checkpoints });
+            place = Some(Place { revision: held.revision, end, checkpoints });
         }
         before.tables.remove(&held.table.folder);
         bookmark.tables.insert(held.table.folder, place);
     }
     readings.extend(before.tables.into_keys().map(|folder| (folder, None)));
     (bookmark.vantage, bookmark.epoch) = (bookmark.vantage_now(node), epoch(node));
-    (bookmark, News::of(node, readings, names, generations))
+    bookmark.errands = wishes_by_parcel(&node.peer);
+    Some((bookmark, News::of(node, readings, names, generations)))
 }

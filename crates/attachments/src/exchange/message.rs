@@ -38,6 +38,8 @@ pub enum Reach {
 pub struct Question {
     /// "Could you supply it?"
     pub supply: Option<Over>,
+    /// A person has asked for it, so many parcels away. Whoever packs then asks for it too.
+    pub request: Option<u8>,
     /// "Who has a copy?"
     pub copies: Option<When>,
 }

@@ -16,7 +16,7 @@ pub use message::{Over, Reach, Urgency, When};
 use crate::blob::Tag;
 use crate::store::{Disk, Note, Store};
 use crate::{Blob, RANGE_BYTES};
-use driftline_protocol::network::background::{Happening, Neighbour, Pipe};
+use driftline_protocol::network::background::{Happening, Neighbour, Pipe, Relation};
 use link::{Heard, Link, Rank, Topic};
 use message::{Answer, Distance, Question};
 use passing::Passing;
@@ -27,12 +27,15 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Want {
     pub urgency: Urgency,
     pub over: Over,
+    /// See [`Question::request`].
+    pub request: Option<u8>,
 }
 
 impl Want {
     /// What satisfies both.
     pub fn and(self, other: Want) -> Want {
-        Want { urgency: self.urgency.min(other.urgency), over: self.over.max(other.over) }
+        let request = self.request.into_iter().chain(other.request).min();
+        Want { urgency: self.urgency.min(other.urgency), over: self.over.max(other.over), request }
     }
 }
 
@@ -66,6 +69,18 @@ pub struct Exchange {
     stale: BTreeSet<Tag>,
     /// Those that have become whole, or of which another site has said that it has a copy.
     news: BTreeSet<Blob>,
+}
+
+/// Whether what one says is passed on to the other. That must lead round no circle. So a side link serves only the shipmates
+/// beneath its ends, and the end that has opened it can reach the tree through the other's site.
+fn relays_between(one: Neighbour, other: Neighbour) -> bool {
+    let passes = |one: Neighbour, other: Neighbour| match (one.relation, other.relation) {
+        (Relation::Parent | Relation::Child, Relation::Parent | Relation::Child) => true,
+        (Relation::Child, _) => one.is_local,
+        (Relation::Parent, Relation::Orphan) => !one.is_local,
+        _ => false,
+    };
+    one.pipe != other.pipe && (passes(one, other) || passes(other, one))
 }
 
 impl Exchange {
@@ -177,7 +192,7 @@ impl Exchange {
         let own = self.aims.range(Blob::tagged(tag)).find_map(|(&blob, aim)| Some((blob, aim.want?)));
         let relayed = self.links.values().filter(|link| link.is_open).filter_map(|link| {
             let ((blob, urgency), over) = (link.fetched(tag)?, link.topic(tag).their_question.supply?);
-            Some((blob, Want { urgency, over }))
+            Some((blob, Want { urgency, over, request: None }))
         });
         let relayed = relayed.reduce(|(blob, one), (_, other)| (blob, one.and(other))).filter(|_| whole.is_none());
         let needed = own.into_iter().chain(relayed).reduce(|(blob, one), (_, other)| (blob, one.and(other)));
@@ -199,20 +214,22 @@ impl Exchange {
         let Aim { asks, is_a_copy, delivered, .. } = whole.map(|blob| self.aim(blob)).unwrap_or_default();
         let is_answered = |when: &When| delivered.is_some_and(|it| [When::Ever, it].contains(when));
         // What one neighbour is told rests only on the others, so nothing comes back to where it came from.
-        let relays = self.links.values().filter(|link| link.is_open && link.neighbour.is_in_tree);
+        let relays = self.links.values().filter(|link| link.is_open);
         let relays = relays.map(|link| (link, link.topic(tag)));
         let relays =
             Vec::from_iter(relays.filter(|(_, it)| (it.their_question, it.their_answer) != Default::default()));
         let words = Vec::from_iter(self.links.values().map(|link| {
-            let Neighbour { pipe, is_local, is_metered, is_in_tree, .. } = link.neighbour;
-            let others = || relays.iter().filter(|(other, _)| is_in_tree && other.neighbour.pipe != pipe);
+            let Neighbour { is_local, is_metered, .. } = link.neighbour;
+            let others = || relays.iter().filter(|(other, _)| relays_between(link.neighbour, other.neighbour));
             let Topic { their_question: asked, .. } = link.topic(tag);
             let sought = others().map(|(_, it)| it.their_question.supply).fold(own.map(|(_, it)| it.over), Ord::max);
             let may_cross = |over: &Over| *over == Over::Any || !is_metered;
             let passed_on =
                 others().filter_map(|(other, it)| it.their_question.copies.filter(|_| other.neighbour.is_local));
+            let requests = others().filter_map(|(_, it)| it.their_question.request);
             let question = Question {
                 supply: sought.filter(|over| may_fetch && may_cross(over)),
+                request: requests.chain(own.and_then(|(_, it)| it.request)).min().filter(|_| may_fetch),
                 copies: passed_on.filter(|when| !is_answered(when)).max().max(asks),
             };
             let nearest = |over| others().filter(|_| may_fetch).filter_map(|(other, _)| other.offer(tag, over)).min();
@@ -238,7 +255,7 @@ impl Exchange {
     /// Always the very nearest, or two neighbours could each wait for the other.
     fn choose_source(&mut self, tag: Tag, needed: Option<(Blob, Want)>) {
         let old = self.sources.extract_if(Blob::tagged(tag), |_, _| true).next();
-        let new = needed.and_then(|(blob, Want { urgency, over })| {
+        let new = needed.and_then(|(blob, Want { urgency, over, .. })| {
             let offers = self.links.iter().filter_map(|(&pipe, link)| Some((link.offer(tag, over)?, pipe)));
             let (distance, pipe) = offers.min_by_key(|&(distance, pipe)| (distance, old != Some((blob, pipe))))?;
             Some((blob, pipe, Rank { urgency, is_relayed: distance.all > 1 }))
@@ -269,6 +286,17 @@ impl Exchange {
     pub fn is_coming(&self, blob: Blob) -> bool {
         let offer = self.sources.get(&blob).and_then(|pipe| self.links.get(pipe)?.offer(blob.tag, Over::Any));
         offer.is_some_and(|distance| distance.silent == 0)
+    }
+
+    /// Whether a link could bring it now.
+    pub fn is_offered(&self, tag: Tag) -> bool {
+        self.links.values().any(|link| link.offer(tag, Over::Any).is_some_and(|distance| distance.silent == 0))
+    }
+
+    /// The [requests](Question::request) that neighbours have passed on.
+    pub fn requests(&self) -> impl Iterator<Item = (Tag, u8)> {
+        let alive = self.links.values().filter(|link| link.neighbour.is_alive);
+        alive.flat_map(|link| link.tags().filter_map(|tag| Some((tag, link.topic(tag).their_question.request?))))
     }
 
     /// Whether a neighbour is asking for it, and so knows of a file that has it.

@@ -1,6 +1,9 @@
 //! One peer's attachments, as a state machine: what it wants, and what it keeps. `fate` has the rule by which it deletes bytes.
 
 mod fate;
+mod post;
+
+pub use post::Owed;
 
 use crate::catalog::{Catalog, Entry, Reading, State};
 use crate::exchange::{Aim, Exchange, Over, Urgency, Want};
@@ -9,7 +12,7 @@ use crate::{Blob, Reach};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::network::background::{Happening, Neighbour, Pipe};
 use driftline_protocol::selection::Selection;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
 
@@ -49,6 +52,8 @@ pub struct Vantage {
     pub is_complete: bool,
     /// It holds all of the newest checkpoint that it knows, and its tables show that.
     pub is_current: bool,
+    /// See [`Tables::setbacks`](driftline_protocol::Tables::setbacks).
+    pub setbacks: u64,
 }
 
 /// The peers whose copies do not count as another site's.
@@ -89,6 +94,8 @@ pub struct Keeper<D> {
     are_aims_stale: bool,
     /// The next range to verify.
     scrubbed: Option<(Blob, u32)>,
+    /// What other sites have asked for by parcel, with how many parcels each request has taken.
+    errands: BTreeMap<u64, u8>,
 }
 
 impl<D: Disk> Keeper<D> {
@@ -109,6 +116,7 @@ impl<D: Disk> Keeper<D> {
             unnoted,
             are_aims_stale,
             scrubbed,
+            errands: BTreeMap::new(),
         }
     }
 
@@ -134,13 +142,18 @@ impl<D: Disk> Keeper<D> {
     }
 
     /// Takes in the tables that have changed. The others must be as they were at that `vantage`.
-    /// If the only news is of new files at free paths, it returns those.
-    pub fn read_tables(&mut self, tables: Vec<Reading>, vantage: Vantage) -> Option<Vec<Entry>> {
-        let added = self.catalog.read(tables, &vantage.held).filter(|_| vantage == self.vantage);
+    pub fn read_tables(&mut self, tables: Vec<Reading>, vantage: Vantage) {
+        self.catalog.read(tables, &vantage.held);
         self.adding.retain(|&id| !self.catalog.names(id));
-        self.stale.extend(added.iter().flatten().flat_map(|entry| entry.contents.blobs()));
-        (self.vantage, self.are_aims_stale) = (vantage, self.are_aims_stale || added.is_none());
-        added
+        (self.vantage, self.are_aims_stale) = (vantage, true);
+    }
+
+    /// The same, given only what has been appended to them. It does nothing, and returns None, unless that is only new files.
+    pub fn read_appended(&mut self, tables: Vec<Reading>, vantage: &Vantage) -> Option<Vec<Entry>> {
+        let added = (*vantage == self.vantage).then(|| self.catalog.read_appended(tables)).flatten()?;
+        self.adding.retain(|&id| !self.catalog.names(id));
+        self.stale.extend(added.iter().flat_map(|entry| entry.contents.blobs()));
+        Some(added)
     }
 
     /// As the roster has it.
@@ -252,6 +265,28 @@ impl<D: Disk> Keeper<D> {
             _ => None,
         };
         self.store.all_notes().filter_map(lost).collect()
+    }
+
+    /// The additions made here that this peer cannot see, and has not [offered](crate::catalog::Changes::offer) since the fleet
+    /// last lost lines.
+    pub fn out_of_sight(&self) -> Vec<Entry> {
+        let Vantage { held, setbacks, .. } = &self.vantage;
+        let unseen = |(blob, note)| {
+            let Note::Added(id) = note else { return None };
+            (!self.catalog.names(id) && self.store.is_whole(blob)).then_some(())?;
+            (!self.store.has_note(blob, Note::Offered(id ^ setbacks))).then_some(())?;
+            Entry::parse(&self.store.text_of(blob, note)?).filter(|it| (it.id, it.contents.file) == (id, blob))
+        };
+        let notes = self.store.all_notes().take_while(|_| *setbacks > 0 && !held.is_all());
+        notes
+            .filter_map(unseen)
+            .filter(|it| self.catalog.orders(it.contents.file).iter().all(|of| of.id != it.id))
+            .collect()
+    }
+
+    /// For an addition that was [out of sight](Keeper::out_of_sight) after those `setbacks`.
+    pub fn note_offered(&mut self, entry: &Entry, setbacks: u64) -> io::Result<()> {
+        self.store.note(entry.contents.file, Note::Offered(entry.id ^ setbacks), "")
     }
 
     /// For an [unlisted](Keeper::unlisted) addition. Returns whether a later try has added the same file, and then forgets it.
@@ -372,13 +407,14 @@ impl<D: Disk> Keeper<D> {
     }
 
     fn want(&self, blob: Blob) -> Option<Want> {
-        let first = |urgency| Want { urgency, over: Over::Any };
+        let request = if self.store.has_note(blob, Note::Requested) { Some(0) } else { self.errand_for(blob) };
+        let first = |urgency| Want { urgency, over: Over::Any, request };
         let over = if self.tariff.unwrap_or_default().is_metered { Over::Unmetered } else { Over::Any };
         let for_entry = |entry: &Entry| match entry.state {
             State::Live if entry.contents.preview == Some(blob) => first(Urgency::Preview),
-            State::Live if self.store.has_note(blob, Note::Requested) => first(Urgency::Requested),
-            State::Live if entry.contents.file == blob => Want { urgency: Urgency::Ordinary, over },
-            _ => Want { urgency: Urgency::Spare, over: Over::Unmetered },
+            State::Live if request.is_some() => first(Urgency::Requested),
+            State::Live if entry.contents.file == blob => Want { urgency: Urgency::Ordinary, over, request: None },
+            _ => Want { urgency: Urgency::Spare, over: Over::Unmetered, request: None },
         };
         self.catalog.uses(blob).map(for_entry).reduce(Want::and)
     }

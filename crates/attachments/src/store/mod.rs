@@ -58,6 +58,8 @@ pub enum Note {
     Carried,
     /// It is carried, and that shipmate has added it for the entry with this id.
     CarriedFor(PeerId, u64),
+    /// The id of an addition and the number of a setback, in one: the leader has been asked to look for its line since.
+    Offered(u64),
     /// Another site has had all of it, since the events that this number sums up. Zero stands for none.
     Delivered(u64),
     /// It has been listed again since the proof of the [order](crate::catalog::Order) with this number.
@@ -74,6 +76,7 @@ impl Note {
             Note::Added(id) => format!("{blob}.added-{id:016x}"),
             Note::Carried => format!("{blob}.carried"),
             Note::CarriedFor(by, id) => format!("{blob}.for{}-{id:016x}", by.0),
+            Note::Offered(number) => format!("{blob}.offered-{number:016x}"),
             Note::Delivered(0) => format!("{blob}.delivered"),
             Note::Delivered(since) => format!("{blob}.delivered-{since:016x}"),
             Note::Spared(order) => format!("{blob}.spared-{order:016x}"),
@@ -92,6 +95,7 @@ impl Note {
             "spared" => Some(Note::Spared(number)),
             "relinked" => Some(Note::Relinked(number)),
             "requested" => Some(Note::Requested),
+            "offered" => Some(Note::Offered(number)),
             _ => Some(Note::CarriedFor(PeerId(word.strip_prefix("for")?.parse().ok()?), number)),
         }
     }

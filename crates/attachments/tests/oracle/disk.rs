@@ -24,6 +24,8 @@ pub struct Volume {
     earlier: Vec<Names>,
     /// It says that it has no room, and takes no more bytes.
     pub is_full: bool,
+    /// What its files may take together.
+    pub capacity: Option<u64>,
     /// It takes no more bytes, though it says that it has room.
     pub fills_unseen: bool,
     /// As for want of a descriptor.
@@ -48,6 +50,14 @@ impl Volume {
         self.write()?;
         self.earlier.push(self.names.clone());
         Ok(&mut self.names)
+    }
+
+    pub fn used(&self) -> u64 {
+        self.names.values().map(|it| it.borrow().now.len() as u64).sum()
+    }
+
+    fn has_room(&self, bytes: u64) -> bool {
+        !self.is_full && self.capacity.is_none_or(|it| self.used() + bytes <= it)
     }
 
     pub fn is_dead(&self) -> bool {
@@ -129,8 +139,8 @@ impl Disk for MemoryDisk {
         Ok(self.inode(name)?.borrow().now.len() as u64)
     }
 
-    fn has_room(&self, _: u64) -> bool {
-        !self.0.borrow().is_full
+    fn has_room(&self, bytes: u64) -> bool {
+        self.0.borrow().has_room(bytes)
     }
 }
 
@@ -145,11 +155,13 @@ impl ReadAt for File {
 
 impl WriteAt for File {
     fn write_at(&mut self, at: u64, bytes: &[u8]) -> io::Result<usize> {
-        let (mut volume, now, end) = (self.0.0.borrow_mut(), &mut self.1.borrow_mut().now, at as usize + bytes.len());
+        let (mut volume, end) = (self.0.0.borrow_mut(), at as usize + bytes.len());
         volume.write()?;
-        if (volume.is_full || volume.fills_unseen) && end > now.len() {
+        let growth = end.saturating_sub(self.1.borrow().now.len()) as u64;
+        if growth > 0 && (volume.fills_unseen || !volume.has_room(growth)) {
             return Err(ErrorKind::StorageFull.into());
         }
+        let now = &mut self.1.borrow_mut().now;
         now.resize(now.len().max(end), 0);
         now[at as usize..end].copy_from_slice(bytes);
         Ok(bytes.len())

@@ -1,14 +1,17 @@
 //! Real keepers, on models of the two things that the core gives them: tables, and ordered links in a tree.
 
 use crate::disk::MemoryDisk;
+use crate::post::Post;
 use crate::tables::{OPERATOR, TABLES, Table, Tables};
 use driftline_attachments::Blob;
-use driftline_attachments::catalog::{Addition, Catalog, Changes, Contents, Entry, IfTaken, Refusal, Stamp, TABLE};
+use driftline_attachments::catalog::{
+    Addition, Catalog, Changes, Contents, Entry, IfTaken, Reading, Refusal, Stamp, TABLE,
+};
 use driftline_attachments::keeper::{Crew, Keeper, Tariff};
 use driftline_attachments::store::{Disk, Draft, WriteAt};
 use driftline_protocol::api::{self, Rewrite};
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::network::background::{Happening, MAX_MESSAGE_BYTES, Neighbour, Pipe};
+use driftline_protocol::network::background::{Happening, MAX_MESSAGE_BYTES, Neighbour, Pipe, Relation};
 use driftline_protocol::selection::Selection;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +20,10 @@ pub struct Peer {
     pub keeper: Keeper<MemoryDisk>,
     pub disk: MemoryDisk,
     pub site: usize,
+    /// A laptop that takes another's place has a new one.
+    pub id: PeerId,
+    /// As its keeper has last read them.
+    readings: Vec<Reading>,
 }
 
 pub struct Link {
@@ -33,6 +40,8 @@ pub struct Fleet {
     /// By site.
     pub tariffs: Vec<Tariff>,
     pub links: Vec<Link>,
+    /// Which of those are no edges of the tree. The second end has opened each.
+    pub side_links: Vec<[usize; 2]>,
     pub tables: Tables,
     /// The entries of the lines that peers have written while the fleet was not waiting for them.
     pub unawaited: Vec<Entry>,
@@ -40,20 +49,36 @@ pub struct Fleet {
     pub site_bytes: Vec<u64>,
     /// The bytes of every blob that was ever uploaded.
     pub contents: BTreeMap<Blob, Vec<u8>>,
+    /// The laptops that have been retired, each with its site.
+    retired: Vec<(PeerId, usize)>,
+    pub post: Post,
     last_number: u64,
 }
 
 impl Fleet {
     /// It has a peer for each of `sites`, which holds every folder, and no links.
     pub fn new(seed: u64, sites: &[usize], tariffs: Vec<Tariff>) -> Fleet {
-        let peer = |&site| {
+        let peer = |(&site, id)| {
             let disk = MemoryDisk::default();
-            Peer { keeper: Keeper::new(disk.clone()), disk, site }
+            Peer { keeper: Keeper::new(disk.clone()), disk, site, id: PeerId(id), readings: Vec::new() }
         };
-        let (peers, site_bytes) = (sites.iter().map(peer).collect(), vec![0; tariffs.len()]);
-        let (rng, tables, (links, unawaited, contents)) =
+        let (peers, site_bytes) = (sites.iter().zip(0..).map(peer).collect(), vec![0; tariffs.len()]);
+        let (rng, tables, (links, side_links, unawaited, contents, retired, post)) =
             (SmallRng::seed_from_u64(seed), Tables::new(sites.len()), Default::default());
-        let mut fleet = Fleet { rng, peers, tariffs, links, tables, unawaited, site_bytes, contents, last_number: 0 };
+        let mut fleet = Fleet {
+            rng,
+            peers,
+            tariffs,
+            links,
+            side_links,
+            tables,
+            unawaited,
+            site_bytes,
+            contents,
+            retired,
+            post,
+            last_number: 0,
+        };
         (0..sites.len()).for_each(|peer| fleet.restart(peer, false));
         fleet
     }
@@ -78,11 +103,32 @@ impl Fleet {
         }
     }
 
+    fn crew(&self, peer: usize) -> Crew {
+        let all = self.peers.iter().map(|it| (it.id, it.site)).chain(self.retired.iter().copied());
+        let site = self.peers[peer].site;
+        Crew {
+            here: all.filter(|it| it.1 == site).map(|it| it.0).collect(),
+            gone: self.retired.iter().map(|it| it.0).collect(),
+        }
+    }
+
+    /// Retires the laptop, and puts one with the same tables and an empty disk in its place.
+    pub fn replace(&mut self, peer: usize) {
+        let id = PeerId((self.peers.len() + self.retired.len()) as u16);
+        self.retired.push((std::mem::replace(&mut self.peers[peer].id, id), self.peers[peer].site));
+        self.peers[peer].disk = MemoryDisk::default();
+        for other in 0..self.peers.len() {
+            let crew = self.crew(other);
+            self.peers[other].keeper.set_crew(crew);
+        }
+        self.restart(peer, false);
+    }
+
     /// Its links end, and others take their places.
     pub fn restart(&mut self, peer: usize, is_a_power_cut: bool) {
-        let here = (0..self.peers.len()).filter(|&it| self.peers[it].site == self.peers[peer].site);
-        let crew = Crew { here: here.map(|it| PeerId(it as u16)).collect(), ..Crew::default() };
-        let Peer { keeper, disk, .. } = &mut self.peers[peer];
+        let (crew, errands) = (self.crew(peer), self.post.wishes_at(self.peers[peer].site));
+        let Peer { keeper, disk, readings, .. } = &mut self.peers[peer];
+        readings.clear();
         disk.0.borrow_mut().dies_after = None;
         if is_a_power_cut {
             disk.0.borrow_mut().cut_the_power(&mut self.rng);
@@ -90,6 +136,7 @@ impl Fleet {
         *keeper = Keeper::new(disk.clone());
         keeper.load();
         keeper.set_crew(crew);
+        keeper.set_errands(&errands);
         for at in 0..self.links.len() {
             if self.links[at].ends.contains(&peer) {
                 (self.links[at].pipe, self.links[at].queues) = (Pipe(self.number()), Default::default());
@@ -104,6 +151,16 @@ impl Fleet {
         one != other && (self.tariffs[one].is_metered || self.tariffs[other].is_metered)
     }
 
+    /// Of the other end to `peer`. The first end of an edge of the tree passes for the parent.
+    fn relation(&self, ends: [usize; 2], peer: usize) -> Relation {
+        match (self.side_links.contains(&ends), ends[0] == peer) {
+            (false, true) => Relation::Child,
+            (false, false) => Relation::Parent,
+            (true, true) => Relation::Orphan,
+            (true, false) => Relation::Side,
+        }
+    }
+
     pub fn tell_neighbours(&mut self) {
         for peer in 0..self.peers.len() {
             let neighbours =
@@ -111,7 +168,7 @@ impl Fleet {
                     pipe: link.pipe,
                     is_local: self.peers[link.ends[0]].site == self.peers[link.ends[1]].site,
                     is_metered: self.is_metered(link.ends),
-                    is_in_tree: true,
+                    relation: self.relation(link.ends, peer),
                     is_alive: link.is_alive,
                 }));
             let Peer { keeper, site, .. } = &mut self.peers[peer];
@@ -180,14 +237,24 @@ impl Fleet {
         assert!((0..200_000).any(|_| !self.deliver()), "the peers never fall silent");
     }
 
-    pub fn read_tables(&mut self, peer: usize) {
-        let (keeper, vantage) = (&mut self.peers[peer].keeper, self.tables.vantage(peer));
-        if keeper.read_tables(self.tables.readings(peer), vantage.clone()).is_some_and(|added| !added.is_empty()) {
+    /// Returns the new files, if it could take the short way.
+    pub fn read_tables(&mut self, peer: usize) -> Option<Vec<Entry>> {
+        let (Peer { keeper, readings, .. }, vantage) = (&mut self.peers[peer], self.tables.vantage(peer));
+        let before = std::mem::replace(readings, self.tables.readings(peer));
+        let appended = |((_, old), (table, new)): (&Reading, &Reading)| {
+            Some((table.clone(), Some(new.as_ref()?.strip_prefix(&old.as_ref()?[..])?.to_vec())))
+        };
+        let appended = before.iter().zip(&*readings).map(appended).collect::<Option<Vec<_>>>();
+        let added = appended.filter(|_| !before.is_empty()).and_then(|it| keeper.read_appended(it, &vantage));
+        if added.is_none() {
+            keeper.read_tables(readings.clone(), vantage);
+        } else if added.as_ref().is_some_and(|it| !it.is_empty()) {
             let mut anew = Catalog::default();
             anew.read(self.tables.readings(peer), &vantage.held);
             let [short, long] = [keeper.catalog(), &anew].map(|it| format!("{:?}", (it.live(), it.trash())));
             assert_eq!(short, long, "the short way to read a table gives another catalog");
         }
+        added
     }
 
     /// The tables have changed for this peer.
@@ -255,7 +322,7 @@ impl Fleet {
         plan: impl FnOnce(&mut Changes) -> Result<T, Refusal>,
     ) -> Option<(T, Vec<Rewrite>)> {
         // Clocks are wrong, and many things happen in one second.
-        let stamp = Stamp { by: PeerId(peer as u16), at: self.number() / 8 + 3 * peer as u64 };
+        let stamp = Stamp { by: self.peers[peer].id, at: self.number() / 8 + 3 * peer as u64 };
         let mut changes = Changes::new(self.peers[peer].keeper.catalog(), stamp);
         let (outcome, rewrites) = (plan(&mut changes).ok()?, changes.rewrites());
         rewrites.iter().all(|it| self.tables.holds(peer, it.table.folder.as_deref())).then_some((outcome, rewrites))
@@ -314,7 +381,7 @@ impl Fleet {
         self.share_all_tables();
     }
 
-    fn upload(&mut self, peer: usize, bytes: &[u8]) -> Option<Draft> {
+    pub fn upload(&mut self, peer: usize, bytes: &[u8]) -> Option<Draft> {
         let (name, disk) = (Draft::name(self.number()), &self.peers[peer].disk);
         disk.open(&name, true).and_then(|mut file| file.write_all_at(0, bytes)).ok()?;
         let draft = Draft::finish(disk, &name, bytes.len() as u64).ok()?;
@@ -338,7 +405,9 @@ impl Fleet {
             let contents = Contents { file: drafts[0].blob, preview: part(1), original: part(2), pixels: None };
             let addition = Addition { path: path.into(), contents, if_taken, is_linked, id: self.number() };
             let (entry, rewrites) = self.plan(peer, |changes| changes.add(addition))?;
-            self.peers[peer].keeper.take_in(&entry, &drafts).ok()?;
+            let keeper = &mut self.peers[peer].keeper;
+            let new = Vec::from_iter(entry.contents.blobs().filter(|&it| !keeper.store().is_whole(it)));
+            keeper.take_in(&entry, &drafts).inspect_err(|_| _ = keeper.take_back(&entry, &new)).ok()?;
             // The driver advances here too, and the new bytes must outlive any old emptying.
             let survives = self.peers[peer].disk.0.borrow().dies_after.is_none();
             if survives {

@@ -7,10 +7,11 @@ mod disk;
 mod fleet;
 mod histories;
 mod play;
+mod post;
 mod scripts;
 mod tables;
 
-use driftline_attachments::catalog::IfTaken;
+use driftline_attachments::catalog::{Changes, IfTaken};
 use driftline_attachments::keeper::{Progress, Tariff};
 use driftline_attachments::{Blob, Reach};
 use fleet::Fleet;
@@ -43,6 +44,11 @@ fn no_fault_loses_a_file_or_shows_wrong_bytes() {
 #[test]
 fn no_emptying_takes_a_listed_file_and_every_safe_is_true() {
     play_seeds(play::play_emptyings, 9);
+}
+
+#[test]
+fn parcels_and_replaced_laptops_lose_no_file_and_bring_what_is_asked_for() {
+    play_seeds(play::play_by_post, 15);
 }
 
 #[test]
@@ -95,6 +101,29 @@ fn a_metered_site_gets_the_preview_and_the_rest_on_request() {
     assert!(fleet.site_bytes[1] < 106_000);
 }
 
+/// Two camps reach the shore. A third reaches only those, so its side links close a circle.
+#[test]
+fn a_request_crosses_a_side_link_and_leaves_no_echo() {
+    let mut fleet = Fleet::new(0, &[0, 1, 1, 2, 3, 3], vec![METERED; 4]);
+    fleet.side_links = vec![[1, 4], [3, 4]];
+    fleet.set_links(&[[0, 1], [1, 2], [0, 3], [4, 5], [1, 4], [3, 4]]);
+    for (size, (author, asker)) in (100..).zip([(2, 5), (5, 2), (0, 5)]) {
+        let blob = fleet.add(author, "ice/a", &[&bytes(size)], IfTaken::GoBeside, false).unwrap().contents.file;
+        fleet.share_all_tables();
+        fleet.peers[asker].keeper.request(blob, true).unwrap();
+        fleet.drain();
+        assert_eq!(fleet.peers[asker].keeper.progress(blob), Progress::Here, "from {author} to {asker}");
+    }
+    let blob = fleet.add(2, "ice/b", &[&bytes(99)], IfTaken::Refuse, false).unwrap().contents.file;
+    fleet.share_all_tables();
+    fleet.set_links(&[[0, 1], [0, 3], [4, 5], [1, 4], [3, 4]]);
+    for is_wanted in [true, false] {
+        fleet.peers[5].keeper.request(blob, is_wanted).unwrap();
+        fleet.drain();
+        assert_eq!(fleet.peers[0].keeper.wishes(&[]).len(), usize::from(is_wanted));
+    }
+}
+
 #[test]
 fn an_original_waits_aboard_and_nothing_leaves_near_the_budget() {
     let (mut fleet, parts) =
@@ -141,6 +170,34 @@ fn an_author_with_some_folders_tells_a_lost_line_from_a_moved_one() {
     fleet.tables = before;
     fleet.restart(1, false);
     assert_eq!(fleet.peers[1].keeper.unlisted(), [lost]);
+}
+
+#[test]
+fn a_lost_line_is_listed_again_though_its_author_has_dropped_the_folder() {
+    let mut fleet = Fleet::new(0, &[0, 1], vec![FREE; 2]);
+    fleet.add(1, "ice/kept", &[&bytes(100)], IfTaken::Refuse, false).unwrap();
+    fleet.rest();
+    fleet.change(OPERATOR, |changes| changes.rename("ice/kept", None, "crew/kept")).unwrap();
+    fleet.rest();
+    assert!(fleet.tables.drop_folder(1, "ice") && fleet.tables.drop_folder(1, "crew"));
+    let before = fleet.tables.clone();
+    fleet.tables.join_folder(1, "ice");
+    fleet.add(1, "ice/lost", &[&bytes(200)], IfTaken::Refuse, false).unwrap();
+    fleet.tables = before;
+    fleet.tables.setbacks = 7;
+    fleet.restart(1, false);
+    for entry in fleet.peers[1].keeper.out_of_sight() {
+        let offer = |changes: &mut Changes| {
+            changes.offer(&entry);
+            Ok(())
+        };
+        fleet.change(1, offer).unwrap();
+        fleet.peers[1].keeper.note_offered(&entry, 7).unwrap();
+    }
+    fleet.rest();
+    let catalog = fleet.peers[OPERATOR].keeper.catalog();
+    assert_eq!(Vec::from_iter(catalog.live().keys()), ["crew/kept", "ice/lost"]);
+    assert!(fleet.peers[1].keeper.out_of_sight().is_empty() && !catalog.is_untidy());
 }
 
 #[test]

@@ -120,7 +120,7 @@ fn a_new_file_has_no_other_looked_at_again() {
     fleet.share_all_tables();
     let entry = fleet.add(0, "ice/b", &[&bytes(2)], IfTaken::Refuse, false).unwrap();
     fleet.tables.share(0, 1, Some("ice"), usize::MAX);
-    assert_eq!(fleet.peers[1].keeper.read_tables(fleet.tables.readings(1), fleet.tables.vantage(1)), Some(vec![entry]));
+    assert_eq!(fleet.read_tables(1), Some(vec![entry]));
 }
 
 #[test]

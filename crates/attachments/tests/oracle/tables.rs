@@ -53,12 +53,13 @@ pub struct Tables {
     changes: Vec<Rc<Change>>,
     checkpoints: Vec<Checkpoint>,
     pub seats: Vec<Seat>,
+    pub setbacks: u64,
 }
 
 impl Tables {
     pub fn new(peers: usize) -> Tables {
         let seats = vec![Seat { folders: FOLDERS.into(), ..Seat::default() }; peers];
-        Tables { changes: Vec::new(), checkpoints: vec![Checkpoint::default()], seats }
+        Tables { changes: Vec::new(), checkpoints: vec![Checkpoint::default()], seats, setbacks: 0 }
     }
 
     pub fn change_count(&self) -> usize {
@@ -125,9 +126,17 @@ impl Tables {
         self.readings_of(&(0..self.changes.len()).collect(), 0)
     }
 
+    /// The lines that stand on this peer, and that a site lacks whose last word was `theirs`.
+    pub fn lines_lacked(&self, peer: usize, theirs: Option<&Seat>) -> Vec<String> {
+        let is_served = |table: &Table| theirs.zip(*table).is_none_or(|(it, folder)| it.folders.contains(folder));
+        let lines = TABLES.into_iter().filter(is_served).flat_map(|table| self.standing(&self.seats[peer].has, table));
+        let lacked = lines.filter(|(number, _)| theirs.is_none_or(|it| !it.has.contains(number)));
+        lacked.map(|(number, at)| self.changes[number].add[at].clone()).collect()
+    }
+
     pub fn vantage(&self, peer: usize) -> Vantage {
         let held = if self.holds_all(peer) { Selection::ALL } else { Selection::of_folders(&self.seats[peer].folders) };
-        Vantage { held, is_complete: true, is_current: self.is_current(peer) }
+        Vantage { held, is_complete: true, is_current: self.is_current(peer), setbacks: self.setbacks }
     }
 
     pub fn is_fit_for_tidying(&self) -> bool {
@@ -155,10 +164,15 @@ impl Tables {
 
     /// The ledger goes first, and then those of one table's changes whose numbers are `below` this. Returns whether any was news.
     pub fn share(&mut self, from: usize, to: usize, table: Table, below: usize) -> bool {
+        self.share_from(&self.seats[from].clone(), to, table, below)
+    }
+
+    /// The same from a peer as it once was.
+    pub fn share_from(&mut self, from: &Seat, to: usize, table: Table, below: usize) -> bool {
         let before = (self.seats[to].read, self.seats[to].has.len());
-        self.seats[to].read = self.seats[to].read.max(self.seats[from].read);
+        self.seats[to].read = self.seats[to].read.max(from.read);
         if self.holds(to, table) {
-            let sent = self.seats[from].has.range(..below).filter(|&&it| self.changes[it].table == table);
+            let sent = from.has.range(..below).filter(|&&it| self.changes[it].table == table);
             let sent = Vec::from_iter(sent.copied());
             self.seats[to].has.extend(sent);
         }

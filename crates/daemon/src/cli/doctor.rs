@@ -49,7 +49,11 @@ impl Doctor {
         let set_aside = disk::set_aside_beside(&folder.data());
         let mut diagnosis = Diagnosis { set_aside, ..Diagnosis::default() };
         let has_data = disk::is_data_folder(&data);
-        ensure!(has_data || !diagnosis.set_aside.is_empty(), "there is no peer's data in {}", folder.path().display());
+        if !has_data && diagnosis.set_aside.is_empty() {
+            let has_files = self.salvage.is_some() && OldFiles::read(None, folder).is_ok_and(|it| !it.all().is_empty());
+            ensure!(has_files, "there is no peer's data in {}", folder.path().display());
+            diagnosis.damage.push(Damage { what: "The folder `data` is missing.".into(), is_mendable: false });
+        }
 
         let mut out = self.salvage.as_deref().map(Out::open).transpose()?;
         if is_peers_folder {

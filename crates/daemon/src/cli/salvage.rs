@@ -50,8 +50,9 @@ impl Out {
         // The folder may fill.
         all.sort_by_key(|it| !it.is_unsent);
         for OldFile { name, blob, bytes, is_unsent } in all {
+            let file = bytes.map_or(Ok(Box::new(io::empty()) as Box<dyn Bytes>), |it| Ok(Box::new(File::open(it)?)));
             // The diagnosis names one that cannot be read.
-            let Ok((hash, mut file)) = File::open(&bytes).and_then(|mut it| Ok((hash_of(&mut it)?, it))) else {
+            let Ok((hash, mut file)) = file.and_then(|mut it| Ok::<_, io::Error>((hash_of(&mut it)?, it))) else {
                 continue;
             };
             if is_unsent && hash == blob.hash() {
@@ -122,6 +123,10 @@ impl Out {
         written.with_context(|| format!("cannot write {}", harmless(name)))
     }
 }
+
+trait Bytes: Read + Seek {}
+
+impl<T: Read + Seek> Bytes for T {}
 
 fn hash_of(bytes: &mut impl Read) -> io::Result<blake3::Hash> {
     Ok(blake3::Hasher::new().update_reader(bytes)?.finalize())

@@ -9,7 +9,7 @@ use data_encoding::BASE64;
 use driftline_attachments::driver::LeftBehind;
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::{self, BadParcel, MAX_PARCEL_BYTES, Reply, Request};
-use driftline_protocol::{are_seals_due, correspondence};
+use driftline_protocol::{are_seals_due, correspondence, is_gathering_for_the_post};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -17,6 +17,8 @@ use utoipa::ToSchema;
 
 /// Somebody may go on typing.
 const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_secs(5);
+/// For shipmates' folders, on a laptop that does the post and has chosen fewer.
+const LONGEST_WAIT_FOR_FOLDERS: Duration = Duration::from_secs(60);
 
 /// The ends of a parcel's name: as it is, and as text.
 pub const SUFFIXES: [&str; 2] = [".parcel", ".parcel.txt"];
@@ -126,22 +128,19 @@ pub(super) async fn parcel_sites(State(app): State<App>) -> Answer<Vec<ParcelSit
 #[utoipa::path(post, path = "/v1/parcels/pack", request_body = PackOrder, responses((status = OK, body = Pack)))]
 pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -> Answer<Pack> {
     let PackOrder { site, max_bytes, text } = order;
-    let most = max_bytes.and_then(|it| usize::try_from(it).ok()).unwrap_or(usize::MAX);
-    let max_bytes = MAX_PARCEL_BYTES.min(if text { parcel_text::parcel_bytes(most) } else { most });
+    let most = max_bytes.and_then(|it| usize::try_from(it).ok()).unwrap_or(usize::MAX).min(MAX_PARCEL_BYTES);
+    let max_bytes = if text { parcel_text::parcel_bytes(most) } else { most };
     let began = Instant::now();
     while began.elapsed() < LONGEST_WAIT_FOR_SEALS && app.engine.glance(|node| Ok(are_seals_due(&node.peer))).await? {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let sender = app.engine.glance(|node| Ok(node.profile.name.clone())).await?;
-    let (enclosures, left) = app.attachments.enclosures_for(&site).await?;
-    let packed = match app.engine.request(Request::Pack { site: site.clone(), max_bytes, enclosures }).await? {
-        Reply::Packed(Err(BadParcel::TooSmall(least))) if text => {
-            Err(BadParcel::TooSmall(parcel_text::text_bytes(least)))
-        }
-        Reply::Packed(packed) => packed,
-        other => unreachable!("a pack was answered with {other:?}"),
-    };
-    let api::Packed { number, parcels, documents, enclosed, left_out, awaits_return } = packed.map_err(problem)?;
+    let (mut packed, mut left) = pack_once(&app, &site, max_bytes, text).await?;
+    if has_waited_for_folders(&app).await? {
+        (packed, left) = pack_once(&app, &site, max_bytes, text).await?;
+    }
+    let api::Packed { number, parcels, documents, enclosed, left_out, awaits_return, .. } = packed;
+    left.for_later += packed.enclosures_left_out;
     // A stick's file system and a mail's gateway both take these.
     let (parts, mut total) = (parcels.len(), 0);
     let (from, to, width, suffix) =
@@ -172,14 +171,42 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
     if left_out > 0 {
         summary += &format!(" {} must wait for an answer.", count(left_out, "more document"));
     }
+    if let Some(folders) = packed.only_folders.as_ref().and_then(|it| it.folders()) {
+        let held = if folders.is_empty() { "no folder".into() } else { list(&Vec::from_iter(folders.iter().cloned())) };
+        summary += &format!(" This laptop holds only {held}, so the pack leaves out every other folder.");
+    }
     Ok(Json(Pack { files, documents, left_out, summary }))
 }
 
-fn left_behind(LeftBehind { unasked, for_later, too_large }: LeftBehind) -> impl Iterator<Item = String> {
+async fn pack_once(app: &App, site: &str, max_bytes: usize, text: bool) -> Result<(api::Packed, LeftBehind), Problem> {
+    let (enclosures, left) = app.attachments.enclosures_for(site).await?;
+    let packed = match app.engine.request(Request::Pack { site: site.into(), max_bytes, enclosures }).await? {
+        Reply::Packed(Err(BadParcel::TooSmall(least))) if text => {
+            Err(BadParcel::TooSmall(parcel_text::text_bytes(least)))
+        }
+        Reply::Packed(packed) => packed,
+        other => unreachable!("a pack was answered with {other:?}"),
+    };
+    Ok((packed.map_err(problem)?, left))
+}
+
+/// A laptop learns that it does the post from its first pack or unpack. That is done again once its shipmates' folders have come.
+async fn has_waited_for_folders(app: &App) -> Result<bool, Problem> {
+    let (began, is_gathering) =
+        (Instant::now(), || app.engine.glance(|node| Ok(is_gathering_for_the_post(&node.peer))));
+    let waits = is_gathering().await?;
+    while waits && began.elapsed() < LONGEST_WAIT_FOR_FOLDERS && is_gathering().await? {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    Ok(waits)
+}
+
+fn left_behind(LeftBehind { unasked, for_later, too_large, lacking }: LeftBehind) -> impl Iterator<Item = String> {
     let all = [
         (unasked, "A file crosses only when that site asks for it, with `driftline files fetch`."),
         (for_later, "That site has asked for more than one pack holds, so pack again after its answer."),
         (too_large, "That site has asked, but a file of over 64 MiB needs a link."),
+        (lacking, "That site has asked, and this laptop does not have them yet. It asks other sites, also by parcel."),
     ];
     let sentences = |(files, why)| format!(" It leaves out the bytes of {}. {why}", count(files, "attachment"));
     all.into_iter().filter(|&(files, _)| files > 0).map(sentences)
@@ -197,17 +224,11 @@ pub(super) async fn unpack(State(app): State<App>, body: axum::body::Body) -> An
     let (mut read, mut refusal) = (Vec::new(), found.is_empty().then_some(BadParcel::NotAParcel));
     for parcel in found {
         let outcome = match parcel {
-            Ok(parcel) => match app.engine.request(Request::Unpack(parcel.into())).await? {
-                Reply::Unpacked(outcome) => outcome,
-                other => unreachable!("a parcel was answered with {other:?}"),
-            },
+            Ok(parcel) => unpack_one(&app, parcel).await?,
             Err(why) => Err(why),
         };
         match outcome {
-            Ok(unpacked) => {
-                let stored = app.attachments.take_enclosures(&unpacked.enclosed).await;
-                read.push(describe(*unpacked, stored));
-            }
+            Ok(unpacked) => read.push(unpacked),
             Err(why) => _ = refusal.get_or_insert(why),
         }
     }
@@ -219,6 +240,26 @@ pub(super) async fn unpack(State(app): State<App>, body: axum::body::Body) -> An
             Err(Code::BadParcel.because(format!("{why}. The others were read: {others}")))
         }
     }
+}
+
+async fn unpack_one(app: &App, parcel: Vec<u8>) -> Result<Result<Unpacked, BadParcel>, Problem> {
+    let request = Request::Unpack(parcel.into());
+    let once = async || match app.engine.request(request.clone()).await? {
+        Reply::Unpacked(unpacked) => Ok::<_, Problem>(unpacked),
+        other => unreachable!("a parcel was answered with {other:?}"),
+    };
+    let mut unpacked = match once().await? {
+        Ok(unpacked) => *unpacked,
+        Err(why) => return Ok(Err(why)),
+    };
+    let stored = app.attachments.take_enclosures(&unpacked.enclosed).await;
+    if has_waited_for_folders(app).await?
+        && let Ok(again) = once().await?
+    {
+        unpacked.documents.extend(again.documents);
+        (unpacked.waits, unpacked.not_held) = (again.waits, again.not_held);
+    }
+    Ok(Ok(describe(unpacked, stored)))
 }
 
 /// `stored` says how many of its attachments were new.
@@ -235,7 +276,11 @@ fn describe(it: api::Unpacked, stored: Result<usize, Problem>) -> Unpacked {
     let brought = Vec::from_iter(brought.into_iter().flatten());
     let brought = if brought.is_empty() { "no new text".into() } else { brought.join("; ") };
     let notes = [
-        it.waits.then(|| {
+        (it.not_held > 0).then(|| {
+            let count = count(it.not_held, "document");
+            format!("It has news of {count} in folders that this laptop does not hold. Unpack it on one that does.")
+        }),
+        (it.waits && it.not_held == 0).then(|| {
             format!("Some of it is kept until the rest of this pack, or a newer one from {}, is unpacked.", it.site)
         }),
         it.is_outdated

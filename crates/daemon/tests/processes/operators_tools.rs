@@ -415,3 +415,37 @@ async fn attachments_keep_their_paths_and_states_when_their_damaged_list_is_give
     has(&ada, &files).await;
     assert_eq!(trashed(&ada).await, ["ice/deleted.pdf"]);
 }
+
+#[tokio::test]
+async fn this_sides_attachments_follow_a_folders_rename_that_is_brought_home() {
+    let [mut ada, mut bo, mut cy] = forked().await;
+    put(&bo, "m/core.pdf", "core").await;
+    bo.says("mv m manual");
+    [&mut bo, &mut cy].into_iter().for_each(Station::stop);
+    ada.start().await;
+    put(&ada, "m/shore.pdf", "shore").await;
+    ada.says(&bring_home(&bo));
+    has(&ada, &["manual/core.pdf=core", "manual/shore.pdf=shore"]).await;
+}
+
+#[tokio::test]
+async fn a_salvage_has_every_kind_of_unsent_attachment_even_without_the_data() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "").await;
+    put(&ada, "m/old.pdf", "same").await;
+    has(&bo, &["m/old.pdf=same"]).await;
+    bo.stop();
+    bo.start_at_sea(["ada"]).await;
+    put(&bo, "m/copy.pdf", "same").await;
+    put(&bo, "m/empty.bin", "").await;
+    let [small, full] =
+        ["small", "full"].map(|it| fs::write(bo.path(it), it).and_then(|()| fs::File::open(bo.path(it))));
+    attachments::upload_shrunk(&bo.client(), "m/a.jpg", small.unwrap(), full.ok(), IfTaken::Refuse).await.unwrap();
+    bo.stop();
+    bo.says("doctor --salvage out");
+    ada.says(&format!("import {}", bo.path("out").display()));
+    let all = ["m/a.jpg=small", "m/copy.pdf=same", "m/empty.bin=", "m/old.pdf=same", "originals/m/a.jpg=full"];
+    assert_eq!(contents(&ada).await.unwrap(), all);
+    fs::remove_dir_all(bo.folder.data()).unwrap();
+    bo.refuses("doctor --salvage again", "damaged");
+    assert_eq!(fs::read_to_string(bo.path("again/m/a.jpg")).unwrap(), "small");
+}

@@ -1,9 +1,11 @@
 //! A camp with no network, and the files that keep it in step.
 
+use crate::attachments::{lists, make, put};
 use crate::council::hears_of;
+use crate::fleet::place;
 use crate::hostile::http;
 use crate::station::{Station, fleet, until};
-use driftline::attachments;
+use driftline::attachments::{self, IfTaken};
 use driftline::http::documents::Created;
 use driftline::http::parcels::ParcelSite;
 use serde_json::Value;
@@ -206,4 +208,103 @@ async fn a_preview_goes_with_its_entry_and_a_file_when_it_is_asked_for() {
     assert!(bytes == photo);
     let knows = async || camp.status().await.files.is_some_and(|it| it.only_here == 0);
     Post(0).exchange_until("the camp knows that it has come", [&ada, &camp], knows).await;
+}
+
+/// A laptop that has joined and then lost the base, which is `ada`.
+async fn camper(ada: &Station, name: &str, site: &str, options: &str) -> Station {
+    let mut station = Station::new(name);
+    station.settings.site = site.into();
+    station.says(&format!("join {} {} {options}", ada.says("invite"), place(&station)));
+    station.start().await;
+    until("it may write", async || station.output("append ice/log", name).status.success().then_some(())).await;
+    station
+}
+
+/// The laptops of one site, which from now on reach only each other.
+async fn leave<const N: usize>(mut crew: [&mut Station; N], out_of_reach: &[&str]) {
+    let address = |station: &Station, port| format!("{}:{port}", station.settings.listen.ip());
+    let aboard = crew.each_ref().map(|it| (it.settings.name.clone(), address(it, 17702)));
+    crew.iter_mut().for_each(|it| it.stop());
+    for station in crew {
+        let mut lost = station.settings.clone();
+        lost.advertise = Some(lost.listen.to_string());
+        lost.listen.set_port(17702);
+        let away = out_of_reach.iter().map(|&name| (name.into(), address(station, 17703)));
+        lost.addresses = away.chain(aboard.clone()).collect();
+        station.folder.save_settings(&lost).unwrap();
+        station.start().await;
+    }
+}
+
+/// Returns what `pack` has said, and the bytes of its files.
+fn carry(from: &Station, to: &Station, options: &str) -> (String, u64) {
+    let _none_yet = fs::remove_dir_all(to.path("post"));
+    let said = from.says(&format!("pack --for {} {options} {}", to.settings.site, to.path("post").display()));
+    to.says("unpack post");
+    (said, fs::read_dir(to.path("post")).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum())
+}
+
+async fn add_file(station: &Station, path: &str, size: usize) {
+    make(station, "upload", size);
+    put(station, path, "upload", IfTaken::Refuse).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_first_pack_and_unpack_of_a_laptop_with_fewer_folders_serve_its_shipmate() {
+    let [ada] = fleet(["ada"], "").await;
+    ada.says("voters ada");
+    let [mut tim, mut sam] =
+        [camper(&ada, "tim", "camp", "").await, camper(&ada, "sam", "camp", "--folders ice").await];
+    leave([&mut tim, &mut sam], &["ada"]).await;
+    assert!(tim.output("append crew/tim", "Tim is ill.").status.success());
+    assert!(ada.output("append crew/bo", "Bo flies in.").status.success());
+    add_file(&tim, "ice/seen", 10).await;
+    lists(&sam, "ice/seen", |_| true).await;
+    carry(&sam, &ada, "");
+    assert!(ada.says("cat crew/tim").contains("Tim is ill."));
+    carry(&ada, &sam, "");
+    until("tim has the answer", async || tim.output("cat crew/bo", "").stdout.starts_with(b"Bo").then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once() {
+    let [ada] = fleet(["ada"], "").await;
+    ada.says("voters ada");
+    let mut north = camper(&ada, "north", "north", "").await;
+    let [mut tim, mut sam] = [camper(&ada, "tim", "south", "").await, camper(&ada, "sam", "south", "").await];
+    leave([&mut north], &["ada", "tim", "sam"]).await;
+    leave([&mut tim, &mut sam], &["ada", "north"]).await;
+    add_file(&north, "ice/scan.bin", 50_000).await;
+    carry(&north, &ada, "");
+    carry(&ada, &tim, "");
+    lists(&sam, "ice/scan.bin", |_| true).await;
+    sam.says("files fetch ice/scan.bin --no-wait");
+    until("the base has heard", async || {
+        carry(&tim, &ada, "");
+        carry(&ada, &tim, "").0.contains("does not have them yet").then_some(())
+    })
+    .await;
+    for (from, to) in [(&ada, &north), (&north, &ada), (&ada, &sam)] {
+        carry(from, to, "--max 20kB");
+    }
+    lists(&sam, "ice/scan.bin", |it| it.here).await;
+    lists(&tim, "ice/scan.bin", |it| it.here).await;
+    carry(&tim, &ada, "");
+    let (said, bytes) = carry(&ada, &sam, "--max 20kB");
+    assert!(bytes < 10_000, "{said}");
+}
+
+#[tokio::test]
+async fn a_file_that_is_no_longer_asked_for_leaves_the_packs_and_no_mail_passes_8_mib() {
+    let [ada, _bo, camp] = base_and_camp("").await;
+    add_file(&ada, "radar.bin", 9 << 20).await;
+    carry(&ada, &camp, "");
+    camp.says("files fetch radar.bin --no-wait");
+    carry(&camp, &ada, "");
+    let sizes = Vec::from_iter(pack(&ada, &camp, "--text").iter().map(|it| it.metadata().unwrap().len()));
+    assert!(sizes.iter().sum::<u64>() > 9 << 20 && sizes.iter().all(|&it| it <= 8 << 20), "{sizes:?}");
+    camp.says("files fetch radar.bin --cancel");
+    carry(&camp, &ada, "");
+    let (said, bytes) = carry(&ada, &camp, "");
+    assert!(bytes < 10_000, "{said}");
 }

@@ -1,5 +1,6 @@
 //! What comes of writing and reading parcels, as `docs/parcels.md` describes them.
 
+use crate::selection::Selection;
 use crate::time::Wall;
 use std::sync::Arc;
 
@@ -11,8 +12,19 @@ pub const MAX_PARCEL_BYTES: usize = 8 << 20;
 pub struct Enclosures {
     /// They go in every pack that is given them. The reader gets them as [`Unpacked::enclosed`].
     pub enclosed: Vec<Enclosure>,
-    /// The names of those that this peer wants, the most urgent first. The site gets the first few as [`Awaited::wishes`].
-    pub wishes: Vec<u64>,
+    /// The names of all that the site is still to get, enclosed this time or not. Any other that is under way is given up.
+    pub owed: Vec<u64>,
+    /// What is wanted here, the most urgent first. The site gets the first thousand as [`Awaited::wishes`].
+    pub wishes: Vec<Wish>,
+}
+
+/// A request for an [`Enclosure`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Wish {
+    /// How many sites have passed it on by parcel.
+    pub hops: u8,
+    /// It means nothing to the core.
+    pub name: u64,
 }
 
 /// Bytes that mean nothing to the core.
@@ -30,7 +42,7 @@ pub struct Awaited {
     /// Those in its tables that the site has not acknowledged.
     pub lines: Vec<String>,
     /// By the site's last word.
-    pub wishes: Vec<u64>,
+    pub wishes: Vec<Wish>,
 }
 
 /// The parcels of one [`Request::Pack`](super::Request::Pack).
@@ -44,8 +56,12 @@ pub struct Packed {
     pub documents: usize,
     /// How many enclosures they have.
     pub enclosed: usize,
-    /// How many more documents wait until the site has answered.
+    /// How many more of those wait until the site has answered.
+    pub enclosures_left_out: usize,
+    /// The same for documents.
     pub left_out: usize,
+    /// The folders that this peer holds, if the site wants more.
+    pub only_folders: Option<Selection>,
     /// This peer or the site is removed, so no text goes until it has returned.
     pub awaits_return: bool,
 }
@@ -71,6 +87,8 @@ pub struct Unpacked {
     pub has_ledger: bool,
     /// Some of it rests on a parcel that has not been read. It is kept, and taken once that or a newer one has come.
     pub waits: bool,
+    /// How many of its documents lie in folders that this peer does not hold. Those wait too.
+    pub not_held: usize,
     /// Some of its text was written for another state of the fleet than this peer knows. Its sender will send that again
     /// once it has had an answer.
     pub is_outdated: bool,

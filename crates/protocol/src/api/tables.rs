@@ -34,6 +34,14 @@ pub struct TableLine {
     pub text: String,
 }
 
+/// Stands for all the lines that a table had at one reading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TableEnd {
+    pub(crate) characters: usize,
+    /// A hash of those of the characters.
+    pub(crate) ids: u64,
+}
+
 /// How far the checkpoints have got with a line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Firmness {

@@ -11,7 +11,8 @@ use crate::hidden;
 use crate::identity::PeerId;
 use crate::ledger::{Closings, Ledger};
 use crate::naming::{
-    Identity, NAMES, has_the_names, identity_of, is_hidden, label_of, parts_of, pinned, sealed_by, unpinned,
+    Identity, NAMES, TYPISTS, has_the_names, identity_of, is_hidden, label_of, parts_of, pinned, sealed_by,
+    table_identity, unpinned,
 };
 use crate::selection::{Selection, folder_of};
 use driftline_text::Id;
@@ -120,9 +121,13 @@ impl Names {
     }
 
     fn follow_renamed_folders(&mut self) {
-        let was_asked_for = |former: &str| self.asked_for.folders().is_some_and(|folders| folders.contains(former));
+        self.chosen = self.with_renamed(&self.asked_for);
+    }
+
+    fn with_renamed(&self, asked_for: &Selection) -> Selection {
+        let was_asked_for = |former: &str| asked_for.folders().is_some_and(|folders| folders.contains(former));
         let renamed = self.former_folders().filter(|(former, _)| was_asked_for(former));
-        self.chosen = self.asked_for.union(&Selection::of_folders(renamed.map(|(_, name)| folder_of(name))));
+        asked_for.union(&Selection::of_folders(renamed.map(|(_, name)| folder_of(name))))
     }
 
     /// The folders that lists show.
@@ -142,8 +147,21 @@ impl Names {
 
     /// The chosen folders, and the documents that were created elsewhere and lie in them now, or did when they were trashed.
     pub fn chosen_with_moved(&self) -> Selection {
-        let moved = self.table.places.iter().filter(|(_, place)| self.chosen.has_name(&place.name));
-        self.chosen.union(&Selection::of_documents(moved.map(|(identity, _)| &**identity)))
+        self.with_moved(&self.chosen)
+    }
+
+    /// The same for a peer whose user has asked for these folders.
+    pub fn needs_of(&self, asked_for: &Selection) -> Selection {
+        self.with_moved(&self.with_renamed(asked_for))
+    }
+
+    fn with_moved(&self, chosen: &Selection) -> Selection {
+        let moved = self.table.places.iter().filter(|(_, place)| chosen.has_name(&place.name));
+        let moved = Vec::from_iter(moved.map(|(identity, _)| &**identity).filter(|it| !chosen.covers(it)));
+        let homes = BTreeSet::from_iter(moved.iter().map(|it| folder_of(parts_of(it).0)));
+        let typists = homes.iter().map(|home| self.closings.current(&table_identity(TYPISTS, Some(home))).to_string());
+        let typists = Vec::from_iter(typists);
+        chosen.union(&Selection::of_documents(moved.into_iter().chain(typists.iter().map(String::as_str))))
     }
 
     /// That of the hidden document which has the lines.

@@ -22,10 +22,23 @@ pub struct Neighbour {
     pub is_local: bool,
     /// The link leaves the site, and either end pays by the byte.
     pub is_metered: bool,
-    /// The link is an edge of the tree. Those form no circle while they are alive.
-    pub is_in_tree: bool,
+    /// What it is to this peer.
+    pub relation: Relation,
     /// It answers.
     pub is_alive: bool,
+}
+
+/// Parents and children form a tree, with no circle while their links are alive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// It leads towards the root.
+    Parent,
+    /// This peer is its parent.
+    Child,
+    /// It has opened a side link to this peer, for lack of a parent.
+    Orphan,
+    /// The other end of any other side link.
+    Side,
 }
 
 fn pipe_of(link: &Link) -> Pipe {
@@ -47,7 +60,12 @@ pub fn neighbours(network: &Network) -> impl Iterator<Item = Neighbour> {
         pipe: pipe_of(link),
         is_local: link.session.is_local(),
         is_metered: link.session.is_metered(),
-        is_in_tree: link.side.is_none(),
+        relation: match &link.side {
+            None if link.upward => Relation::Parent,
+            None => Relation::Child,
+            Some(side) if !side.is_ours && !side.is_supply => Relation::Orphan,
+            Some(_) => Relation::Side,
+        },
         is_alive: !link.session.is_stalled(),
     })
 }

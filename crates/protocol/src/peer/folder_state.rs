@@ -17,7 +17,7 @@ pub(super) struct FolderState {
     /// [`Names::chosen_with_moved`](crate::names::Names::chosen_with_moved), as of that edition, with what has been moved out again since
     /// its user last dropped a folder. People may still be writing in those, and dropping them would erase their history.
     pub own: (u64, Selection),
-    /// What each shipmate needed, and about when it was last linked.
+    /// What each shipmate needed, and about when it was last linked. Under its own id: all of them, when it last did the post.
     pub carried: BTreeMap<PeerId, (Selection, Wall)>,
     /// The documents in which it has yet to bring a revoked peer's edits back.
     pub for_revoked: Option<Selection>,

@@ -11,7 +11,7 @@ use crate::change::{DocId, Index};
 use crate::clients::read;
 use crate::documents::{Documents, Presence, folders};
 use crate::identity::PeerId;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Member};
 use crate::naming::Identity;
 use crate::network::LinkId;
 use crate::replication::{FolderMessage, Garbage, Link, LinkContext, folders as on_link};
@@ -81,6 +81,8 @@ pub(super) fn review(peer: &mut Peer) {
     }
     review_wanted(peer);
     review_unserved(peer);
+    let mut cx = LinkContext::new(peer.replica.access(&mut peer.env), &mut peer.network);
+    peer.links.iter_mut().for_each(|link| on_link::tell_rows(link, || peer.council.stranded_rows(), &mut cx));
     review_relaying(peer);
     let (documents, wanted) = (&mut peer.replica.documents, peer.folders.wanted.clone());
     let held = documents.holding.selection().clone();
@@ -214,6 +216,22 @@ fn review_wanted(peer: &mut Peer) {
     folders::seek(documents, &state.wanted);
 }
 
+/// What the shipmates need who are running beside this peer. The folders of any who are not stay, and so do those yet to come.
+pub(super) fn carry_for_the_post(peer: &mut Peer, needs: Selection) {
+    let Some((ledger, me)) = peer.council.ledger().zip(peer.me()) else { return };
+    let is_a_mate = |it: &&Member| it.profile.site == me.profile.site && it.id != me.id;
+    let are_all_here = ledger.roster().members().filter(is_a_mate).all(|it| peer.network.contact().contains(it.id));
+    let (me, carried) = (me.id, &mut peer.folders.carried);
+    let stays = |(before, _): &&(Selection, Wall)| {
+        !are_all_here || !peer.replica.documents.holding.selection().includes(before)
+    };
+    let kept = carried.get(&me).filter(stays).map_or(needs.clone(), |(before, _)| before.union(&needs));
+    carried.insert(me, (kept, peer.env.wall));
+    peer.env.store.save(CARRIED, carried);
+    peer.folders.grounds = None;
+    review_wanted(peer);
+}
+
 /// Says whether anything has changed.
 fn review_carried(peer: &mut Peer) -> bool {
     let (carried, now, mut has_changed) = (&mut peer.folders.carried, peer.env.wall, false);
@@ -229,7 +247,8 @@ fn review_carried(peer: &mut Peer) -> bool {
     // Another gateway will do it for those who are not linked here.
     let is_gateway = peer.links.parent().is_none_or(|parent| !parent.local);
     let before = carried.len();
-    carried.retain(|mate, (_, at)| needs.iter().any(|it| it.0 == *mate) || is_gateway && age(at) < CARRIED_SECONDS);
+    let may_stay = |mate: PeerId| is_gateway || Some(mate) == peer.replica.documents.me();
+    carried.retain(|&mate, (_, at)| needs.iter().any(|it| it.0 == mate) || may_stay(mate) && age(at) < CARRIED_SECONDS);
     has_changed |= carried.len() < before;
     if has_changed {
         peer.env.store.save(CARRIED, carried);
@@ -335,20 +354,36 @@ fn note_change(peer: &mut Peer) {
     }
 }
 
+/// Joins as much of `part` as is sought. Returns false if a list as of that checkpoint will not do.
+fn join_from_a_list(peer: &mut Peer, part: &Selection, at: Index, listed: &[Identity]) -> bool {
+    let documents = &mut peer.replica.documents;
+    let (progress, part) = (&documents.progress, part.intersection(documents.holding.sought()));
+    let held = progress.held().index;
+    let fits = (held <= at || !Rule::JoinNoOlder.holds()) && at <= progress.newest().index;
+    let fits = fits && progress.write_offs(held, at).is_empty();
+    if fits && !documents.holding.selection().includes(&part) {
+        folders::join(&mut peer.env, documents, &part, if held > Index(0) { listed } else { &[] });
+        note_change(peer);
+    }
+    fits
+}
+
+/// The same for a parcel, which may just have brought the names that make this peer seek it.
+pub(super) fn join_from_a_parcel(peer: &mut Peer, part: &Selection, at: Index, listed: &[Identity]) -> bool {
+    if peer.config.profile.partial {
+        review_wanted(peer);
+    }
+    join_from_a_list(peer, part, at, listed)
+}
+
 pub(super) fn hear(peer: &mut Peer, from: LinkId, message: FolderMessage) -> Result<(), Garbage> {
-    let (documents, Some(link)) = (&mut peer.replica.documents, peer.links.get_mut(from)) else { return Ok(()) };
+    let Some(link) = peer.links.get_mut(from) else { return Ok(()) };
     match message {
-        FolderMessage::Seeks { .. } => {}
+        FolderMessage::Seeks { .. } | FolderMessage::Needs(_) => {}
         FolderMessage::List { part, at, documents: listed } => {
             let listed = listed.iter().map(|it| Identity::parse(it)).collect::<Option<Vec<_>>>().ok_or(Garbage)?;
-            let (progress, part) = (&documents.progress, part.intersection(documents.holding.sought()));
-            let held = progress.held().index;
-            let fits = (held <= at || !Rule::JoinNoOlder.holds()) && at <= progress.newest().index;
-            if !fits || !progress.write_offs(held, at).is_empty() {
-                on_link::seek_again(link);
-            } else if !documents.holding.selection().includes(&part) {
-                folders::join(&mut peer.env, documents, &part, if held > Index(0) { &listed } else { &[] });
-                note_change(peer);
+            if !join_from_a_list(peer, &part, at, &listed) {
+                peer.links.get_mut(from).into_iter().for_each(on_link::seek_again);
             }
         }
         FolderMessage::AskForSizes => peer.folders.needs_sizes = true,
@@ -425,7 +460,7 @@ impl Folders<'_, '_> {
             || self.arriving().iter().any(|name| names.require_chosen(name).is_ok())
     }
 
-    /// The shipmates for whose sake it holds this folder.
+    /// The shipmates for whose sake it holds this folder, and itself if that is for the post.
     pub fn kept_for(&self, folder: &str) -> Vec<PeerId> {
         let has_it = |needs: &Selection| needs.folders().is_none_or(|folders| folders.contains(folder));
         self.0.0.folders.carried.iter().filter(|(_, (needs, _))| has_it(needs)).map(|(&mate, _)| mate).collect()

@@ -27,8 +27,10 @@ fn reach_unless(peer: &Peer, ids: Span, is_stranded: impl Fn(Span) -> bool) -> R
     let knows_sites = || peer.me().is_none_or(|me| me.profile.site == *site && !me.standing.is_final());
     // One whose folders are still arriving names ids that it has yet to get.
     let holds_all = |id: Option<PeerId>| id.and_then(|id| ledger.roster().get(id)).is_some_and(|it| it.holds_all());
-    let is_delivered =
-        || peer.links.iter().any(|link| !link.local && link.has_delivered(ids) && holds_all(link.neighbour));
+    let is_delivered = || {
+        peer.links.iter().any(|link| !link.local && link.has_delivered(ids) && holds_all(link.neighbour))
+            || peer.post.has_receipt_for(ids, ledger, site) && knows_sites()
+    };
     let has_left = || ledger.is_cut_beyond(site) || peer.departures.cover(ids, ledger, site);
     if !peer.filling.is_empty() && why_unkept(peer) == Some(SoleCopy::KeepersFilling) && !is_delivered() {
         Reach::ThisPeer

@@ -14,6 +14,8 @@ pub(super) enum Addressee {
     Vouching,
     Safekeeping,
     Bans,
+    /// Parcels carry these, and no link.
+    RollCall,
 }
 
 pub(super) struct Mail {
@@ -49,13 +51,14 @@ impl Mail {
         bytes: &'a [u8],
     ) -> Option<(Addressee, &'a [u8])> {
         let (&last, bytes) = bytes.split_last()?;
-        let addressee = *[Addressee::Council, Addressee::Vouching, Addressee::Safekeeping, Addressee::Bans]
-            .get(usize::from(last))?;
+        let addressee =
+            *[Addressee::Council, Addressee::Vouching, Addressee::Safekeeping, Addressee::Bans, Addressee::RollCall]
+                .get(usize::from(last))?;
         let (message, &tag) = bytes.split_last_chunk()?;
         (self.tag(ledger, from, me, addressee, message)? == u64::from_le_bytes(tag)).then_some((addressee, message))
     }
 
-    fn seal(&mut self, ledger: &Ledger, to: PeerId, addressee: Addressee, mut message: Vec<u8>) -> Option<Vec<u8>> {
+    pub fn seal(&mut self, ledger: &Ledger, to: PeerId, addressee: Addressee, mut message: Vec<u8>) -> Option<Vec<u8>> {
         message.extend(self.tag(ledger, to, to, addressee, &message)?.to_le_bytes());
         message.push(addressee as u8);
         Some(message)

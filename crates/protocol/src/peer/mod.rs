@@ -33,6 +33,8 @@ mod own_changes;
 mod own_tickets;
 mod parcels;
 mod poll;
+mod post;
+mod post_state;
 mod profile;
 mod protection;
 mod readiness;
@@ -64,6 +66,7 @@ pub use holders::SoleCopy;
 pub use inspector::{Growth, Inspector};
 pub use listed::{ListCursor, Listed};
 pub use parcels::{are_seals_due, awaited_by, correspondence};
+pub use post::{is_gathering_for_the_post, wishes_by_parcel};
 pub use protection::protections;
 pub use registry::Registry;
 pub use revoked::{brought_back, revoked_edits, unconfirmed_docs};
@@ -122,6 +125,7 @@ pub struct Peer {
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
     folders: folder_state::FolderState,
+    post: post_state::Post,
     forks: Forks,
     comparison: Comparison,
     /// The peers of the roster that have sent a forged ledger since this one started.

@@ -1,23 +1,20 @@
 //! Writing and reading [parcels](crate::replication::parcels): the order in which the ledger, the council and the documents
 //! hear of one.
 
-use super::conflicts;
 use super::events::hear_of_revert;
 use super::replica::Replica;
 use super::submissions::Purpose;
-use super::{Inspector, Peer};
+use super::{Inspector, Peer, conflicts, folders, post};
 use crate::api::{Awaited, BadParcel, Correspondence, Enclosures, Packed, Unpacked};
 use crate::change::DocId;
-use crate::council::Council;
+use crate::documents::folders::{note_arrivals, note_owed_nothing};
 use crate::hidden;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{BadUpdate, Ledger, Member, Motion, Standing};
 use crate::naming::{is_hidden, table_of};
 use crate::replication::claims::is_a_barrier;
-use crate::replication::parcels::{self, Book, Greeting, Letter};
+use crate::replication::parcels::{self, Book, Greeting, Letter, Section};
 use crate::seals::Audience;
-use crate::store::Store;
-use crate::time::Time;
 use driftline_text::Version;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -51,11 +48,6 @@ pub fn are_seals_due(Inspector(peer, _): &Inspector) -> bool {
     !peer.council.status().quorum && peer.replica.seals.author.deadline() <= peer.env.now + SEALS_TRAIL_BY
 }
 
-/// At a start.
-pub(super) fn recall_presence(store: &mut Store, council: &mut Council, now: Time) {
-    Book::all(store).iter().for_each(|book| council.note_present(now, book.present()));
-}
-
 fn joined(peer: &Peer) -> Result<(&Ledger, &Member), BadParcel> {
     peer.council.ledger().zip(peer.me().filter(|me| !me.standing.is_final())).ok_or(BadParcel::NotJoined)
 }
@@ -63,16 +55,23 @@ fn joined(peer: &Peer) -> Result<(&Ledger, &Member), BadParcel> {
 pub(super) fn pack(peer: &mut Peer, site: &str, max_bytes: usize, enclosures: Enclosures) -> Result<Packed, BadParcel> {
     conflicts::publish_for(peer, Audience::Listening);
     let (ledger, me) = joined(peer)?;
+    if site != me.profile.site && ledger.roster().iter().any(|it| it.profile.site == site) {
+        post::gather(peer);
+    }
+    let (ledger, me) = joined(peer)?;
     let neighbours =
         peer.links.iter().filter(|link| peer.network.is_alive(link.id())).filter_map(|link| link.neighbour);
     let mut present = BTreeSet::from_iter(peer.network.contact().iter().chain(neighbours).chain([me.id]));
     present.retain(|&other| ledger.roster().get(other).is_some_and(|it| it.profile.site == me.profile.site));
     let (me, is_cut_off) = (me.clone(), !peer.council.status().quorum);
     let (rows, motions) = peer.council.for_a_parcel(peer.env.now, me.id);
-    let (book, question) = (Book::load(&mut peer.env.store, site), peer.council.question());
+    let (book, roll_call) = (Book::load(&mut peer.env.store, site), post::roll_call(peer));
     let answer = book.question().and_then(|question| peer.council.answer(question));
-    let greeting =
-        Greeting { present: present.into_iter().collect(), rows, motions, is_cut_off, question, answer, enclosures };
+    let Replica { documents, names, .. } = &mut peer.replica;
+    names.refresh(&mut peer.env, documents);
+    let (chosen, foreseen) = (peer.config.folders.clone(), book.chosen().map(|it| names.needs_of(it)));
+    let present = present.into_iter().collect();
+    let greeting = Greeting { present, rows, motions, is_cut_off, roll_call, answer, enclosures, chosen, foreseen };
     let ledger = peer.council.ledger().expect("it has joined");
     let docs = &mut peer.replica.access(&mut peer.env);
     parcels::pack(docs, (ledger, &me, &peer.config.secret), (site, max_bytes), greeting)
@@ -87,6 +86,7 @@ pub(super) fn unpack(peer: &mut Peer, parcel: &[u8]) -> Result<Unpacked, BadParc
     let sender = ledger.roster().by_key(&opened.sender).ok_or(BadParcel::Stranger)?;
     let (from, site, number) = (sender.profile.name.clone(), sender.profile.site.clone(), letter.stamp);
     let (sender, book) = (sender.id, Book::load(&mut peer.env.store, &site));
+    let has_gathered = post::gather(peer);
     let unpacked = Unpacked { from, site, number, part: opened.part, ..Unpacked::default() };
     let mut reading = Reading { peer, book, unpacked, changed: BTreeSet::new(), has_moved: false };
     reading.hear(sender, &mut letter);
@@ -95,7 +95,8 @@ pub(super) fn unpack(peer: &mut Peer, parcel: &[u8]) -> Result<Unpacked, BadParc
         long.into_iter().for_each(|packed| reading.take_kept(sender, &packed));
     }
     reading.take_or_keep(sender, letter, &opened.packed);
-    reading.has_moved |= reading.peer.council.ledger().is_some_and(|it| it.index() > read);
+    // What has waited for a folder may have got that from a shipmate.
+    reading.has_moved |= reading.peer.council.ledger().is_some_and(|it| it.index() > read) || has_gathered;
     reading.retry_waiting();
     Ok(reading.finish(read))
 }
@@ -141,7 +142,7 @@ impl Reading<'_> {
     fn hear(&mut self, from: PeerId, letter: &mut Letter) {
         let peer = &mut *self.peer;
         let Some(sender) = peer.council.ledger().and_then(|it| it.roster().get(from)) else { return };
-        if letter.holdings.as_ref().is_some_and(|it| peer.replica.documents.streams.is_outrun_by(&it.beyond)) {
+        if letter.holdings.as_ref().is_some_and(|(it, _)| peer.replica.documents.streams.is_outrun_by(&it.beyond)) {
             hear_of_revert(peer, sender.profile.key);
         }
         let Some(ledger) = peer.council.ledger() else { return };
@@ -168,14 +169,16 @@ impl Reading<'_> {
         let stamp = letter.stamp;
         self.unpacked.enclosed.extend(letter.enclosures.drain(..).map(Into::into));
         self.unpacked.acknowledgements += letter.rows.len();
-        if !self.take(from, letter) {
+        if self.take(from, letter) {
+            self.book.note_taken(&mut self.peer.env.store, packed);
+        } else {
             self.peer.env.counts.bump("parcel waits");
             self.book.wait(&mut self.peer.env.store, from, stamp, packed);
         }
     }
 
     fn retry_waiting(&mut self) {
-        let is_outdated = self.unpacked.is_outdated;
+        let Unpacked { is_outdated, not_held, .. } = self.unpacked;
         while std::mem::take(&mut self.has_moved) {
             for waiting in self.book.waiting() {
                 let packed = Book::waiting_bytes(&mut self.peer.env.store, waiting);
@@ -186,13 +189,13 @@ impl Reading<'_> {
                 }
             }
         }
-        self.unpacked.is_outdated = is_outdated;
+        (self.unpacked.is_outdated, self.unpacked.not_held) = (is_outdated, not_held);
     }
 
     /// Returns false if some of it waits. To take a letter again does no harm.
     fn take(&mut self, from: PeerId, mut letter: Letter) -> bool {
         let Ok((ledger, me)) = joined(self.peer) else { return true };
-        let has_text = !letter.sections.is_empty() || letter.holds.is_some();
+        let has_text = !letter.sections.is_empty() || letter.holds.is_some() || letter.listing.is_some();
         if letter.index() > ledger.index() {
             return !has_text && letter.rows.is_empty() && letter.motions.is_none();
         }
@@ -229,32 +232,59 @@ impl Reading<'_> {
         }
     }
 
+    /// Returns false if some of it waits.
+    fn take_section(&mut self, mut section: Section, letter: &Letter, claimed: &Version) -> bool {
+        let peer = &mut *self.peer;
+        let begun = parcels::begin_copy(&mut peer.replica.access(&mut peer.env), &mut section);
+        let Some((doc, copy)) = begun else {
+            self.unpacked.not_held += usize::from(!is_hidden(&section.identity));
+            return peer.replica.documents.holding.selection().covers(&section.identity);
+        };
+        let (level, was_whole) = (peer.replica.documents.level(doc).index, peer.replica.documents.is_whole(doc));
+        let has_copy = copy.is_some_and(|copy| peer.replica.install(&mut peer.env, copy).is_ok());
+        peer.spread_events();
+        let outcome = parcels::take_changes(&mut peer.replica.access(&mut peer.env), doc, section, letter, claimed);
+        peer.spread_events();
+        let Replica { documents, recovery, .. } = &mut peer.replica;
+        outcome.level.iter().for_each(|level| documents.raise_level(&mut peer.env, doc, level));
+        let stranded = |documents: &crate::documents::Documents| documents.stranded.get(doc).map(|it| it.changes);
+        let before = stranded(documents);
+        outcome.old_copy.into_iter().for_each(|theirs| recovery.merge(&mut peer.env, documents, theirs));
+        let carries = stranded(documents) > before;
+        peer.env.counts.add("old copy carried from a parcel", carries.into());
+        self.changed.extend((has_copy || outcome.has_new_changes || carries).then_some(doc));
+        self.has_moved |= outcome.has_new_changes || documents.level(doc).index > level || has_copy && !was_whole;
+        self.unpacked.carries |= carries;
+        self.unpacked.is_outdated |= outcome.is_outdated;
+        peer.spread_events();
+        !outcome.waits
+    }
+
+    /// Returns false if the folders that it lists may yet come to be sought.
+    fn take_listing(&mut self, letter: &Letter) -> bool {
+        let Some(listing) = &letter.listing else { return true };
+        let before = self.peer.replica.documents.holding.selection().clone();
+        let fits = folders::join_from_a_parcel(self.peer, &listing.part, listing.at, &listing.documents);
+        let held = self.peer.replica.documents.holding.selection();
+        self.peer.env.counts.add("folder joined by parcel", (*held != before).into());
+        self.has_moved |= *held != before;
+        !fits || held.includes(&listing.part)
+    }
+
     fn take_documents(&mut self, from: PeerId, mut letter: Letter, claimed: &Version) -> bool {
-        let (peer, mut waits) = (&mut *self.peer, false);
-        for mut section in std::mem::take(&mut letter.sections) {
-            let begun = parcels::begin_copy(&mut peer.replica.access(&mut peer.env), &mut section);
-            let Some((doc, copy)) = begun else { continue };
-            let level = peer.replica.documents.level(doc).index;
-            let has_copy = copy.is_some_and(|copy| peer.replica.install(&mut peer.env, copy).is_ok());
-            peer.spread_events();
-            let outcome =
-                parcels::take_changes(&mut peer.replica.access(&mut peer.env), doc, section, &letter, claimed);
-            peer.spread_events();
-            let Replica { documents, recovery, .. } = &mut peer.replica;
-            outcome.level.iter().for_each(|level| documents.raise_level(&mut peer.env, doc, level));
-            let stranded = |documents: &crate::documents::Documents| documents.stranded.get(doc).map(|it| it.changes);
-            let before = stranded(documents);
-            outcome.old_copy.into_iter().for_each(|theirs| recovery.merge(&mut peer.env, documents, theirs));
-            let carries = stranded(documents) > before;
-            peer.env.counts.add("old copy carried from a parcel", carries.into());
-            self.changed.extend((has_copy || outcome.has_new_changes || carries).then_some(doc));
-            self.has_moved |= outcome.has_new_changes || documents.level(doc).index > level;
-            self.unpacked.carries |= carries;
-            self.unpacked.is_outdated |= outcome.is_outdated;
-            waits |= outcome.waits;
-            peer.spread_events();
-        }
-        if let Some(checkpoint) = parcels::checkpoint_held(&peer.replica.access(&mut peer.env), &letter) {
+        // The names come before the listing, and the documents that it lists after it.
+        let selection = self.peer.replica.documents.holding.selection();
+        let sections = std::mem::take(&mut letter.sections).into_iter();
+        let (held, others): (Vec<_>, Vec<_>) = sections.partition(|it| selection.covers(&it.identity));
+        let mut waits = false;
+        held.into_iter().for_each(|section| waits |= !self.take_section(section, &letter, claimed));
+        waits |= !self.take_listing(&letter);
+        others.into_iter().for_each(|section| waits |= !self.take_section(section, &letter, claimed));
+        let peer = &mut *self.peer;
+        note_arrivals(&mut peer.env.store, &mut peer.replica.documents);
+        // A folder can be joined only from a list that is as new as the held checkpoint, and a shipmate's is no newer.
+        let may_hold = !peer.replica.documents.holding.is_filling() && !post::is_gathering(peer);
+        if may_hold && let Some(checkpoint) = parcels::checkpoint_held(&peer.replica.access(&mut peer.env), &letter) {
             self.has_moved |= peer.replica.hold_as_told(&mut peer.env, checkpoint).is_ok();
         }
         let held = peer.replica.documents.progress.held().index;
@@ -265,20 +295,34 @@ impl Reading<'_> {
         peer.has_read_a_parcel = true;
         // A peer with more folders than the writer's is never told that it holds a checkpoint.
         let selection = peer.replica.documents.holding.selection();
-        !waits && (is_held != Some(false) || letter.holds.is_some_and(|holds| !holds.folders.includes(selection)))
+        let speaks_for_all = letter.holds.is_some_and(|holds| holds.folders.includes(selection));
+        if speaks_for_all && is_held == Some(true) && !waits {
+            note_owed_nothing(&mut peer.env.store, &mut peer.replica.documents);
+        }
+        !waits && (is_held == Some(true) || !speaks_for_all)
     }
 
     /// The ledger had been `read` so far at first.
     fn finish(self, read: crate::change::Index) -> Unpacked {
-        let Reading { peer, book, unpacked, changed, .. } = self;
+        let Reading { peer, mut book, unpacked, changed, .. } = self;
+        let (waits, documents) = (book.waiting().iter().any(|it| it.stamp == unpacked.number), &peer.replica.documents);
+        if let Some(me) = peer.me().map(|it| it.id) {
+            let is_behind = peer.council.ledger().is_some_and(|it| documents.progress.held().index < it.newest().index);
+            let is_unserved = waits || is_behind || documents.holding.sought() != documents.holding.selection();
+            let documents = (is_unserved && !post::is_gathering(peer)).then_some(documents);
+            book.bulletin.note_reader(me, documents, &peer.config.folders);
+            book.note_arrivals(me);
+            book.bulletin.publish(me);
+        }
         book.save(&mut peer.env.store);
+        post::summarise(peer, &book);
         let Replica { documents, names, .. } = &mut peer.replica;
         names.refresh(&mut peer.env, documents);
         let shown = changed.into_iter().map(|doc| documents.identity(doc)).filter(|it| !is_hidden(it));
         Unpacked {
             documents: shown.map(|identity| names.name_of(identity).into()).collect(),
             has_ledger: peer.council.ledger().is_some_and(|it| it.index() > read),
-            waits: book.waiting().iter().any(|it| it.stamp == unpacked.number),
+            waits,
             is_removed: peer.me().is_some_and(|me| me.standing == Standing::Removed),
             pieces: book.summary().arriving,
             ..unpacked

@@ -343,7 +343,7 @@ impl Replica {
                 Kind::Dates => self.documents.mend_dates(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
                 Kind::LedgerChunks | Kind::SubscriptionChunks | Kind::Erased => env.store.delete(slot),
-                Kind::Correspondence | Kind::ParcelBytes => env.store.delete(slot),
+                Kind::Correspondence | Kind::ParcelBytes | Kind::Bulletin => env.store.delete(slot),
                 Kind::Seals | Kind::Wordings => self.seals.author.mend(&mut env.store, slot),
                 Kind::Kept => self.net_changes.kept.note_damaged(&mut env.store, slot.number),
                 // That fails the commit, and the start that follows mends it.

@@ -2,11 +2,12 @@
 
 use super::replica::Replica;
 use super::{Inspector, Peer};
-use crate::api::{Firmness, Rejection, Reply, Revision, Rewrite, Table, TableLine};
-use crate::change::DocId;
+use crate::api::{Firmness, Rejection, Reply, Revision, Rewrite, Table, TableEnd, TableLine};
+use crate::change::{DocId, Index};
+use crate::documents::look_at;
 use crate::hidden;
 use crate::identity::PeerId;
-use crate::naming::{Identity, table_identity, table_of};
+use crate::naming::{Identity, TYPISTS, table_identity, table_of};
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
@@ -17,10 +18,15 @@ fn identity(peer: &Peer, table: &Table) -> Identity {
     Identity::recorded(peer.replica.names.closings().current(&table_identity(table.name, table.folder.as_deref())))
 }
 
+fn is_chosen(peer: &Peer, identity: &Identity) -> bool {
+    let (names, goes_with_documents) = (&peer.replica.names, table_of(identity).is_some_and(|it| it.0 == TYPISTS));
+    names.chosen().covers(identity) || goes_with_documents && names.chosen_with_moved().covers(identity)
+}
+
 /// Fails unless the table's folder is held and has arrived.
 fn require_here(peer: &Peer, identity: &Identity) -> Result<(), Rejection> {
     let documents = &peer.replica.documents;
-    if !documents.holding.selection().covers(identity) && !peer.replica.names.chosen().covers(identity) {
+    if !documents.holding.selection().covers(identity) && !is_chosen(peer, identity) {
         return Err(Rejection::NotHeld);
     }
     documents.presence_of(identity).require_come()
@@ -49,7 +55,7 @@ pub(super) fn check(peer: &mut Peer, rewrites: &[Rewrite], needs_operator: bool)
             return Err(Rejection::TooLarge);
         }
         require_here(peer, &identity)?;
-        peer.replica.names.chosen().covers(&identity).then_some(()).ok_or(Rejection::NotHeld)?;
+        is_chosen(peer, &identity).then_some(()).ok_or(Rejection::NotHeld)?;
         let doc = peer.replica.documents.intern(&mut peer.env, &identity);
         // Damage must show before the first table is changed.
         peer.replica.documents.view(&mut peer.env, doc)?;
@@ -83,6 +89,8 @@ fn take_fitting<'a, T>(lines: &mut &'a [T], room: &mut usize, bytes: impl Fn(&T)
     let count = lines.iter().take_while(fits).count();
     lines.split_off(..count).expect("they were just counted")
 }
+
+type FirmLines = Vec<(TableLine, Firmness)>;
 
 /// A table that this peer holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -143,12 +151,21 @@ impl Tables<'_, '_> {
     }
 
     /// The same, each with how firm it is. That changes with the ledger's checkpoints, and not with the table's revision.
-    pub fn firm_lines(&mut self, table: &Table) -> Result<Vec<(TableLine, Firmness)>, Rejection> {
+    pub fn firm_lines(&mut self, table: &Table) -> Result<FirmLines, Rejection> {
+        Ok(self.lines_after(table, TableEnd::default())?.map(|(lines, _)| lines).unwrap_or_default())
+    }
+
+    /// Only those that have been appended since an earlier reading, and the new end. None if the table has changed otherwise.
+    pub fn lines_after(&mut self, table: &Table, end: TableEnd) -> Result<Option<(FirmLines, TableEnd)>, Rejection> {
         let peer = &mut *self.0.0;
         let identity = identity(peer, table);
         require_here(peer, &identity)?;
-        let Some(doc) = peer.replica.documents.catalog.find(&identity) else { return Ok(Vec::new()) };
-        let lines = hidden::lines(&mut peer.env, &mut peer.replica.documents, doc)?.into_iter();
+        let documents = &mut peer.replica.documents;
+        let read = match documents.catalog.find(&identity).filter(|&doc| documents.catalog[doc].exists()) {
+            Some(doc) => look_at(&mut peer.env, documents, doc, |it| hidden::lines_after(it, end))?,
+            None => (end == TableEnd::default()).then(Default::default),
+        };
+        let Some((lines, end)) = read else { return Ok(None) };
         let is_alone = peer.is_alone();
         let firmness = |id| match peer.council.ledger() {
             // There is nobody to wait for.
@@ -158,12 +175,20 @@ impl Tables<'_, '_> {
             _ => Firmness::Loose,
         };
         let told = |hidden::Line { id, text }| (TableLine { author: PeerId::author_of(id.stream), text }, firmness(id));
-        Ok(lines.map(told).collect())
+        Ok(Some((lines.into_iter().map(told).collect(), end)))
     }
 
     /// It differs once the table has been given up after damage, and begun anew.
     pub fn generation(&self, table: &Table) -> u64 {
         crate::naming::parts_of(&identity(self.0.0, table)).1
+    }
+
+    /// Zero until the fleet may have lost lines of this name that a checkpoint had. It differs after each such event.
+    pub fn setbacks(&self, name: &str) -> u64 {
+        let Some(ledger) = self.0.0.council.ledger() else { return 0 };
+        let closed = self.0.0.replica.names.closings().iter();
+        let given_up = closed.filter(|(it, _)| table_of(it).is_some_and(|(of, _)| of == name)).map(|(_, it)| it.at);
+        given_up.chain(ledger.write_offs_after(Index(0)).map(|it| it.index)).fold(ledger.restored(), Index::max).0
     }
 
     /// Whether this peer has ever had that line of another disk, though it may have been removed since.

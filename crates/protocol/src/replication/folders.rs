@@ -8,7 +8,8 @@ use super::message::{FolderMessage, Message};
 use super::trust::Trust;
 use crate::api::FolderSize;
 use crate::change::{DocId, Index};
-use crate::network::{Channel, Network};
+use crate::ledger::SignedRow;
+use crate::network::{Channel, Network, is_side_link};
 use crate::selection::Selection;
 use driftline_rules::Rule;
 
@@ -109,6 +110,22 @@ fn tell_sought(link: &mut Link, cx: &mut LinkContext) {
     if holding.sought() != link.folders.told.as_ref().unwrap_or(holding.selection()) {
         let more = link.folders.told.insert(holding.sought().clone()).beyond(holding.selection());
         link.send(&Message::Folders(FolderMessage::Seeks { more, held }), cx);
+    }
+}
+
+/// A camp that reaches only another camp acknowledges through that one, which passes the rows on as it does its own.
+pub fn tell_rows(link: &mut Link, rows: impl FnOnce() -> Vec<SignedRow>, cx: &mut LinkContext) {
+    if link.trust == Trust::Member
+        && is_side_link(cx.network, link.id())
+        && link.feed.is_some()
+        && link.is_heard(cx.network)
+    {
+        let rows = rows();
+        let news = Vec::from_iter(rows.iter().filter(|it| !link.rows_told.contains(it)).cloned());
+        link.rows_told = rows;
+        if !news.is_empty() {
+            link.send(&Message::Rows(news), cx);
+        }
     }
 }
 

@@ -92,6 +92,9 @@ pub struct Link {
     pub(super) subscribed_short: Option<bool>,
     pub(super) claims: LinkClaims,
     pub(super) folders: FolderRequests,
+    pub(super) post: super::post_told::Told,
+    /// Those that were last sent, if it is a side link.
+    pub(super) rows_told: Vec<crate::ledger::SignedRow>,
     pub(super) live: ChannelReader,
     /// None while no bulk is on its way here.
     pub(super) bulk: Option<Box<ChannelReader>>,
@@ -153,6 +156,8 @@ impl Link {
             subscribed_short: None,
             claims: LinkClaims::default(),
             folders: FolderRequests::default(),
+            post: Default::default(),
+            rows_told: Vec::new(),
             live: ChannelReader::new(&cx.docs),
             bulk: None,
             presumption: Presumption::default(),

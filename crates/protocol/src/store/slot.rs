@@ -73,6 +73,8 @@ pub enum Kind {
     Correspondence,
     /// A bundle that crosses in several parcels, or waits for another.
     ParcelBytes,
+    /// What this site last read in the parcels of another.
+    Bulletin,
 }
 
 /// The name of one thing in the store.

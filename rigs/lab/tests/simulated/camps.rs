@@ -362,6 +362,24 @@ fn a_camp_that_reaches_only_another_camp_exchanges_their_folder_with_the_base() 
 }
 
 #[test]
+fn a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return() {
+    let mut fleet = fleet(&[0, 1, 2], &[1, 2]);
+    block(&mut fleet, BASE, 2);
+    for is_removed in [false, true] {
+        if is_removed {
+            fleet.agree(BASE, Order::Remove(vec![2]));
+        }
+        fleet.run_for(10 * MINUTE);
+        assert_passes(&mut fleet, ICE, 2, BASE);
+        append(&mut fleet, BASE, CREW, ".");
+        fleet.run_for(10 * MINUTE);
+        assert_eq!(fleet.blockers(BASE), [0; 0], "removed: {is_removed}");
+    }
+    fleet.heal();
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_camp_keeps_a_chosen_folder_that_is_renamed() {
     let mut fleet = fleet(&[0, 1], &[1]);
     let before = fleet.shelves(1).unwrap().listed.len();

@@ -12,7 +12,7 @@ use driftline_node::problem::Problem;
 use driftline_protocol::Tables;
 use driftline_protocol::api::{Request, Rewrite, Table, TableLine};
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::naming::{parts_of, unpinned};
+use driftline_protocol::naming::{TYPISTS, parts_of, unpinned};
 use driftline_protocol::selection::folder_of;
 use driftline_text::{Id, Span, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -217,7 +217,7 @@ impl Names {
 fn table_of(node: &NodeView, doc: &str) -> Option<Table> {
     let identity = node.peer.known(doc)?.identity;
     let folder = folder_of(parts_of(unpinned(&identity).unwrap_or(&identity)).0);
-    Some(Table { name: "typists", folder: Some(folder.into()) })
+    Some(Table { name: TYPISTS, folder: Some(folder.into()) })
 }
 
 fn rewrites(node: &mut NodeView, credits: Vec<Credit>) -> Vec<Rewrite> {
@@ -300,7 +300,7 @@ mod tests {
 
     fn credit(person: &str, counter: u64, len: u64) -> Credit {
         Credit {
-            table: Table { name: "typists", folder: None },
+            table: Table { name: TYPISTS, folder: None },
             person: person.into(),
             ids: Span { start: Id { stream: StreamId(7), counter }, len },
         }

@@ -17,6 +17,8 @@ pub struct OldLine {
     pub author: Option<Key>,
     /// Whether that is an operator there.
     pub is_operators: bool,
+    /// Whether a checkpoint has it.
+    pub is_cut: bool,
     /// Without its line end.
     pub text: String,
 }
@@ -30,7 +32,8 @@ impl Examination {
         let line = |hidden::Line { id, text, .. }| {
             let author = self.ledger.as_ref().and_then(|it| it.roster().get(PeerId::author_of(id.stream)));
             let is_operators = author.is_some_and(|it| it.is_operator());
-            OldLine { id, author: author.map(|it| it.profile.key), is_operators, text }
+            let is_cut = self.ledger.as_ref().is_some_and(|it| it.newest().cut.contains(id));
+            OldLine { id, author: author.map(|it| it.profile.key), is_operators, is_cut, text }
         };
         Some(lines.into_iter().map(line).collect())
     }

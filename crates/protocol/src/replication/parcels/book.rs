@@ -1,16 +1,20 @@
 //! What a peer remembers of its exchange with one site. If any of it is lost, the next parcels are larger, and that is all.
 
+use super::bulletin::{Bulletin, Word};
 use super::cuts::{Checkpoints, short_hash};
-use super::holdings::Holdings;
+use super::holdings::{Holdings, Receipted};
 use super::letter::Letter;
+use super::long::{Extent, Long};
 use crate::api::Correspondence;
-use crate::base_protocol::{Piece, Receipt};
+use crate::base_protocol::Piece;
 use crate::change::Index;
+use crate::documents::Documents;
 use crate::identity::PeerId;
 use crate::ledger::{Age, Checkpoint, Ledger, Member, StoredCheckpoint};
+use crate::selection::Selection;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Wall;
-use driftline_text::{Span, StreamId, Version};
+use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -19,44 +23,6 @@ pub const MOST_LONG: usize = 8;
 /// The oldest make way. What they had comes again in the next pack.
 const MOST_WAITING: usize = 64;
 const MOST_CUTS: usize = 32;
-
-/// Some bytes of a long bundle, as the ids of one stream.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Extent(#[serde(with = "crate::ledger::packed")] Version);
-
-impl Extent {
-    fn insert(&mut self, start: u64, end: u64) {
-        self.0.extend((start < end).then(|| Span::new(StreamId(0), start..end)));
-    }
-
-    fn len(&self) -> u64 {
-        self.0.spans().map(|it| it.len).sum()
-    }
-
-    fn ranges(&self) -> impl Iterator<Item = [u64; 2]> {
-        self.0.spans().map(|it| [it.start.counter, it.end().counter])
-    }
-
-    /// The start and the end of each range that it lacks of the first `len` bytes.
-    pub fn gaps(&self, len: u64) -> Vec<[u64; 2]> {
-        Extent(Version::from_iter([Span::new(StreamId(0), 0..len)]).without(&self.0)).ranges().collect()
-    }
-}
-
-/// A long bundle on its way, to the site or from it.
-#[derive(Serialize, Deserialize)]
-pub struct Long {
-    pub hash: u64,
-    pub len: u64,
-    /// What its reader has.
-    pub arrived: Extent,
-}
-
-impl Long {
-    fn is_whole(&self) -> bool {
-        self.arrived.len() == self.len
-    }
-}
 
 /// One that this peer keeps sending, in the very same bytes, until the site has all of it.
 #[derive(Serialize, Deserialize)]
@@ -73,16 +39,6 @@ struct Sender {
     /// The highest that has been read from it.
     stamp: u64,
     arriving: Vec<Long>,
-}
-
-/// The newest word on what the site holds.
-#[derive(Serialize, Deserialize)]
-struct Word {
-    from: PeerId,
-    stamp: u64,
-    holdings: Holdings,
-    /// Its sender's row when it came. One that has risen since is newer news. One that has not may be of a disk that is gone.
-    row: Index,
 }
 
 /// A bundle that rests on something which has not come.
@@ -102,13 +58,17 @@ pub struct Book {
     /// When each peer there was last said to be running.
     present: BTreeMap<PeerId, Age>,
     senders: BTreeMap<PeerId, Sender>,
+    /// Only folder format 13 has it here, and not in the bulletin.
     word: Option<Word>,
-    /// See [`Presence::question`](crate::base_protocol::Presence::question).
+    /// One that has named no [asker](crate::base_protocol::Presence::asker). Others are in the bulletin.
     question: Option<Vec<u8>>,
     /// Those that the site may come to say that it holds, oldest first.
     cuts: Vec<StoredCheckpoint>,
     pub(super) leaving: Vec<Leaving>,
     waiting: Vec<Waiting>,
+    /// It has a slot of its own.
+    #[serde(skip)]
+    pub bulletin: Bulletin,
 }
 
 /// Two bundles that share a slot spoil each other, which their hashes show.
@@ -133,16 +93,48 @@ impl Book {
 
     pub fn load(store: &mut Store, site: &str) -> Book {
         let book = store.try_load::<Book>(Book::slot(site)).ok().flatten().filter(|book| book.site == site);
-        book.unwrap_or_else(|| Book { site: site.into(), ..Book::default() })
+        book.unwrap_or_else(|| Book { site: site.into(), ..Book::default() }).with_its_bulletin(store)
+    }
+
+    fn with_its_bulletin(mut self, store: &mut Store) -> Book {
+        self.bulletin = Bulletin::load(store, &self.site);
+        self.bulletin.word = self.bulletin.word.take().or(self.word.take());
+        self.apply_receipts();
+        self
+    }
+
+    fn apply_receipts(&mut self) {
+        self.leaving.iter_mut().for_each(|it| self.bulletin.apply_receipt(&mut it.long));
     }
 
     pub fn all(store: &mut Store) -> Vec<Book> {
         let numbers = store.numbers(Kind::Correspondence).into_iter();
-        numbers.filter_map(|number| store.try_load(Kind::Correspondence.slot(number)).ok()?).collect()
+        let load = |number| store.try_load::<Book>(Kind::Correspondence.slot(number)).ok()?;
+        Vec::from_iter(numbers.filter_map(load)).into_iter().map(|book| book.with_its_bulletin(store)).collect()
     }
 
     pub fn save(&self, store: &mut Store) {
         store.save(Book::slot(&self.site), self);
+        self.bulletin.save(store);
+    }
+
+    /// Brings the bulletin up to date with the pieces on this disk.
+    pub fn note_arrivals(&mut self, me: PeerId) {
+        let longs = self.senders.iter().flat_map(|(&from, it)| it.arriving.iter().map(move |long| (from, long)));
+        self.bulletin.set_arrivals(me, longs);
+    }
+
+    /// The folders that the laptop of the last word has asked for, unless that is all.
+    pub fn chosen(&self) -> Option<&Selection> {
+        self.bulletin.wants.chosen.as_ref()
+    }
+
+    /// None unless the last word is of a laptop that has every document.
+    pub fn receipted(&self, store: &mut Store, ledger: &Ledger, documents: &Documents) -> Option<Receipted> {
+        let Word { from, holdings, .. } = self.bulletin.word.as_ref()?;
+        let mut known = Checkpoints::at_hand(ledger, documents);
+        self.add_cuts_to(store, &mut known);
+        Receipted::of(*from, holdings, &known, ledger).filter(|_| self.bulletin.wants.sought.is_none())
     }
 
     pub(crate) fn present(&self) -> impl Iterator<Item = (PeerId, Age)> {
@@ -174,13 +166,13 @@ impl Book {
 impl Book {
     /// Returns the new pack's stamp.
     pub(super) fn begin_pack(&mut self, wall: Wall) -> u64 {
-        (self.clock, self.packed) = (self.clock.saturating_add(1), Some(wall));
+        (self.clock, self.packed) = (self.clock.max(self.bulletin.edition.stamp).saturating_add(1), Some(wall));
         self.clock
     }
 
     /// Without any word, that is what the best of these peers has acknowledged.
     pub(super) fn holdings(&self, ledger: &Ledger, peers: &[&Member]) -> Holdings {
-        let word = self.word.as_ref().filter(|word| peers.iter().any(|it| it.id == word.from));
+        let word = self.bulletin.word.as_ref().filter(|word| peers.iter().any(|it| it.id == word.from));
         let (mut holdings, row) = match word {
             Some(word) => (word.holdings.clone(), Some(ledger.row(word.from)).filter(|&row| row > word.row)),
             None => (Holdings::default(), peers.iter().map(|it| ledger.row(it.id)).max()),
@@ -208,21 +200,22 @@ impl Book {
     }
 
     /// Forgets the long bundles that the site has no more need of, or that this disk has lost.
-    pub(super) fn review_leaving(&mut self, store: &mut Store, theirs: &Holdings, cut: &Version) {
+    /// One unwanted subject ends a bundle, and the rest begin again in another.
+    pub(super) fn review_leaving(
+        &mut self,
+        store: &mut Store,
+        (theirs, cut): (&Holdings, &Version),
+        is_wanted: impl Fn(u64) -> bool,
+    ) {
         self.leaving.retain(|Leaving { long, brings, subjects }| {
-            let is_overtaken = subjects.is_empty() && theirs.include(brings, cut);
+            let is_overtaken =
+                subjects.is_empty() && theirs.include(brings, cut) || !subjects.iter().all(|&it| is_wanted(it));
             let stays = !long.is_whole() && !is_overtaken && kept_bytes(store, long.hash).is_some();
             if !stays {
                 store.delete(slot_of(long.hash));
             }
             stays
         });
-    }
-
-    /// Each names so many ranges at most.
-    pub(super) fn receipts(&self, most_ranges: usize) -> impl Iterator<Item = Receipt> {
-        let ranges = move |long: &Long| long.arrived.ranges().take(most_ranges).flatten().collect();
-        self.senders.values().flat_map(|it| &it.arriving).map(move |it| Receipt { bundle: it.hash, ranges: ranges(it) })
     }
 }
 
@@ -243,31 +236,24 @@ impl Book {
         if stamp > sender.stamp {
             (sender.stamp, self.heard) = (stamp, Some(wall));
             self.present.insert(from, age);
+            self.bulletin.keep_arrivals(from, &letter.under_way);
             for long in sender.arriving.extract_if(.., |it| !letter.under_way.contains(&it.hash)) {
                 store.delete(slot_of(long.hash));
             }
         }
-        let supersedes = |word: &Word| if word.from == from { stamp > word.stamp } else { is_newest };
-        if let Some(holdings) = letter.holdings.take().filter(|_| self.word.as_ref().is_none_or(supersedes)) {
-            self.word = Some(Word { from, stamp, holdings, row: ledger.row(from) });
-        }
+        self.bulletin.hear(ledger, from, letter, is_newest);
         if !is_newest {
             // The pieces of a bundle that has been given up would be kept for ever.
             return letter.pieces.retain(|piece| sender.arriving.iter().any(|it| it.hash == piece.bundle));
         }
         if letter.presence.peers.contains(&from.0.into()) {
-            self.question.clone_from(&letter.presence.question);
+            self.question = letter.presence.question.clone().filter(|_| letter.presence.asker.is_none());
         }
         let heard = self.present.get(&from).copied().unwrap_or_default();
         for mate in ledger.roster().iter().filter(|it| it.profile.site == self.site) {
             self.present.extend(letter.presence.peers.contains(&mate.id.0.into()).then_some((mate.id, heard)));
         }
-        for Receipt { bundle, ranges } in &letter.receipts {
-            if let Some(Leaving { long, .. }) = self.leaving.iter_mut().find(|it| it.long.hash == *bundle) {
-                long.arrived = Extent::default();
-                ranges.as_chunks().0.iter().for_each(|&[start, end]| long.arrived.insert(start, end.min(long.len)));
-            }
-        }
+        self.apply_receipts();
     }
 
     /// Returns the long bundle if this was the last that it lacked.
@@ -308,6 +294,12 @@ impl Book {
         }
         let surplus = self.waiting.len().saturating_sub(MOST_WAITING);
         self.waiting.drain(..surplus).for_each(|it| store.delete(slot_of(it.hash)));
+    }
+
+    /// It may have been waiting since it was first unpacked.
+    pub fn note_taken(&mut self, store: &mut Store, packed: &[u8]) {
+        let hash = short_hash(packed);
+        self.waiting.extract_if(.., |it| it.hash == hash).for_each(|it| store.delete(slot_of(it.hash)));
     }
 
     /// Oldest first.

@@ -7,9 +7,10 @@ use super::cuts::{Checkpoints, MOST_EARLIER, encode_ids, short_hash};
 use super::envelope::Sealer;
 use super::holdings::{Holdings, name_of};
 use super::letter::FORMS;
-use super::split::{Item, LEAST_ROOM, Splitter};
-use crate::api::{BadParcel, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed};
-use crate::base_protocol::{self, Bundle, Head, Holds, LedgerUpdate, Levels, OldCopy, Presence};
+use super::roll_call::RollCall;
+use super::split::{Item, LEAST_ROOM, Splitter, Topic};
+use crate::api::{BadParcel, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed, Wish};
+use crate::base_protocol::{self, Bundle, Head, Holds, LedgerUpdate, Levels, Listing, OldCopy, Presence};
 use crate::catch_up::{NetChange, Priority, Recipient, absent, cost};
 use crate::change::{Change, DocId, Index};
 use crate::codec::write_change;
@@ -20,7 +21,8 @@ use crate::naming::is_hidden;
 use crate::selection::Selection;
 use crate::store::encode;
 use driftline_text::{Id, Span, Version};
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a pack says for the council's sake.
@@ -31,10 +33,14 @@ pub struct Greeting {
     pub(crate) motions: MotionBatch,
     /// No quorum is in contact, so stranded changes go along for the site to carry.
     pub is_cut_off: bool,
+    pub roll_call: RollCall,
     /// See [`Presence`].
-    pub question: Option<Vec<u8>>,
     pub answer: Option<Vec<u8>>,
     pub enclosures: Enclosures,
+    /// The folders that this peer's user has asked for.
+    pub chosen: Selection,
+    /// What the site's own choice has become, by the names here. It will seek that as soon as it has read them.
+    pub foreseen: Option<Selection>,
 }
 
 /// No parcel has more than `max_bytes`. There is always one, since it acknowledges what has come.
@@ -58,14 +64,20 @@ pub fn pack(
     book.add_cuts_to(docs.store(), &mut known);
     let (floor, held) = (known.within(theirs.held), docs.progress.held().clone());
     book.keep_cuts(docs.store(), &floor, [&held, ledger.newest()]);
-    book.review_leaving(docs.store(), &theirs, &floor.cut);
+    let (told, foreseen) = (book.bulletin.wants.sought.clone(), greeting.foreseen.take());
+    let sought = told.iter().chain(&foreseen).fold(theirs.folders.clone(), |all, more| all.union(more));
+    let listing = list_for_joining(docs, &mut theirs, &sought);
+    let wanted = wanted_subjects(docs, &book, &greeting.enclosures.owed);
+    book.review_leaving(docs.store(), (&theirs, &floor.cut), |subject| wanted.contains(&subject));
+    book.note_arrivals(me.id);
     book.leaving.iter().for_each(|it| theirs.add(&it.brings));
 
     let served = docs.holding.selection().intersection(&theirs.folders);
     let (mentioned, carried, is_cut_off) = (Checkpoints::default(), Version::default(), greeting.is_cut_off);
     let mut composer = Composer { docs, theirs: &theirs, known: &known, mentioned, carried, is_cut_off, left_out: 0 };
     let awaits_return = !me.is_member() || !readers.iter().any(|it| it.is_member());
-    let news = if awaits_return { Vec::new() } else { composer.news(served) };
+    let awaits_holds = told.is_some() || listing.is_some();
+    let news = if awaits_return { Vec::new() } else { composer.news(served, listing, awaits_holds) };
     let Composer { mut mentioned, carried, left_out, .. } = composer;
 
     let (number, read) = (book.begin_pack(docs.wall()), encode(&ledger.trail().bookmark()));
@@ -82,12 +94,36 @@ pub fn pack(
     let enclosed_count = enclosed.len();
     let greeting = greeting.items(docs, ledger, &book, &carried, room);
     let documents = news.iter().filter(|it| it.is_shown).count();
-    let mut splitter = Splitter { store: docs.store(), book: &mut book, room, left_out: 0 };
+    let mut splitter = Splitter { store: docs.store(), book: &mut book, room, left_out: 0, enclosures_left_out: 0 };
     let bundles = splitter.split(frame, ledger.index(), greeting, news, enclosed);
     let (documents, left_out) = (documents - splitter.left_out, left_out + splitter.left_out);
+    let (enclosures_left_out, enclosed) = (splitter.enclosures_left_out, enclosed_count - splitter.enclosures_left_out);
     book.save(docs.store());
+    let only_folders = Some(docs.holding.selection().clone()).filter(|held| !held.includes(&sought));
     let parcels = bundles.iter().zip(1..).map(|(packed, part)| sealer.seal(packed, [part, bundles.len() as u32]));
-    Ok(Packed { number, parcels: parcels.collect(), documents, enclosed: enclosed_count, left_out, awaits_return })
+    let parcels = parcels.collect();
+    Ok(Packed { number, parcels, documents, enclosed, enclosures_left_out, left_out, only_folders, awaits_return })
+}
+
+/// Lists what the site seeks and this peer holds, and takes the site to have joined that, and to lack every base there.
+fn list_for_joining(docs: &mut DocAccess, theirs: &mut Holdings, sought: &Selection) -> Option<Item> {
+    let (part, held) = (sought.intersection(docs.holding.selection()), docs.progress.held().index);
+    if theirs.folders.includes(&part) || held < theirs.held || !docs.progress.write_offs(theirs.held, held).is_empty() {
+        return None;
+    }
+    let part = part.beyond(&theirs.folders);
+    let documents = docs.list_folders(&part, &theirs.folders);
+    theirs.lost.extend(documents.iter().map(|identity| (short_hash(identity), theirs.held)));
+    theirs.folders = theirs.folders.union(&part);
+    let listing = Some(Listing { part: encode(&part), at: held.0, documents: encode(&documents) });
+    Some(Item::about(Topic::Listing, Bundle { listing, ..Bundle::default() }))
+}
+
+/// Of the long bundles under way: all but the enclosures that the site is no longer `owed`.
+fn wanted_subjects(docs: &DocAccess, book: &Book, owed: &[u64]) -> BTreeSet<u64> {
+    let documents = LazyCell::new(|| BTreeSet::from_iter(docs.catalog.docs().map(|doc| name_of(docs, doc))));
+    let subjects = book.leaving.iter().flat_map(|it| &it.subjects).copied();
+    subjects.filter(|it| owed.contains(it) || Topic::has(*it) || documents.contains(it)).collect()
 }
 
 fn readers_at<'a>(ledger: &'a Ledger, site: &str) -> Vec<&'a Member> {
@@ -100,12 +136,11 @@ fn enclose(Enclosure { name, bytes }: Enclosure) -> Item {
 }
 
 /// The site's wishes, and a test of whether it has yet to acknowledge a character of a document that it holds.
-pub fn awaited(docs: &mut DocAccess, ledger: &Ledger, site: &str) -> (Vec<u64>, impl Fn(&str, Id) -> bool + use<>) {
+pub fn awaited(docs: &mut DocAccess, ledger: &Ledger, site: &str) -> (Vec<Wish>, impl Fn(&str, Id) -> bool + use<>) {
     let book = Book::load(docs.store(), site);
-    let (mut theirs, mut known) =
-        (book.holdings(ledger, &readers_at(ledger, site)), Checkpoints::at_hand(ledger, docs));
+    let (theirs, mut known) = (book.holdings(ledger, &readers_at(ledger, site)), Checkpoints::at_hand(ledger, docs));
     book.add_cuts_to(docs.store(), &mut known);
-    (std::mem::take(&mut theirs.wishes), move |identity: &str, id| {
+    (book.bulletin.wishes(), move |identity: &str, id| {
         let floor = known.within(theirs.level(short_hash(identity)));
         theirs.folders.covers(identity) && !floor.cut.contains(id) && !theirs.beyond.contains(id)
     })
@@ -117,29 +152,28 @@ impl Greeting {
         let peers = self.present.iter().map(|peer| peer.0.into()).collect();
         self.motions.motions.retain(|it| !matches!(&it.motion, Motion::Claim(claim) if claim.ids.overlaps(carried)));
         let motions = (!self.motions.motions.is_empty()).then(|| encode(&self.motions));
+        let own = Holdings::tell(docs, &self.chosen, &self.enclosures.wishes);
+        let word = book.bulletin.word_to_tell(own, self.motions.from, &self.present);
         let mut items = vec![
+            Item::about(Topic::Holdings, Bundle { holdings: Some(word), ..Bundle::default() }),
             Item::about(
-                "holdings",
-                Bundle { holdings: Some(Holdings::tell(docs, &self.enclosures.wishes)), ..Bundle::default() },
-            ),
-            Item::about(
-                "presence",
+                Topic::Presence,
                 Bundle {
                     presence: Some(Presence {
                         peers,
                         epoch: ledger.epoch(),
-                        question: self.question,
                         answer: self.answer,
+                        ..self.roll_call.tell()
                     }),
                     ..Bundle::default()
                 },
             ),
-            Item::about("motions", Bundle { motions, ..Bundle::default() }),
+            Item::about(Topic::Motions, Bundle { motions, ..Bundle::default() }),
         ];
         let rows = self.rows.iter().map(|row| Bundle { rows: vec![encode(row)], ..Bundle::default() });
-        items.extend(rows.map(|bundle| Item::about("rows", bundle)));
-        let receipts = book.receipts(room / 32).map(|it| Bundle { receipts: vec![it], ..Bundle::default() });
-        items.extend(receipts.map(|bundle| Item::about("receipts", bundle)));
+        items.extend(rows.map(|bundle| Item::about(Topic::Rows, bundle)));
+        let receipts = book.bulletin.receipts(room / 32).map(|it| Bundle { receipts: vec![it], ..Bundle::default() });
+        items.extend(receipts.map(|bundle| Item::about(Topic::Receipts, bundle)));
         items
     }
 }
@@ -158,15 +192,17 @@ struct Composer<'a, 'b> {
 
 impl Composer<'_, '_> {
     /// Each document that the site lacks something of, and last the word that this makes up a checkpoint.
-    fn news(&mut self, served: Selection) -> Vec<Item> {
+    /// A site that has just joined a folder `awaits_holds` even if that is no news.
+    fn news(&mut self, served: Selection, listing: Option<Item>, awaits_holds: bool) -> Vec<Item> {
         let (since, held) = (self.theirs.held, self.docs.progress.held().clone());
         let mut docs = Vec::from_iter(self.docs.catalog.docs().filter(|&doc| served.covers(self.docs.identity(doc))));
         docs.sort_by_key(|&doc| !is_hidden(self.docs.identity(doc)));
         let floor = self.known.within(since);
         let changed = docs.iter().filter(|&&doc| self.goes_beyond(doc, since, &floor));
         let changed = Vec::from_iter(changed.map(|&doc| name_of(self.docs, doc)));
-        let mut items = Vec::from_iter(docs.into_iter().filter_map(|doc| self.document(doc)));
-        if held.index > since {
+        let mut items =
+            Vec::from_iter(listing.into_iter().chain(docs.into_iter().filter_map(|doc| self.document(doc))));
+        if held.index > since || awaits_holds && held.index == since {
             let changed = Some(Levels { index: self.mentioned.add(&held), documents: changed });
             let holds = Some(Holds { since: since.0, changed, folders: encode(&served) });
             let brings = Holdings { held: held.index, ..Holdings::default() };

@@ -3,7 +3,7 @@
 use super::super::stubs::StubRun;
 use super::cuts::{Checkpoints, decode_ids};
 use super::envelope::MAX_LONG_BYTES;
-use super::holdings::Holdings;
+use super::holdings::{Holdings, Wants};
 use crate::base_protocol::{self, Bundle, CopyForm, Piece, Presence, Receipt};
 use crate::catch_up::{Form, NetChange};
 use crate::change::{Change, Index, highest_clock};
@@ -34,12 +34,13 @@ pub struct Letter {
     pub(super) cuts: Checkpoints,
     /// None in that case too.
     pub update: Option<Update>,
-    pub holdings: Option<Holdings>,
+    pub holdings: Option<(Holdings, Wants)>,
     pub presence: Presence,
     pub(crate) rows: Vec<SignedRow>,
     pub(crate) motions: Option<MotionBatch>,
     pub sections: Vec<Section>,
     pub holds: Option<Holds>,
+    pub listing: Option<Listing>,
     pub pieces: Vec<Piece>,
     pub receipts: Vec<Receipt>,
     pub enclosures: Vec<Vec<u8>>,
@@ -51,6 +52,13 @@ pub struct Holds {
     pub at: Index,
     pub changed: Vec<u64>,
     pub folders: Selection,
+}
+
+/// See [`base_protocol::Listing`].
+pub struct Listing {
+    pub part: Selection,
+    pub at: Index,
+    pub documents: Vec<Identity>,
 }
 
 /// See [`base_protocol::Document`].
@@ -109,6 +117,11 @@ impl Letter {
             let (since, at) = (Index(it.since), Index(changed.index));
             Ok(Holds { since, at, changed: changed.documents, folders: decode(&it.folders)? })
         });
+        let listing = bundle.listing.map(|it| {
+            let documents = decode::<Vec<String>>(&it.documents)?;
+            let documents = documents.iter().map(|it| Identity::parse(it)).collect::<Option<_>>().ok_or(Malformed)?;
+            Ok(Listing { part: decode(&it.part)?, at: Index(it.at), documents })
+        });
         let is_within = |it: &Piece| it.offset.saturating_add(it.bytes.len() as u64) <= it.len;
         require(bundle.pieces.iter().all(|it| is_within(it) && it.len <= MAX_LONG_BYTES as u64))?;
         let sections = bundle.documents.into_iter().map(|it| Section::decode(it, &cuts, index, limits));
@@ -123,6 +136,7 @@ impl Letter {
             motions: bundle.motions.as_deref().map(decode).transpose()?,
             sections: sections.collect::<Result<_, _>>()?,
             holds: holds.transpose()?,
+            listing: listing.transpose()?,
             pieces: bundle.pieces,
             receipts: bundle.receipts,
             enclosures: bundle.enclosures,

@@ -3,10 +3,11 @@
 //! Each parcel has the ledger and whole documents, so it stands alone. What does not fit in one goes into a **long bundle**,
 //! which is kept and crosses in pieces. Its bytes never change, so the pieces of different packs add up.
 
-use super::book::{Book, Extent, Leaving, Long, MOST_LONG, keep_bytes, kept_bytes};
+use super::book::{Book, Leaving, MOST_LONG, keep_bytes, kept_bytes};
 use super::cuts::short_hash;
 use super::envelope::{MAX_LONG_BYTES, MAX_PLAIN_BYTES, compress};
 use super::holdings::Holdings;
+use super::long::{Extent, Long};
 use crate::base_protocol::{Bundle, Head, MOST_MESSAGES, Piece};
 use crate::change::Index;
 use crate::store::Store;
@@ -35,8 +36,32 @@ impl Item {
         Item { bytes: bundle.encode_to_vec(), brings, subject: None, is_shown: false }
     }
 
-    pub fn about(subject: &str, bundle: Bundle) -> Item {
-        Item { subject: Some(short_hash(format!("\n{subject}"))), ..Item::bringing(Holdings::default(), bundle) }
+    pub fn about(topic: Topic, bundle: Bundle) -> Item {
+        Item { subject: Some(topic.subject()), ..Item::bringing(Holdings::default(), bundle) }
+    }
+}
+
+/// The subjects that are neither documents nor enclosures.
+#[derive(Clone, Copy)]
+pub enum Topic {
+    Holdings,
+    Presence,
+    Motions,
+    Rows,
+    Receipts,
+    Listing,
+}
+
+impl Topic {
+    /// Their subjects are stored.
+    const NAMES: [&str; 6] = ["\nholdings", "\npresence", "\nmotions", "\nrows", "\nreceipts", "\nlisting"];
+
+    fn subject(self) -> u64 {
+        short_hash(Topic::NAMES[self as usize])
+    }
+
+    pub fn has(subject: u64) -> bool {
+        Topic::NAMES.iter().any(|name| short_hash(name) == subject)
     }
 }
 
@@ -47,6 +72,7 @@ pub struct Splitter<'a> {
     pub room: usize,
     /// How many documents have found no place.
     pub left_out: usize,
+    pub enclosures_left_out: usize,
 }
 
 fn join<'a>(start: &'a [u8], items: impl IntoIterator<Item = &'a Item>) -> Vec<u8> {
@@ -104,17 +130,17 @@ impl Splitter<'_> {
         // Text neither waits for these, nor finds every place taken by them.
         let long =
             enclosed.extract_if(.., |item| !fits(&[&widest, &each, &ledger, &item.bytes], self.room - 8)).collect();
-        self.keep(&with_head(Vec::new()), long, MOST_LONG / 2);
+        self.enclosures_left_out += self.keep(&with_head(Vec::new()), long, MOST_LONG / 2);
         items.append(&mut enclosed);
 
         let start = [with_head(self.book.leaving.iter().map(|it| it.long.hash).collect()), each].concat();
-        let mut bundles = self.pieces(&start);
+        let mut bundles = self.pieces(&start, head.stamp);
         bundles.extend(self.group(&[start, ledger].concat(), &items));
         bundles
     }
 
-    /// Makes long bundles of these items, until the `most` are under way.
-    fn keep(&mut self, frame: &[u8], mut items: Vec<Item>, most: usize) {
+    /// Makes long bundles of these items, until the `most` are under way. Returns how many have found no place.
+    fn keep(&mut self, frame: &[u8], mut items: Vec<Item>, most: usize) -> usize {
         let is_under_way = |subject| self.book.leaving.iter().any(|it| it.subjects.contains(&subject));
         let shown = |items: &[Item]| items.iter().filter(|it| it.is_shown).count();
         let wanted = shown(&items);
@@ -135,17 +161,22 @@ impl Splitter<'_> {
             self.book.leaving.push(Leaving { long, brings, subjects });
         }
         self.left_out += shown(&items);
+        items.len()
     }
 
     /// The bundles with all the pieces that the site has not acknowledged. One may fill several gaps.
-    fn pieces(&mut self, start: &[u8]) -> Vec<Vec<u8>> {
+    ///
+    /// Each pack begins at another place. Two laptops that take turns to unpack could otherwise get the same halves for ever.
+    fn pieces(&mut self, start: &[u8], stamp: u64) -> Vec<Vec<u8>> {
         // As a frame of its own, the start takes just what is measured here.
         let start = compress(start);
         let most = self.room - start.len() - FRAME_BYTES - self.room / 4096;
         let (mut groups, mut room) = (Vec::<Vec<Piece>>::new(), 0);
         for Leaving { long, .. } in &self.book.leaving {
             let Some(bytes) = kept_bytes(self.store, long.hash) else { continue };
-            for [mut offset, end] in long.arrived.gaps(long.len) {
+            let (gaps, first) = (long.arrived.gaps(long.len), short_hash(stamp.to_le_bytes()) % long.len.max(1));
+            let later = gaps.iter().map(|&[offset, end]| [offset.max(first), end]);
+            for [mut offset, end] in later.chain(gaps.iter().map(|&[offset, end]| [offset, end.min(first)])) {
                 while offset < end {
                     if room <= 2 * PIECE_HEAD_BYTES || groups.last().is_some_and(|it| it.len() == MOST_MESSAGES) {
                         groups.push(Vec::new());

@@ -2,6 +2,10 @@
 //!
 //! The judge knows only what clients were told, and the bytes that they gave. It trusts no keeper's word for what a disk has.
 
+mod by_post;
+
+pub use by_post::play_by_post;
+
 use crate::fleet::Fleet;
 use crate::tables::{FOLDERS, OPERATOR, TABLES};
 use driftline_attachments::catalog::{Catalog, Entry, IfTaken, State};
@@ -47,6 +51,13 @@ pub fn play_emptyings(seed: u64, counts: &mut Counts) {
 }
 
 fn play_with<'a>(seed: u64, counts: &'a mut Counts, blobs: usize, act: fn(&mut Play<'a>)) {
+    let mut play = begin(seed, counts, blobs);
+    play.go_on(act);
+    play.heal();
+    play.check_the_end();
+}
+
+fn begin(seed: u64, counts: &mut Counts, blobs: usize) -> Play<'_> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let site_count = rng.random_range(2..=4);
     let sites =
@@ -74,14 +85,7 @@ fn play_with<'a>(seed: u64, counts: &'a mut Counts, blobs: usize, act: fn(&mut P
     }
     let tree = play.fleet.random_tree();
     play.fleet.set_links(&tree);
-    for _ in 0..200 {
-        act(&mut play);
-        play.check_nothing_is_lost();
-        play.check_lists();
-        play.check_what_is_called_safe();
-    }
-    play.heal();
-    play.check_the_end();
+    play
 }
 
 /// Whether the disk has the very bytes, under the name that a person would look for.
@@ -92,6 +96,15 @@ fn has_copy(fleet: &Fleet, peer: usize, blob: Blob) -> bool {
 }
 
 impl Play<'_> {
+    fn go_on(&mut self, act: impl Fn(&mut Self)) {
+        for _ in 0..200 {
+            act(self);
+            self.check_nothing_is_lost();
+            self.check_lists();
+            self.check_what_is_called_safe();
+        }
+    }
+
     fn count(&mut self, what: &'static str, has_happened: bool) {
         *self.counts.entry(what).or_default() += u64::from(has_happened);
     }
@@ -444,7 +457,7 @@ impl Play<'_> {
         let (tree, fleet) = (self.fleet.random_tree(), &mut self.fleet);
         for peer in &fleet.peers {
             let mut volume = peer.disk.0.borrow_mut();
-            (volume.is_full, volume.fills_unseen, volume.dies_after) = (false, false, None);
+            (volume.is_full, volume.fills_unseen, volume.dies_after, volume.capacity) = (false, false, None, None);
         }
         fleet.tariffs.iter_mut().for_each(|it| it.is_near_budget = false);
         fleet.links.iter_mut().for_each(|link| link.is_alive = true);

@@ -20,6 +20,7 @@ A laptop that is still fetching a shipmate's folder holds no checkpoint from a p
 
 **A wrong guess.** The first version always told the packer's own holdings. In 3 of 450 random stories a camp then stood still: one laptop had got ahead while its shipmate, with more folders, slept.
 Neither could serve the other, and an answer that was made for one was of no use to the other. A laptop that unpacks in vain now leaves its holdings in the bulletin, and the next pack tells those.
+With each job kept by one laptop, 10 of 500 stories still stood still. The two can differ in single documents' checkpoints alone, and a shipmate cannot get on without a folder that it has yet to drop. Both now count.
 
 ## Figures
 

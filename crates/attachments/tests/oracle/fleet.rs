@@ -109,6 +109,7 @@ impl Fleet {
         Crew {
             here: all.filter(|it| it.1 == site).map(|it| it.0).collect(),
             gone: self.retired.iter().map(|it| it.0).collect(),
+            ..Crew::default()
         }
     }
 

@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const RIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/upgrade");
+pub const RIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/upgrade");
 
 pub type Texts = BTreeMap<String, String>;
 

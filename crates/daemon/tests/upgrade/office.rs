@@ -1,6 +1,6 @@
 //! Attachments, people and protections, as `rigs/upgrade/keep_office.py` has left them.
 
-use crate::kept::{Kept, texts};
+use crate::kept::{Kept, RIG, texts};
 use crate::station::until;
 use serde_json::Value;
 
@@ -31,5 +31,18 @@ async fn attachments_people_and_protections_stay_and_an_only_copy_is_delivered()
                 assert_eq!(std::fs::read_to_string(station.path("out").join(path)).unwrap(), name.repeat(5000));
             }
         }
+    }
+}
+
+/// Version 0.10.0 has packed one from each of its folders, the base's after one more line.
+#[tokio::test]
+async fn the_parcels_of_an_earlier_version_are_read() {
+    let kept = Kept::one(12, "office");
+    for (sender, reader, news) in [("base", "camp", "Day 3: by parcel."), ("camp", "base", "[core.bin]")] {
+        let mut station = kept.station(reader);
+        station.start().await;
+        assert!(!until("it reads", async || texts(&station).await).await["log.md"].contains(news));
+        station.says(&format!("unpack {RIG}/kept/12/office-from-{sender}.parcel"));
+        assert!(texts(&station).await.unwrap()["log.md"].contains(news));
     }
 }

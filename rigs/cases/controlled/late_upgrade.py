@@ -1,4 +1,4 @@
-"""A camp that syncs by parcel runs another version than its base. DRIFTLINE is the earlier program, and NEW the later."""
+"""A camp that syncs by parcel runs another version than its base. DRIFTLINE is the earlier, NEW the later."""
 
 import os
 import time

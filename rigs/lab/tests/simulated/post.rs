@@ -312,12 +312,14 @@ fn play(seed: u64) {
     }
     Vec::from_iter(fleet.peers().filter(|&it| !fleet.is_awake(it))).into_iter().for_each(|peer| fleet.start(peer));
     fleet.run_for(2 * MINUTE);
-    // Either each job stays with one laptop, or it falls to any.
+    // Each job stays with one laptop, or falls to any, or the two take turns.
     let (mut jobs, keeps_jobs) = ([CAMP, BASE, BASE, CAMP].map(|site| *site.choose(rng).unwrap()), rng.random());
+    let takes_turns = seed.is_multiple_of(3);
     for _ in 0..5 {
         post(&mut fleet, jobs[0], jobs[1]);
         post(&mut fleet, jobs[2], jobs[3]);
-        jobs = jobs.map(|peer| if keeps_jobs { peer } else { peer ^ rng.random_range(0..2) });
+        jobs =
+            jobs.map(|peer| if keeps_jobs { peer ^ usize::from(takes_turns) } else { peer ^ rng.random_range(0..2) });
     }
     for (peer, [identity, name]) in (1..4).flat_map(|peer| docs.iter().map(move |doc| (peer, doc))) {
         if fleet.chosen_folders(peer).has_name(name) {

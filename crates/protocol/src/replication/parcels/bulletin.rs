@@ -9,7 +9,7 @@ use super::letter::Letter;
 use super::long::{Extent, Long};
 use super::roll_call::RollCall;
 use crate::api::Wish;
-use crate::base_protocol::{Holdings as Told, Receipt};
+use crate::base_protocol::{Holdings as Told, Levels, Receipt};
 use crate::change::Index;
 use crate::documents::Documents;
 use crate::identity::PeerId;
@@ -52,8 +52,20 @@ pub struct Bulletin {
     receipts: Vec<(u64, Extent)>,
     arrivals: Vec<Arrival>,
     pub roll_call: RollCall,
-    /// The laptop that has last unpacked and its encoded holdings, if it could not take all.
-    unserved: Option<(PeerId, Vec<u8>)>,
+    /// The laptops that have unpacked since one last could take all, each with its encoded holdings. The latest is last.
+    unserved: Vec<(PeerId, Vec<u8>)>,
+}
+
+/// Shipmates pass changes to each other, and not the checkpoints of single documents. So the answer must rest on the lower.
+fn lower_levels(word: &mut Told, other: &Told) {
+    let levels =
+        |of: &Told| BTreeMap::from_iter(of.ahead.iter().flat_map(|it| it.documents.iter().map(|&doc| (doc, it.index))));
+    let (theirs, mut lowered) = (levels(other), BTreeMap::<u64, Vec<u64>>::new());
+    for (doc, level) in levels(word) {
+        lowered.entry(level.min(theirs.get(&doc).copied().unwrap_or(other.held))).or_default().push(doc);
+    }
+    lowered.retain(|&index, _| index > word.held);
+    word.ahead = lowered.into_iter().map(|(index, documents)| Levels { index, documents }).collect();
 }
 
 impl Bulletin {
@@ -77,20 +89,26 @@ impl Bulletin {
 
     /// After an unpack. `documents` are those of this laptop, and are given if it could not take all.
     pub fn note_reader(&mut self, me: PeerId, documents: Option<&Documents>, chosen: &Selection) {
-        self.unserved = documents.map(|it| (me, Holdings::tell(it, chosen, &[]).encode_to_vec()));
+        self.unserved.retain(|(reader, _)| documents.is_some() && *reader != me);
+        self.unserved.extend(documents.map(|it| (me, Holdings::tell(it, chosen, &[]).encode_to_vec())));
     }
 
     /// The word for a pack whose writer has its `own`. An answer that is made for one laptop may be of no use to a shipmate with
     /// other folders or older checkpoints. If such a one has last unpacked, in vain, and is `present`, the pack speaks for it.
     pub(super) fn word_to_tell(&self, own: Told, me: PeerId, present: &[PeerId]) -> Told {
-        let unserved = self.unserved.as_ref().filter(|(reader, _)| *reader != me && present.contains(reader));
-        let differs = |it: &Told| (&it.folders, &it.ahead, &it.lost) != (&own.folders, &own.ahead, &own.lost);
-        match unserved.and_then(|(_, bytes)| Told::decode(&bytes[..]).ok()) {
-            Some(theirs) if theirs.held < own.held || differs(&theirs) => {
+        let others = self.unserved.iter().filter(|(reader, _)| *reader != me && present.contains(reader));
+        let mut others = Vec::from_iter(others.filter_map(|(_, bytes)| Told::decode(&bytes[..]).ok()));
+        let is_anothers_turn = self.unserved.last().is_some_and(|(reader, _)| *reader != me);
+        let differs = |it: &mut Told| it.held < own.held || (&it.folders, &it.lost) != (&own.folders, &own.lost);
+        let mut word = match others.pop_if(|it| is_anothers_turn && differs(it)) {
+            Some(theirs) => {
+                others.push(own.clone());
                 Told { wishes: own.wishes, wish_hops: own.wish_hops, ..theirs }
             }
-            _ => own,
-        }
+            None => own,
+        };
+        others.iter().for_each(|other| lower_levels(&mut word, other));
+        word
     }
 
     /// By the site's last word.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-888 mended, 61 partly mended, 68 open, and 10 that no program can mend.
+901 mended, 62 partly mended, 55 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -10,11 +10,9 @@ Tests that are expected to fail have "known issue" in their names.
 | Bug | Class | State | Test or case |
 |---|---|---|---|
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
-| [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | open | `season.py prompt_answer_is_no_delivery` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | wrong | open | see its file |
-| [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | open | `replacing.py bring_home_leaves_a_file_behind_a_rename` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
@@ -22,21 +20,15 @@ Tests that are expected to fail have "known issue" in their names.
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
-| [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | open | see its file |
-| [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | see its file |
+| [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
-| [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | open | `connectors.py renamed_folder_never_comes_by_parcel` |
-| [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | open | `connectors.py request_does_not_pass_from_camp_to_camp` |
-| [By parcel, a lone voter that restarts often is never confirmed](a-restarting-voter-is-never-confirmed-by-parcel.md) | hang | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | hang | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | hang | open | see its file |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
-| [If one laptop unpacks and another packs, files or a restored camp stay behind](laptops-that-share-the-post-stall-it.md) | hang | open | `connectors.py one_unpacks_and_another_packs` |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
-| [A laptop that holds only some folders leaves its shipmates' other edits out of parcels](parcels-carry-only-their-packers-folders.md) | hang | open | `connectors.py laptop_with_fewer_folders_drops_its_shipmates_edits` |
 | [Putting many documents back takes the square of their number](putting-many-documents-back-is-slow.md) | hang | open | see its file |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
@@ -49,13 +41,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A rename at sea ends a folder's protection, with no warning](a-crossed-rename-ends-a-protection.md) | promise | open | `operating.py crossed_rename_ends_a_protection` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
-| [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | open | see its file |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
 | [Replacing a laptop can drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | see its file |
-| [A ship that upgrades late is cut off, also by parcel](a-ship-that-upgrades-late-is-cut-off.md) | promise | open | see its file |
 | [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | open | see its file |
-| [A file that is deleted for good goes on filling parcels](an-emptied-file-is-still-packed.md) | promise | open | `connectors.py emptied_file_is_still_sent` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
 | [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | open | see its file |
@@ -66,13 +55,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [After history's files are damaged, a listed version can become unreadable though its chapter is sound](listed-version-went-after-damage.md) | promise | open | `known_issue_after_damage_a_listed_version_can_go_though_it_is_owed` |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
-| [At a camp, people are not named in a document that has changed folder](people-are-not-named-in-a-moved-document.md) | promise | open | `recorded.py person_is_not_named_in_a_moved_document` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [A tablet can be given the wrong address, or the wrong advice](tablets-are-misdirected.md) | promise | open | `ordinary.py qr_code_names_the_vpn` |
-| [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | open | `connectors.py text_parcel_is_over_8_mib` |
 | [A wrong clock destroys the tablets' certificate, and a running peer lets it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | open | `ordinary.py start_with_a_wrong_clock_destroys_the_certificate` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
@@ -93,7 +80,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
+| [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | partly mended | `a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return` |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
+| [By parcel, a lone voter that restarts often is never confirmed](a-restarting-voter-is-never-confirmed-by-parcel.md) | hang | partly mended | `a_lone_voter_is_confirmed_by_one_exchange_whichever_laptops_make_it` |
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | partly mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
@@ -119,11 +108,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
-| [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | partly mended | see its file |
+| [A ship that upgrades late has no link](a-ship-that-upgrades-late-is-cut-off.md) | promise | partly mended | `the_parcels_of_an_earlier_version_are_read` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
-| [Each new attachment takes longer for every one that exists](each-new-attachment-cost-more.md) | promise | partly mended | `a_new_file_has_no_other_looked_at_again` |
 | [Small gaps in the trash, search and dialogs of the page](gaps-in-the-page.md) | promise | partly mended | `search finds an attachment without its accents, and does not say that it found nothing` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
@@ -174,6 +162,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
 | [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
+| [An author that had dropped the folder never listed its lost attachment again](an-author-without-the-folder-never-listed-its-file-again.md) | lost | mended | `a_lost_line_is_listed_again_though_its_author_has_dropped_the_folder` |
 | [An update locked another user's logger out of its file](an-update-locked-another-users-logger-out.md) | lost | mended | `an_update_locks_no_other_users_logger_out` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
 | [`append` dropped its waiting lines when its terminal was closed](append-dropped-its-lines-at-a-hang-up.md) | lost | mended | `an_append_hands_its_lines_back_at_a_hang_up_unless_it_is_to_outlive_that` |
@@ -333,6 +322,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
 | [A garbled line that was moved in one edit, or in part, lost its conflict](a-moved-line-loses-its-conflict.md) | wrong | mended | `a_line_that_is_moved_keeps_its_conflict_and_so_does_a_restore_across_the_move` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
+| [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | mended | `an_answer_that_is_packed_at_once_counts_as_delivery_on_every_laptop` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A quiet day in a rotated log gave its oldest archive a false conflict](a-quiet-day-spoilt-the-oldest-archive.md) | wrong | mended | `the_empty_archives_of_quiet_days_move_up_like_any_others` |
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
@@ -373,6 +363,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Bringing back a revoked peer's edits garbled text, with no conflict](bring-back-garbled-text-unmarked.md) | wrong | mended | `a_sentence_that_both_sides_have_changed_comes_back_as_a_conflict` |
 | [`bring-home` doubled edits that an absent member carried](bring-home-doubled-what-a-member-carried.md) | wrong | mended | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
+| [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | mended | `this_sides_attachments_follow_a_folders_rename_that_is_brought_home` |
 | [After `bring-home`, a carrier or an older folder brought deleted or doubled text](bring-home-let-old-text-come-back.md) | wrong | mended | `a_carrier_brings_back_nothing_old_though_the_bringer_is_gone` |
 | [After a write-off, `bring-home` brought back what people had deleted since](bring-home-undid-deletes-after-a-write-off.md) | wrong | mended | `text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home` |
 | [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | mended | `a_correction_waits_for_the_shipmates_text_however_long` |
@@ -676,6 +667,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [After four people had typed letters all over one document, a list stopped the peer for seconds](a-list-takes-seconds-after-scattered-typing.md) | hang | mended | `a_conflict_of_thousands_of_seals_is_read_in_good_time` |
 | [A long turn passed for a sleep, and began every feed again](a-long-turn-began-every-feed-again.md) | hang | mended | `a_peer_that_stands_still_is_sent_nothing_again_and_is_not_fresh_until_it_is_told_so` |
 | [One patch over a million lines killed a peer of 256 MiB](a-paste-over-many-lines-killed-a-small-peer.md) | hang | mended | `millions_of_lines_are_compared_in_little_memory` |
+| [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | mended | `a_renamed_folder_and_a_moved_document_come_with_the_next_pack` |
+| [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
 | [A conflict of some megabytes killed a peer of 256 MiB, also at each start](a-wide-conflict-killed-a-small-peer.md) | hang | mended | `a_wide_conflict_is_reviewed_and_deleted_in_a_few_times_its_text` |
@@ -704,6 +697,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One laptop without room stops a file for all who are beyond it](full-hub-stopped-a-file-for-everyone.md) | hang | mended | `a_hub_with_no_room_passes_a_file_on` |
 | [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | mended | `rigs/lab/tests/simulated/full_disks.rs` |
 | [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `import_is_quadratic_beside_a_long_word` |
+| [If one laptop unpacks and another packs, files or a restored camp stay behind](laptops-that-share-the-post-stall-it.md) | hang | mended | `a_restored_camp_catches_up_though_one_laptop_of_the_base_packs_and_another_unpacks` |
 | [A large return, or reading its reports, stops the peer for many seconds](large-return-stops-the-peer.md) | hang | mended | `the_reports_of_many_documents_read_their_bundle_once` |
 | [A removed ship changed its parent every half minute, and never got a ledger that came in chunks](ledger-in-chunks-passed-for-idle.md) | hang | mended | `the_first_seeds_pass` |
 | [At sea, each line that was written above other text made every later key slower](lines-above-a-footer-grow-slower.md) | hang | mended | `a_line_above_a_footer_or_under_a_heading_costs_the_same_however_many_are_there` |
@@ -725,6 +719,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One late edit made a peer stand still, again and again](one-late-edit-stops-a-peer.md) | hang | mended | `a_late_edit_is_reviewed_in_bounded_pieces` |
 | [One paste spent the disk's reserve, and a full disk refused what would free it](one-paste-spent-the-reserve.md) | hang | mended | `a_paste_that_would_spend_the_reserve_is_refused_and_small_edits_go_on` |
 | [One report read the receipts of hours of large edits into memory](one-report-read-all-large-receipts.md) | hang | mended | `the_report_of_one_key_does_not_read_a_day_of_large_edits` |
+| [A laptop that holds only some folders leaves its shipmates' other edits out of parcels](parcels-carry-only-their-packers-folders.md) | hang | mended | `a_laptop_with_fewer_folders_carries_its_shipmates_edits_both_ways` |
 | [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
 | [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |
@@ -802,15 +797,18 @@ Tests that are expected to fail have "known issue" in their names.
 | [On the page, a paste with many changes brought back what a colleague had deleted](a-large-paste-on-the-page-undid-a-delete.md) | promise | mended | `so does one that changes thousands of lines` |
 | [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
 | [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
+| [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A removed ship that returned just after an emptying kept the file for good](a-returned-ship-kept-an-emptied-file.md) | promise | mended | `replacing.py a_returned_crew_keeps_an_emptied_file` |
+| [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | mended | `a_salvage_has_every_kind_of_unsent_attachment_even_without_the_data` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
 | [An answer for a camp was recorded twice, and put off its removal](an-answer-for-a-camp-recorded-twice.md) | promise | mended | `a_camp_that_answers_by_parcel_may_be_silent_four_times_as_long` |
 | [On a metered link, a read within five seconds of a packet does not fetch what is held back](an-early-read-fetches-nothing.md) | promise | mended | `a_read_just_after_a_packet_fetches_what_is_held_back` |
+| [A file that is deleted for good goes on filling parcels](an-emptied-file-is-still-packed.md) | promise | mended | `a_file_that_is_no_longer_asked_for_leaves_the_packs_and_no_mail_passes_8_mib` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
 | [Three assumptions about Windows and macOS were wrong](assumptions-about-windows-and-macos.md) | promise | mended | see its file |
@@ -854,6 +852,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |
 | [A folder could not be dropped while one voter of three was away](drop-waits-for-an-absent-voter.md) | promise | mended | `a_camp_drops_a_folder_while_one_of_two_voters_that_have_chosen_all_is_away` |
 | [A folder that is dropped as it arrives is fetched in full](dropped-folder-is-fetched-in-full.md) | promise | mended | `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` |
+| [Each new attachment takes longer for every one that exists](each-new-attachment-cost-more.md) | promise | mended | `a_new_file_has_no_other_looked_at_again` |
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
 | [Settings that were edited while the peer ran had no spare](edited-settings-had-no-spare.md) | promise | mended | `settings_that_were_edited_while_the_peer_ran_come_back_from_their_spare` |
 | [A returning laptop's edits in a folder that it has dropped do not come home by themselves](edits-in-a-dropped-folder-stay-aboard.md) | promise | mended | `edits_come_back_from_a_dropped_folder_and_without_the_thiefs_deletes_in_them` |
@@ -955,6 +954,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two peers in contact showed passages in different orders, after a revocation](passages-differ-in-order-between-neighbours.md) | promise | mended | `a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order` |
 | [A path under 576 bytes passed no long edit, while `status` showed contact](path-under-576-bytes-passed-no-paste.md) | promise | mended | `a_paste_crosses_a_path_that_is_narrower_than_any_should_be` |
 | [A pause that was taken on a full disk was gone after a restart](pause-on-a-full-disk-is-forgotten.md) | promise | mended | `a_rule_that_cannot_be_written_holds_with_a_warning_until_it_can` |
+| [At a camp, people are not named in a document that has changed folder](people-are-not-named-in-a-moved-document.md) | promise | mended | `a_camp_holds_the_typists_of_a_document_that_was_moved_in` |
 | [The policy removed a member whose edits were on their way ashore](policy-outruns-a-hand-in.md) | promise | mended | `the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore` |
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
 | [Turning the policy on removed a member that was catching up](policy-turned-on-in-mid-catch-up.md) | promise | mended | `a_policy_that_is_turned_on_does_not_remove_a_ship_that_is_catching_up` |
@@ -1016,6 +1016,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Tests of real peers held each other's files and sockets open](tests-held-each-others-files-open.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
+| [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | mended | `a_file_that_is_no_longer_asked_for_leaves_the_packs_and_no_mail_passes_8_mib` |
 | [Cleanup cost a thin link 31 B/s, against a limit of 30](thin-link-sat-on-its-limit.md) | promise | mended | `a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work` |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [The tour described a conflict that was not there](tour-told-of-a-missing-conflict.md) | promise | mended | `it tells of no conflict if the visitor has changed the pressure, and follows a restarted demo` |

@@ -5,17 +5,20 @@ But a guess may not delete. So they are marked now, and the price had to come do
 
 ## The evidence
 
-One writer who reopens a file, and two editors beside a `grep`, differ only in which process does what. It had been taken that only root is told that.
+One open editor beside a `grep`, and two editors, differ only in which process does what. It had been taken that only root is told that.
 But fanotify merges all that one process does to one name into one event, for as long as nobody reads the queue, and it does so for any user. `FIONREAD` gives the queue's length without reading it.
-So a length that is noted when a file gets a text says whether a writer's first act came after that.
+So a length that is noted when a file gets a text says whether a writer's first act came before that.
 
 | The saver | Counts as having the last version |
 |---|---|
-| First touched the file since then, and read it | Yes |
-| The same, but it removed the file | No: `git checkout`, `restore` and `reset` read a file, unlink it, and write an older text. That was tried. |
-| The same, but the file's time is old | No: by reading, `rsync` reads the file that it replaces. |
-| Is the only writer, and no process has read the file twice | Yes |
+| Saved that version, is the only writer, and no process has read the file twice | Yes |
+| The same, but it has never read the file | Only if nobody else has read an older version that the save could come from. |
 | Has read it again | No: an editor may do that for a backup just before a stale save, and Jupyter has a buffer for each tab. |
+| Is a new process, and has read the last version | No. **That was tried, and lost lines.** |
+
+The last row took a writer who reopens the file down to no conflicts at all, and passed 4,000 random days. It had exceptions for `git checkout` and `rsync`, which read a file before they replace it, and those should have been the warning.
+An independent test then found `vim -r`, a script that makes a backup first, and `:w!` from another buffer: [each reads the file, and saves something else](bugs/a-recovered-editor-deleted-lines.md).
+No narrower form is sound, since a crashed editor may have saved before. So such a writer pays the full price.
 
 To read a queue ends its history. So there are four, and the oldest is spent on each save that is in doubt. A load from before its start still counts against the saver, unless the save has a line that came later.
 
@@ -35,16 +38,17 @@ A side could end with the next save of that place. So such a save now offers tho
 
 Of the 240 saves that `few_saves_of_a_careful_person_make_a_conflict` draws for each habit, those that were no plain edit. The first column is of 720 other saves.
 
-| A lone writer | Before | Marked, and the first row of evidence | And the fourth, also asked for blank lines |
-|---|--:|--:|--:|
-| Keeps the editor open | 0 | 0 | 0 |
-| And `grep` reads before one save in ten | 1.8% | 7.1% | 0 |
-| And before each | | 16.7% | 0 |
-| Reopens the file each time | 3.9% | 1.3% | 0 |
-| And a colleague writes before 3 saves in 10 | 6.1% | 4.6% | 3.8% |
-| Keeps it open, and reads cannot be seen | 11.7% | 17.5% | 17.5% |
+| A lone writer | Before | All marked | With the evidence | With a new process trusted too |
+|---|--:|--:|--:|--:|
+| Keeps the editor open | 0 | 0 | 0 | 0 |
+| And `grep` reads before one save in ten | 1.8% | 7.1% | 0 | 0 |
+| And before each | | 16.7% | 0 | 0 |
+| Reopens the file each time | 3.9% | | 15.8% | 0 |
+| And a colleague writes before 3 saves in 10 | 6.1% | | 14.2% | 3.8% |
+| Keeps it open, and reads cannot be seen | 11.7% | 17.5% | 17.5% | 17.5% |
 
-An editor or an indexer that reads the file after each save should cost what the third row did at first. So should a container that forbids fanotify.
+Of the 38 conflicts of the writer who reopens, 30 read as they were saved.
+An editor or an indexer that reads the file after each save should cost what the third row did at first. So should a container that forbids fanotify. A gauge that any program reads has a standing conflict.
 A mirror takes four of a user's 128 fanotify queues.
 
 **Wrong guess.** That the reports say what a save must offer again. A renamed document has them under its old path (seed 41000160), and `git clean` removes them (52000069). The file's versions say it now, in `versions/offers.rs`.

@@ -10,6 +10,6 @@
 
 **Cause.** The bytes and the reads are just those of a person who deletes that wording on purpose, which `is_a_choice` lets stand. To refuse both would take that way of settling away.
 
-**Fix.** It is a choice only if [the process that saved](../who-made-a-save.md) began by reading both wordings.
+**Fix.** That rule is gone. [To trust a new process](a-recovered-editor-deleted-lines.md) was tried first.
 
-**Cost.** In an editor that was open already, and outside Linux, a colleague's wording that is deleted in the file comes back. `driftline conflicts settle` ends that.
+**Cost.** A colleague's wording that is deleted in the file comes back. `driftline conflicts settle` or the page ends that.

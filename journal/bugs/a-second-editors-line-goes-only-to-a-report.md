@@ -10,6 +10,6 @@
 
 **Cause.** One writer who reopens the file and corrects the line leaves the same reads, writes and bytes. So any rule treats both alike.
 
-**Fix.** Every such line is a conflict now, which later saves do not end. [Which process made the save](../who-made-a-save.md) spares a lone writer on Linux.
+**Fix.** Every such line is a conflict now, which later saves do not end. [Which process made the save](../who-made-a-save.md) spares one open editor on Linux.
 
-**Cost.** Where reads cannot be seen, 18% of a lone writer's saves are needless conflicts, where 12% were. A place that is overwritten more than ten times keeps only its last ten wordings.
+**Cost.** 16% of the saves of a writer who reopens the file are needless conflicts, where 4% were. Where reads cannot be seen it is 18%, where 12% were. A place that is overwritten more than ten times keeps only its last ten wordings.

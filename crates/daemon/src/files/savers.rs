@@ -1,8 +1,10 @@
 //! What the process that made a save had done to its file before.
 //!
-//! One writer who opens a file afresh for each save leaves the same reads, writes and bytes as two editors and a `grep`.
-//! Only the [`Contacts`] of each process tell them apart. To look at those empties their record, so several records run
-//! side by side, and the oldest is spent on each save that is in doubt.
+//! One open editor beside a `grep` leaves the same reads, writes and bytes as two editors. Only the [`Contacts`] of each
+//! process tell them apart. To look at those empties their record, so several records run side by side, and the oldest is
+//! spent on each save that is in doubt.
+//!
+//! That a new process has read the file proves nothing: `vim -r` does so, and then saves the buffer of one that has died.
 
 use super::probe;
 use super::versions::Saver;
@@ -99,13 +101,10 @@ impl Savers {
         let contacts = Vec::from_iter(contacts?.into_iter().filter(|it| it.file == file));
         let writers = Vec::from_iter(contacts.iter().filter(|it| it.has_written));
         let readers = contacts.iter().filter(|it| it.has_read && Some(it.place) < later).count();
-        match (&writers[..], &Vec::from_iter(writers.iter().filter(|it| it.place >= base))[..]) {
-            // `git checkout` reads a file, removes it, and writes an older text.
-            (_, [new]) if new.has_read && !new.has_removed => Some(Saver { is_new: true, versions_heard }),
-            // A server has a buffer for each of its users, but then it has loaded the file for each.
-            ([only], []) if !only.has_read || loads <= readers => Some(Saver { is_new: false, versions_heard }),
-            _ => None,
-        }
+        let [only] = writers[..] else { return None };
+        // A server has a buffer for each of its users, but then it has loaded the file for each.
+        (only.place < base && (!only.has_read || loads <= readers))
+            .then_some(Saver { has_read: only.has_read, versions_heard })
     }
 }
 

@@ -52,7 +52,7 @@ impl Contacts {
         let path = CString::new(path_for_a_watch(root, folder).as_os_str().as_bytes())?;
         let handle = handle_of(&path, AT_HANDLE_FID).or_else(|_| handle_of(&path, 0))?;
         let flags = libc::FAN_MARK_ADD | libc::FAN_MARK_DONT_FOLLOW;
-        let kinds = libc::FAN_ACCESS | WRITES | libc::FAN_DELETE | libc::FAN_EVENT_ON_CHILD;
+        let kinds = libc::FAN_ACCESS | WRITES | libc::FAN_EVENT_ON_CHILD;
         // SAFETY: the descriptor is open, and the path ends with a NUL.
         checked(unsafe { libc::fanotify_mark(self.queue.as_raw_fd(), flags, kinds, libc::AT_FDCWD, path.as_ptr()) })?;
         self.folders.insert(handle, folder.into());
@@ -90,7 +90,6 @@ impl Contacts {
                 place,
                 has_read: kinds & libc::FAN_ACCESS != 0,
                 has_written: kinds & WRITES != 0,
-                has_removed: kinds & libc::FAN_DELETE != 0,
             }));
             place += if counts_all { event.len() } else { HEADER_BYTES } as u64;
         }

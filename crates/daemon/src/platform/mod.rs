@@ -49,7 +49,6 @@ pub struct Contact {
     pub place: u64,
     pub has_read: bool,
     pub has_written: bool,
-    pub has_removed: bool,
 }
 
 /// What has happened to a file that is [watched](Notices::watch).

@@ -279,11 +279,9 @@ impl Importer<'_> {
                 let is_begun_anew = rotation.is_none() && was_gone && !has_most_of(&base.text, &contents.text);
                 let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
                 let conflicts = self.conflicts(&held).await?;
-                let contested = conflicts.iter().map(|it| it.text.trim()).filter(|it| !it.is_empty());
-                let contested = Vec::from_iter(contested.map(String::from));
                 let read = |versions: Versions, saver| {
                     let base = (&*base.text, &base.origins);
-                    versions.read(base, &contents.text, known, save.may_be_several, &contested, saver)
+                    versions.read(base, &contents.text, known, save.may_be_several, saver)
                 };
                 let spare = save.saver.as_ref().map(|ask| (ask, versions.clone()));
                 let mut reading = read(versions, None);

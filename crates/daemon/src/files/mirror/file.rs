@@ -14,9 +14,6 @@ use driftline_node::ids::RevisionTag;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-/// A file whose time is older than its last change by more than this is a copy that has kept its time.
-const TIME_OF_A_SAVE: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub struct File {
     pub stamp: Option<Stamp>,
@@ -111,12 +108,6 @@ impl File {
         *is_whole = self.restless == 0 && end == save.bytes.len();
         save.bytes.truncate(end);
         Ok((!may_finish || !is_rewritten(&save.bytes)).then_some(Save { is_unfinished: true, ..save }))
-    }
-
-    /// Whether one process has made this `save`, and has not just copied it. `rsync` too reads a file before it replaces it.
-    pub fn is_one_programs_own(&self, save: &Save) -> bool {
-        let is_new = self.stamp.zip(save.time).is_some_and(|(it, time)| it.changed() < time + TIME_OF_A_SAVE);
-        is_new && save.stage == Some(Stage::Saved) && !save.may_be_several && !save.was_gone
     }
 
     /// Whether a save may have paused just where the old text ended.

@@ -366,7 +366,7 @@ impl Watch {
                 let Some(mut save) = file.read(bases, path, tripwire.is_some(), self.patience, &mut is_whole)? else {
                     return Ok(None);
                 };
-                if file.is_one_programs_own(&save) {
+                if save.stage == Some(Stage::Saved) && !save.may_be_several && !save.was_gone {
                     let (ask, root, path, stamp) =
                         (writes.borrow().saver_of(path), bases.root.try_clone()?, path.clone(), file.stamp);
                     // The answer may be about a later save.

@@ -1,7 +1,7 @@
 //! Which lines a save may delete.
 //!
 //! A line goes if every [load](super::loads) that the save could come from had it. If one had not, that is a conflict,
-//! unless the saver is known to have had the line. The line then stays, or is a side which no later save can end.
+//! unless the same editor has saved the line. The line then stays, or is a side which no later save can end.
 //!
 //! That a save follows an earlier one does not show that its editor had all of that one: a cherry-pick, or the same fix
 //! made twice, repeats a change on an older text. So a line that no editor here has typed goes only if the save also has
@@ -11,7 +11,6 @@ use super::loads::{Kind, Saver};
 use super::reading::Comparison;
 use super::{Entry, Source, Versions, hash, hashes};
 use crate::files::common::{Pair, Stretch};
-use crate::files::diff::hunks;
 use crate::files::lines::{Line, Lines};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -45,9 +44,8 @@ pub(super) enum Fate {
 pub(super) struct Grounds {
     /// Its user has asked for the last version, with `export`.
     pub is_exported: bool,
+    /// It has saved the last version itself.
     pub has_had_the_last: bool,
-    /// It has read or saved that one, though it may have loaded an older one long ago.
-    pub has_met_the_last: bool,
 }
 
 /// A line that was typed in this folder, and that a save lacks.
@@ -58,6 +56,8 @@ struct Lacked {
     is_reworded: bool,
     /// The save has kept other lines, and has a new one in this place.
     is_beside_an_entry: bool,
+    /// The save only takes earlier ones back, or it also lacks an older line that was deleted after this one came.
+    is_likely_had: bool,
     is_a_gauge: bool,
 }
 
@@ -86,43 +86,17 @@ impl Versions {
         Arrivals(BTreeSet::from_iter(known).into_iter().rev().copied().collect())
     }
 
-    pub(super) fn has_met_the_last(&self, saver: Saver) -> bool {
-        Some(self.last) == if saver.is_new { self.loads.last_read() } else { self.saves.last().copied() }
-    }
-
-    /// Whether this `saver` has had the last version. An editor may read the file just before it saves an older buffer,
-    /// so it must be known to have loaded no version that the save could come from.
+    /// Whether this `saver` has saved the last version, and can have no other buffer that the save could come from.
     pub(super) fn has_had_the_last(&self, saver: Saver, file: &Lines) -> bool {
         // Whoever began the file has had nothing older to load.
-        let first = self.entries.iter().map(|it| it.born).min().filter(|_| !saver.is_new);
-        let first = first.filter(|first| self.saves.first() == Some(first)).unwrap_or(0);
-        let oldest = self.arrivals(file).oldest(1).max(first);
+        let first = self.entries.iter().map(|it| it.born).min().filter(|first| self.saves.first() == Some(first));
+        let oldest = self.arrivals(file).oldest(1).max(first.unwrap_or(0));
         let first_heard = (self.last + 1).saturating_sub(saver.versions_heard).min(self.last);
-        self.has_met_the_last(saver)
+        self.saves.last() == Some(&self.last)
             && self.loads.among(oldest..first_heard).is_none()
-            && self.loads.uncounted().among(oldest..self.last) <= (!saver.is_new).then_some(Kind::Absent)
-    }
-
-    /// Whether the save only takes rival wordings from lines that are `contested`. An idle editor that has just one of the
-    /// wordings would save the same, so that is no proof.
-    pub(super) fn is_a_choice(&self, old: &Lines, new: &Lines, contested: &[String]) -> bool {
-        let is_contested = |line: &Line| contested.iter().any(|it| it.contains(line.words) || line.words.contains(it));
-        let drops_a_wording = |hunk: &Stretch| {
-            let (gone, left) = (&old.all[hunk.old.clone()], &new.all[hunk.new.clone()]);
-            let near = &new.all[hunk.new.start.saturating_sub(1)..new.count().min(hunk.new.end + 1)];
-            let has_a_rival = |line: &Line| near.iter().any(|it| it.says_something() && is_correction(it, line));
-            let is_a_part = |it: &Line| {
-                // If the file has had that part as a line, this may be an older text, which only lacks the rest.
-                gone.contains(it) || gone.iter().any(|line| line.words.contains(it.words)) && !self.has_lost(it)
-            };
-            left.iter().all(is_a_part) && gone.iter().all(|line| is_contested(line) && has_a_rival(line))
-        };
-        !contested.is_empty() && hunks(&old.all, &new.all).iter().all(drops_a_wording)
-    }
-
-    fn has_lost(&self, line: &Line) -> bool {
-        let hash = hash(line);
-        line.says_something() && self.entries.iter().any(|it| it.hash == hash && it.died.is_some())
+            && self.loads.uncounted().among(oldest..self.last) <= Some(Kind::Absent)
+            // One that only writes may do so for those that have read.
+            && (saver.has_read || self.loads.among(oldest..self.last) < Some(Kind::Read))
     }
 
     /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
@@ -221,8 +195,7 @@ impl Versions {
                     let stands = saved.contains(&entry.hash) && corrected.contains(&line);
                     let is_added = !rewrites.contains(&Some(entry.born));
                     let is_a_gauge = !is_added && !typed.is_empty() && rewrites.len() >= REWRITES_OF_A_GAUGE;
-                    let was_had = grounds.has_had_the_last || grounds.has_met_the_last && is_a_gauge;
-                    if was_had || stands || near().any(|it| goes_on_from(&text, it)) {
+                    if grounds.has_had_the_last || stands || near().any(|it| goes_on_from(&text, it)) {
                         return Fate::Goes;
                     }
                     self.fate_by_loads(
@@ -232,6 +205,9 @@ impl Versions {
                             is_added,
                             is_reworded,
                             is_beside_an_entry: !typed.is_empty() && !loaded.pairs.is_empty(),
+                            is_likely_had: loaded.is_undo
+                                || !text.says_something()
+                                || Some(entry.born) < last_shared_delete,
                             is_a_gauge,
                         },
                     )
@@ -301,7 +277,9 @@ impl Versions {
             return if rival(COINCIDENCES_OF_A_PROOF).is_some() { Fate::Offered } else { Fate::Goes };
         };
         let is_likely_unseen = line.is_added && !line.is_reworded && (kind > Kind::Unseen || line.is_beside_an_entry);
-        if is_likely_unseen && !line.is_a_gauge { Fate::Stays } else { Fate::Offered }
+        // Just so does `sed -i` look, and anyone who opens the file afresh to take a save back.
+        let is_likely_undone = kind == Kind::Spent && was_read && line.is_likely_had;
+        if is_likely_unseen && !is_likely_undone && !line.is_a_gauge { Fate::Stays } else { Fate::Offered }
     }
 
     /// The lines that one save has deleted and `file` brings back, perhaps because its editor has had them all along. Each

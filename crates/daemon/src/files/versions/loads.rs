@@ -26,11 +26,10 @@ impl Reads {
     }
 }
 
-/// A process with one buffer, as the system [tells](crate::files::savers) of the one that has made a save.
+/// The one process that writes a file, and has read it once at most, as the system [tells](crate::files::savers).
 #[derive(Clone, Copy)]
 pub struct Saver {
-    /// It has begun by reading the file's last version. Otherwise it has made the saves before this one too.
-    pub is_new: bool,
+    pub has_read: bool,
     /// Nothing is known of what it did before the file's last so many versions.
     pub versions_heard: u32,
 }

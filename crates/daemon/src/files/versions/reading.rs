@@ -84,6 +84,8 @@ pub(super) struct Comparison {
     pub lines: Vec<usize>,
     pub pairs: Vec<Pair>,
     others: usize,
+    /// The other text is just that of an earlier version, since which nobody but editors here has changed anything.
+    pub is_undo: bool,
 }
 
 impl Comparison {
@@ -105,14 +107,12 @@ fn any_touches(hunks: &[Stretch], lines: &Range<usize>) -> bool {
 
 impl Versions {
     /// `file` has been saved over the text of its `base`. If it `may_be_several` saves, no editor need have all of it.
-    /// `contested` are the passages of the document that are conflicts.
     pub fn read(
         self,
         base: (&str, &Origins),
         file: &str,
         known: Known,
         may_be_several: bool,
-        contested: &[String],
         saver: Option<Saver>,
     ) -> Reading {
         let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
@@ -131,9 +131,7 @@ impl Versions {
         let grounds = Grounds {
             is_exported: known == Known::Exported,
             has_had_the_last: saver.is_some_and(|it| versions.has_had_the_last(it, &new)),
-            has_met_the_last: saver.is_some_and(|it| versions.has_met_the_last(it)),
         };
-        let is_a_choice = grounds.has_had_the_last && versions.is_a_choice(&old, &new, contested);
         if is_of_the_last || grounds.has_had_the_last {
             loaded = versions.compare(versions.last, &saved);
         }
@@ -149,9 +147,6 @@ impl Versions {
             let stays = |at: usize| rotation == Rotation::OutOfSight && versions.entries[at].is_a_colleagues();
             let fate = |&at: &usize| if stays(at) { Fate::Stays } else { Fate::Goes };
             fates = present.iter().map(fate).collect();
-        }
-        if is_a_choice {
-            fates.fill(Fate::Goes);
         }
         let is_sure = Vec::from_iter(fates.iter().map(|&it| it != Fate::Stays));
         versions.keep_forms_apart(&mut loaded, &is_sure, &new);
@@ -201,7 +196,7 @@ impl Versions {
                     _ => {}
                 }
             }
-            let back = Vec::from_iter(typed.filter(|line| !is_a_choice && is_back(line)).map(|line| new.all[line]));
+            let back = Vec::from_iter(typed.filter(is_back).map(|line| new.all[line]));
             lines.extend(back.iter().any(|line| !line.is_blank()).then_some((UNKNOWN_WORDING, None)));
             overruled.extend(back);
             if let Some((at, twin)) = same.map(|(line, twin)| (line_of_base(line), new.all[twin])) {
@@ -307,7 +302,13 @@ impl Versions {
 
     fn compare(&self, version: u32, others: &[u64]) -> Comparison {
         let lines = self.lines_of(version);
-        Comparison { version, pairs: common(&self.hashes_of(&lines), others), lines, others: others.len() }
+        Comparison {
+            version,
+            pairs: common(&self.hashes_of(&lines), others),
+            lines,
+            others: others.len(),
+            is_undo: false,
+        }
     }
 
     /// The version that has most of the `saved` lines, and then the fewest others. Of several, the newest.
@@ -376,7 +377,8 @@ impl Versions {
         let later = [self.last].into_iter().chain(self.saves.iter().rev().flat_map(|&save| [save + 1, save]));
         let mut later = later.filter(|version| (nearest.version + 1..=self.last).contains(version));
         let found = later.find(is_taken_back);
-        found.map_or(nearest, |version| self.compare(version, saved))
+        let is_undo = changes.is_empty();
+        found.map_or(nearest, |version| Comparison { is_undo, ..self.compare(version, saved) })
     }
 
     /// Two people who fill in one form write blocks that share lines. So where a save has a block that it may never have

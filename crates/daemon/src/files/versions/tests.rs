@@ -38,7 +38,7 @@ impl Mirrored {
         self.versions.note(Reads::default());
         let (mut text, origins) = (self.text, Origins::default());
         let known = if text.is_empty() { Known::MayBeAppended } else { Known::Nothing };
-        let it = self.versions.read((&text, &origins), file, known, false, &[], None);
+        let it = self.versions.read((&text, &origins), file, known, false, None);
         let merged = merge((&it.text, &it.origins), (&text, &origins), file, &it.doubts);
         merged.patches.iter().for_each(|Patch(at, deleted, inserted)| text.replace_range(*at..at + deleted, inserted));
         assert_eq!((&*text, merged.passages.iter().any(|it| it.rival.is_some())), (expected, is_conflict));

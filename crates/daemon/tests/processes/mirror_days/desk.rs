@@ -192,6 +192,10 @@ impl Desk {
             if it.rng.random_bool(it.backups_share) && path.exists() {
                 self.story.push("  after it has read the file for a backup".into());
                 self.judge.has_other_loads = true;
+                if it.rng.random() {
+                    self.story.push("  in a new process, which has recovered its buffer".into());
+                    it.shells[editor] = Shell::start();
+                }
                 it.shells[editor].read(&path);
             }
             it.shells[editor].write(&path, text);

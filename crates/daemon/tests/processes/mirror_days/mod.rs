@@ -101,12 +101,12 @@ fn few_saves_of_a_careful_person_make_a_conflict() {
     let alone = Habit { reopens: false, colleagues_share: 0.0, stray_share: 0.0, is_blind: false };
     let mut misses = Vec::new();
     for (habit, most_percent) in [
-        (Habit { reopens: true, ..alone }, 5),
+        (Habit { reopens: true, ..alone }, 20),
         (Habit { reopens: true, colleagues_share: 0.3, ..alone }, 15),
         (alone, 0),
         (Habit { stray_share: 0.1, ..alone }, 5),
         (Habit { stray_share: 1.0, ..alone }, 5),
-        (Habit { reopens: true, stray_share: 1.0, ..alone }, 15),
+        (Habit { reopens: true, stray_share: 1.0, ..alone }, 20),
         (Habit { is_blind: true, ..alone }, 20),
     ] {
         let counts = [(); 4].map(|()| AtomicU64::new(0));

@@ -1,10 +1,10 @@
 # In a mirrored file, the unwanted wording of a conflict came back when it was deleted
 
 - Class: promise
-- State: mended
+- State: partly mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: `either_wording_of_a_conflict_can_be_deleted_in_the_file` in `crates/daemon/tests/processes/mirror_loads.rs`
+- Test: `only_ones_own_wording_of_a_conflict_can_be_deleted_in_the_file` in `crates/daemon/tests/processes/mirror_loads.rs`
 
 **How it showed.** After a merge a file had two wordings of a line. Whichever its user deleted was put back.
 
@@ -15,3 +15,5 @@ That was a guess, and an independent test showed its price. A stale editor ticke
 
 **Fix.** `mirror` [counts loads](../counting-loads.md). If the file has been read with both wordings, and the save only drops one, the document reads as it was saved.
 An idle editor that never had the dropped wording would save the same, so that wording is kept as a side or in a report.
+
+**Since then** that holds only for one's own wording. To let a save delete a colleague's [lost it to a cherry-pick](a-cherry-pick-passes-for-a-choice-of-wording.md).

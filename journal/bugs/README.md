@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-902 mended, 61 partly mended, 56 open, and 10 that no program can mend.
+901 mended, 62 partly mended, 56 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -111,6 +111,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship that upgrades late has no link](a-ship-that-upgrades-late-is-cut-off.md) | promise | partly mended | `the_parcels_of_an_earlier_version_are_read` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
+| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | partly mended | `only_ones_own_wording_of_a_conflict_can_be_deleted_in_the_file` |
 | [After a folder is renamed, each move into it costs 165 kB](each-move-costs-all-moves.md) | promise | partly mended | `a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again` |
 | [Small gaps in the trash, search and dialogs of the page](gaps-in-the-page.md) | promise | partly mended | `search finds an attachment without its accents, and does not say that it found nothing` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
@@ -830,7 +831,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | mended | `a_copy_of_the_only_peer_that_is_not_metered_is_noticed` |
 | [A document that had been given up stayed damaged for good](closed-document-stayed-damaged.md) | promise | mended | `a_document_that_was_given_up_needs_no_neighbour_after_damage` |
 | [With no checkpoints, a peer read each long journal every two minutes](compactions-in-vain.md) | promise | mended | `a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again` |
-| [In a mirrored file, the unwanted wording of a conflict came back when it was deleted](conflict-is-not-settled-in-a-mirrored-file.md) | promise | mended | `either_wording_of_a_conflict_can_be_deleted_in_the_file` |
 | [On a phone, the conflict panel hid the text](conflict-panel-hid-the-text.md) | promise | mended | `on a small phone, the conflicts leave room for a linked passage, and for the text under Find` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [Under heavy typing, a council of five copies was not restored](council-of-copies-is-not-restored-under-load.md) | promise | mended | `an_order_to_restore_goes_on_from_the_last_one_only_if_it_follows_at_once` |

@@ -44,4 +44,4 @@ The seal ends only when that matters: at a correction, after a pause, or when co
 Its wording is kept as a paste. As typed text, it answered each conflict with the whole document, since no checkpoint shows that the rival had had it.
 
 **Cost.** If the other site is a second ship, and both are cut off before it has passed the text on, that text crosses the shore's unsealed.
-[What is left](bugs/text-that-was-just-typed-garbled-its-corrections.md) is a link that goes in mid-typing.
+A link that goes in mid-typing needs [a guard](guarding-new-text.md).

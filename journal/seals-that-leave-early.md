@@ -46,3 +46,15 @@ For a number or a replacement we give up the first. For letters we give up the t
 | One seal for each word that a typist enters, which allows its author's later keys | Reckoned only, from 1,200 runs of typing in `no-hubs` at 17 bytes a seal: 5 to 8% more bytes, and a companion and reviews for each document that is edited. It marks live typing in one word too. |
 | Whoever holds an edit that has waited ten seconds seals it | Argued only. In a fleet that is behind that is every edit. To publish only the seals that break, a hub would have to load each document. |
 | Each reader compares the changes in its journal | Argued only. A change does not say what its author had seen since its basis, and a net change has no basis. |
+
+## Two later attempts
+
+Both were built, and passed the test of letters that are changed key by key. Bytes an edit are the mean of three seeds of the short scenarios.
+
+| A seal leaves early for | `no-hubs` | `peak` | Tests that then fail |
+|---|--:|--:|---|
+| Only corrections, as now | 17.0 | 10.2 | |
+| Also a word of another's in which letters were deleted and typed | 20.7 | 13.7 | A slow hub no longer keeps open documents live through a rush. Two inserts stay unmarked. |
+| Every change within another's word | 24.7 | 18.0 | That one, and live typing in one word is a conflict. |
+
+Each trades one broken promise for another, so neither was kept.

@@ -40,7 +40,7 @@ These are all the callers of `Recovery::issue` for a document that people read.
 That one test replaced the rules that had been drafted for whole lines beside a word, for lines that both add, and for lines that both delete.
 
 A client is taken to be *typing live* if the document is watched or the edit is one key, and its base was current within the last three or four seconds. Then only a replaced word or a number can be a conflict, as between peers.
-In a watched document, a key that follows another within three seconds is not checked at all, since [its rival is most often the key before it](bugs/a-typist-had-conflicts-with-their-own-keys.md).
+In a watched document, a key is not held against [its typist's own last keys](bugs/a-key-with-an-old-base-passed-for-typing.md).
 
 **What failed.** At first any change within three seconds made a client live, however old its base. An independent test showed that in a busy document this always held.
 An edit that left the text as the rivals had it was first called harmless. But a delete that finds nothing may have met text that was typed anew, which the fuzzer showed in 6 of its first 95 seeds.

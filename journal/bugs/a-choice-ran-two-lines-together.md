@@ -19,4 +19,4 @@ All of these are in `seals/choices.rs`.
 | Words that a rival's partial wording did not name passed for later ones, and stayed without the rest of their line. | The choice is withheld. |
 
 **Not checked.** The oracle's rule judges one change by each author, since more can rightly give a line that nobody had. Run on all of 1,200 fresh seeds, it found five such lines, and three faults, of the last two kinds above.
-In seed 337, with six changes, a line that the merge had garbled was still joined to the chosen side's last. [A last check](../a-last-check-of-each-choice.md) now withholds a choice with a sentence that no side had, unless the passage has been edited since. That seed has not been read again.
+In seed 337, with six changes, a line that the merge had garbled was still joined to the chosen side's last. [A last check](../a-last-check-of-each-choice.md) now withholds a choice with a sentence that no side had, unless the passage has been edited since. That seed passes, though its sentences are judged only by that check.

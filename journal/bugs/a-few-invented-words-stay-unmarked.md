@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: `fuzz --corrections`, seeds 2541274180, 2541276163 and 2541276511, which fail at d8b544b4 and at f3032c91
 - Cases: none
-- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` and the tests after it in `crates/protocol/src/seals/tests/voyages.rs`
+- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` and the tests after it in `crates/protocol/src/seals/tests/voyages.rs`, of which `known_issue_a_word_can_lose_its_mark_when_keys_delete_the_rest_of_its_conflict` shows what is left
 
 **How it showed.** In 3,000 seeds, merges made 1,438 words that nobody wrote. Three of those lay under no conflict in the end.
 
@@ -26,11 +26,12 @@
 | Lines whose paste had been cut at one end were intact whatever ran into the other. | Each end is excused by itself. |
 | A delete passed for the taking back of an addition, though only an answer or the inside of a paste had added that text. | It is sealed as a delete. |
 | A garbled word was proved by the wording of a later edit, or by a paste that others had changed. | Neither proves it. |
+| A rival deleted only a letter that a wording had found. | That wording's author looks for pieces then too. |
+| A conflict had three sides, so the typist of its first word gave none, and that word passed for a later one. | No word does in a conflict that is full. |
 
 **Seen.** `fuzz --corrections --seeds 20000 --first 3860507463` passes, with 9,702 invented words, on the seals of 0713a064. 139 times one was unmarked while a laptop was still shut.
 
-**What is left.** The model invents words about a hundred times faster. In 80,000 fresh seeds it found 4 of 235,218 before the last four fixes, and in 80,000 others 1 of 237,092 after them.
-In that one, seed 1842008302, a conflict with three sides covered the word only because it began at the space after it, and a key then parted the two.
-In texts of a few words, 80,000 fresh seeds left 2 of 169,900: seeds 31009566 and 31063739 of `so_does_each_in_a_text_of_a_few_words`. Both pass if `strays.rs` also suspects any rival where a wording has lost a letter that it found. What that would mark needlessly was not measured, so it was left out.
+**What is left.** The model invents words about a hundred times faster. After the last two fixes, 40,000 fresh seeds of short texts left none of 84,455, and 27,000 of long ones left 2 of 79,342: seeds 6004359 and 6003638.
+In both, keys delete the rest of a conflict and leave one garbled word of it. To call every word garbled that no side has was tried, and marked neither.
 
 `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` let one word in 200 pass for a time. It again allows none, and 100,000 seeds with 77,250 invented words pass.

@@ -14,4 +14,4 @@
 
 **Cost.** Those seals stay until every member has their edit.
 
-**What is left.** A person who deletes one copy by hand, while an author who is apart from them deletes the other, leaves none. History has the text.
+A person who deletes one copy by hand meanwhile [keeps the other](both-equal-copies-were-deleted.md).

@@ -17,7 +17,19 @@ A first fix kept the note on the deleter's disk, so the word was unmarked while 
 The first delete now publishes its note at once, in any text. And each sitting that changes a conflict's sentence leaves a note of it as it stood (`seals/sittings.rs`), so a restore to any version finds one.
 The tests are `a_mark_comes_back_whole_though_two_peers_or_two_starts_have_each_deleted_a_part` and the two after it, and the last step of `fuzz --corrections`.
 
-**What is left.** Text that has no stop or line break within 500 characters gets no note for each sitting. There, a version between a conflict's first delete and its last can come back unmarked, as can one from before it was typed into.
-The scenarios' text is all of that kind, and those notes would cost them 4% more bytes or worse.
+**The last key.** A key that deleted the last of a conflict, which that peer had cut before, left no note of it (`fuzz --corrections`, seed 4100000768). It now leaves its sitting's: `a_mark_comes_back_though_keys_have_deleted_the_last_of_a_conflict_that_was_cut_before`.
+
+**Text that runs on,** with no stop or line break within 500 characters, now gets a note for each sitting within 16 characters of a conflict of up to 80: `every_version_of_a_marked_word_comes_back_marked_in_a_text_that_has_no_stop`.
+
+**What is left.** A longer conflict in such text comes back only as it first or last stood, and a shorter one can stay unmarked if the text was changed a little further off on both sides. The scenarios' text is all of that kind.
+
+| Tried: a note from each sitting | Bytes an edit, short `no-hubs` | Short `peak` | Its allocations, millions |
+|---|--:|--:|--:|
+| None | 17.1 | 10.2 | 19 |
+| Within 128 characters of any conflict | 18.1 | 12.0 | 33 |
+| Within 128 of a short one | 17.1 | 10.9 | 24 |
+| That touches a short one | 17.0 | 10.3 | 19 |
+
+Each is the mean of two seeds.
 
 **Cost.** See [the decision](../marks-that-last.md).

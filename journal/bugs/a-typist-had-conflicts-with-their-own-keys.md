@@ -1,7 +1,7 @@
 # A typist who was ahead of a slow peer had conflicts with their own keys
 
 - Class: hang
-- State: partly mended
+- State: mended
 - Found by: `real-smoke` on a crowded machine, once edits were held against their base
 - Cases: none
 - Test: `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys`
@@ -15,5 +15,4 @@ The slower the peer, the older the bases, and the more seals it had to work thro
 
 **Wrong guesses.** The fence, and views that hold their markers. A build from before both was worse still.
 
-**What is left.** Such later keys get no mark if they cross a colleague's change to the same word on its way in, as in 0.10.0. A peer cannot tell which client made an unseen change, and a rule that knew could check them all.
-`smoke` still takes a fifth more bytes than before.
+**Later.** That also spared keys which crossed a colleague's change. [Only the typist's own keys are now passed over](a-key-with-an-old-base-passed-for-typing.md). `smoke` took a fifth more bytes than in 0.10.0, and has not been measured since.

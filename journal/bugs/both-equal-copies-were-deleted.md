@@ -14,4 +14,5 @@
 
 **Cost.** That copy counts as the third peer's writing. While two peers' settlements or restores are on record, each edit that deletes looks for equal copies.
 
-**What is left.** The third peer must have both seals. If its link drops between a restore and that one's seal, it cannot tell.
+**With one seal.** The third peer's link may drop between a restore and its seal. So an equal text of another stream, right beside a sealed copy, counts too, unless the edit is a single key. That guess only types anew.
+The test is `a_copy_that_a_person_leaves_is_typed_anew_though_the_seal_of_either_has_yet_to_come`, without peers: in the simulator, the seal came with its text at each of five sizes.

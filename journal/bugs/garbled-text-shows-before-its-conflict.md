@@ -13,5 +13,5 @@
 **Fix.** A change to a number, and any replacement of up to 80 characters in one edit, [leaves with its seal](../seals-that-leave-early.md). Every catch-up sends a document's seals ahead of it.
 
 **What is left.** Both of two crossing edits may be of another kind: letters that are changed key by key, or changes to text that no checkpoint has yet. Their conflict shows a round trip after the text, or when one of the two laptops is back.
-A seal for those too costs 43% more bytes for each edit. For keys that cross at the same moment, [no program can do better](../seals-that-leave-early.md#what-no-program-can-do-and-what-is-only-too-dear) without marking live typing. For the others one could.
+[Two ways to seal those too](../seals-that-leave-early.md#two-later-attempts) were built. They cost 20 to 80% more bytes for each edit, and each failed another test. For keys that cross at the same moment, [no program can do better](../seals-that-leave-early.md#what-no-program-can-do-and-what-is-only-too-dear) without marking live typing. For the others one could.
 A seal follows its edit on the link, so a batch that fills between the two parts them by one batch.

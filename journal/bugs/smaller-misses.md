@@ -5,7 +5,6 @@
 - Found by: several audits
 - Test: none
 
-- A document that is opened in the middle of a long return can show its text before its conflicts.
 - A few simulated storms in a thousand [fail, and are not traced](../untraced-seeds.md).
 - Rarely, history says that it cannot tell the text at a time [for which it should know it](../untraced-seeds.md).
 - If a crash or damage takes history's notes of both a deletion and its undoing, `restore --all` [does not know of that stay in the trash](../history-as-shown.md#what-the-oracle-excuses). The id of a version that a full disk or damage has cost can name another version after a restart, if history's note that the clock was set back is lost as well. A time that the clock has shown twice then gives the text of either showing.

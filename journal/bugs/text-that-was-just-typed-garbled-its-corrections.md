@@ -1,10 +1,10 @@
 # Corrections of text that was typed just before an outage had false sides, or no mark
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent trial of the page; then `fuzz --crossings`, once it drew such text
 - Cases: none
-- Test: `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed`, `two_corrections_of_what_was_just_typed_have_their_true_sides`, `corrections_of_different_lines_that_were_just_typed_raise_nothing`
+- Test: `an_author_who_is_cut_off_or_shut_down_at_its_last_key_disputes_no_correction_of_what_had_arrived` and the three after it, `two_corrections_of_what_was_just_typed_have_their_true_sides`, `corrections_of_different_lines_that_were_just_typed_raise_nothing`
 
 **How it showed.** ada typed a document, and the link went before a checkpoint had it. ada made 45 read 48, and bo 55. "Use this" left "5548 psi" and took the mark away. Corrections of different lines were one conflict over all of the text.
 The fuzzer also found two changes to one sentence, or two lines that were each typed anew, with no mark at all.
@@ -13,5 +13,4 @@ The fuzzer also found two changes to one sentence, or two lines that were each t
 
 **Fix.** Once typed text has arrived at another site, [its seal ends](../a-last-check-of-each-choice.md#text-that-was-just-typed) when its author turns back, pauses or loses contact. A last check withholds any choice with a word that no one author had.
 
-**Left.** The old behaviour stays, but for that check, if the link goes in mid-typing or within a round trip of the last key, or if the typist is on a ship and not its gateway. The author cannot know then what others have seen.
-With no pause before the cut, 11 of 300 seeds still failed.
+**If the link goes in mid-typing,** or the typist is on a ship and not its gateway, the author cannot know what others have seen. Its corrections then get seals of their own, beside [a guard](../guarding-new-text.md) of the typing.

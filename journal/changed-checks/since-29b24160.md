@@ -26,3 +26,12 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | `an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_aboard_had_hidden` | It demanded the turned order, with a report. [The order no longer turns](../bugs/a-reissued-insert-changed-sides-unreported.md), so `an_edit_comes_home_on_its_side_of_text_that_a_thief_aboard_has_hidden` demands the right one, and `exact`. |
 | `check_reissue` in `crates/text/tests/text/histories.rs` | For the same reason, the one anchor that it allows may now be a marker that the crew has made. |
 | `refuse_bases_for_an_hour` in `crates/protocol/src/peer/tests/replica.rs` | It waits out [the document's own pause](../bugs/refused-preview-silences-a-shipmate.md) too, with the same limits. It also demands that the link's pause stays under a minute, which was a known issue. |
+
+## Conflicts
+
+| Check | Change |
+|---|---|
+| `after_a_month_a_mark_comes_back_without_its_wordings` | It stopped all peers for 31 days, which moves only their clocks. That [may no longer delete](../bugs/wrong-clock-drops-the-sides-of-conflicts.md). A peer now runs for 31 shortened days, and the wordings must be gone as before. They must also outlast a clock that is a year ahead. |
+| `Fleet::patch_from` | Stricter. It gave all patches on one base one id, so `a_typist_who_is_ahead_of_a_slow_peer_…` saved only its first key. |
+| `known_issue_an_author_who_is_cut_off_at_its_last_key_…` | Turned round, and drawn for a shipmate and a laptop that is shut too. |
+| The model in `seals/tests/voyages.rs` | Its desks now know which seals have been delivered, as peers do. What it demands is unchanged. |

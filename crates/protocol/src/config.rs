@@ -124,6 +124,8 @@ pub struct Thresholds {
     pub prioritised_docs: usize,
     /// A conflict with so many seals has no sides, and an edit there leaves a fence: see `seals/fences.rs`. All peers have the same.
     pub crowded_seals: usize,
+    /// Wordings are kept for thirty of these, by the fleet's age.
+    pub day_of_seals: Duration,
     /// What it takes from other peers at most.
     pub limits: Limits,
 }
@@ -195,6 +197,7 @@ impl Thresholds {
         group_streams: 256,
         prioritised_docs: 8,
         crowded_seals: 64,
+        day_of_seals: Duration::from_secs(24 * 3600),
         limits: Limits::USUAL,
     };
 
@@ -228,6 +231,7 @@ impl Thresholds {
         group_streams: 2,
         prioritised_docs: 1,
         crowded_seals: 3,
+        day_of_seals: Duration::from_secs(24 * 3600),
         limits: Limits::TINY,
     };
 

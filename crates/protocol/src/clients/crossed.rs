@@ -3,10 +3,11 @@
 
 use super::rebase::{CLIENT, PEER, Piece, Rebased, Source};
 use crate::api::{Passage, Rejection};
-use crate::documents::Renumberings;
+use crate::documents::{Renumberings, Shift};
 use crate::identity::PeerId;
 use crate::seals::{self, Meeting, Sight, meetings};
 use driftline_text::Document;
+use std::ops::Range;
 
 /// `now` is this peer's text, and `quotes` what has been deleted from it. Fails if the client's wording is no longer known.
 pub(super) fn passages(
@@ -15,6 +16,7 @@ pub(super) fn passages(
     quotes: &[char],
     sight: Sight,
     renumberings: &Renumberings,
+    has_a_rival: impl Fn(&Range<usize>) -> bool,
 ) -> Result<Vec<Passage>, Rejection> {
     let placed = |it: &Piece| seals::Piece {
         len: it.len,
@@ -36,5 +38,18 @@ pub(super) fn passages(
             .then_some(Passage { after, before, was, text, rival: Some(rival), rival_author })
             .ok_or(Rejection::BaseTooOld)
     };
-    meetings(&Vec::from_iter(pieces.iter().map(placed)), now, spell, sight).into_iter().map(passage).collect()
+    let all = meetings(&Vec::from_iter(pieces.iter().map(placed)), now, spell, sight);
+    all.into_iter().filter(|it| has_a_rival(&it.places[0])).map(passage).collect()
+}
+
+/// Whether any of the `unseen` shifts has touched what is now this `place`, but for those that `are_own`.
+pub(super) fn has_a_rival(place: &Range<usize>, unseen: &[Shift], are_own: &[bool]) -> bool {
+    let Range { mut start, mut end } = *place;
+    std::iter::zip(unseen, are_own).rev().any(|(shift, is_own)| {
+        let [at, deleted, inserted] = [shift.position, shift.deleted, shift.inserted].map(|it| it as usize);
+        let touches = at <= end && start <= at + inserted;
+        start = if at + inserted < start { start + deleted - inserted } else { start.min(at) };
+        end = if at <= end { end.max(at + inserted) + deleted - inserted } else { end };
+        touches && !is_own
+    })
 }

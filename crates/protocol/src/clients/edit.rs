@@ -20,6 +20,7 @@ use crate::stub::{RequestHash, Stub};
 use crate::time::Time;
 use driftline_text::Splice;
 use serde::Serialize;
+use std::ops::Range;
 
 const MAX_PATCHES: usize = 10_000;
 
@@ -81,7 +82,8 @@ pub fn save<'a>(
     }
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
-    let issuer = issuer.into();
+    let (issuer, current) = (issuer.into(), documents.catalog[doc].revision);
+    let key_base = draft.base().filter(|_| matches!(&draft, Draft::Patches(_, patches) if is_one_key(patches)));
     let patches = patches_of(env, documents, doc, draft, issuer.author.is_some().then_some(issuer.intent));
     let (patches, mut crossed) = patches.map_err(|why| if is_bare { refuse(env, reports, why) } else { why })?;
     let intent = match issuer.intent {
@@ -95,6 +97,7 @@ pub fn save<'a>(
         Intent::Restoring | Intent::Settling(_) | Intent::Entry => return Err(Rejection::BaseTooOld),
     };
     let (revision, ids) = Issuer { intent, ..issuer }.issue(env, documents, doc, patches, &id)?;
+    key_base.into_iter().for_each(|base| documents.note_key(doc, current, base));
     reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
@@ -126,9 +129,8 @@ fn patches_of(
         Draft::Patches(_, patches) if patches.len() > MAX_PATCHES => Err(Rejection::TooLarge),
         Draft::Patches(base, patches) => {
             documents.view(env, doc)?;
-            let awaits_keys_until = if is_one_key(&patches) { env.now + TYPING_PAUSE } else { env.now };
             let placed = place(env.now, documents, doc, base, patches, intent);
-            documents.note_patched(env.now, doc, awaits_keys_until);
+            documents.note_patched(env.now, doc);
             placed
         }
     }
@@ -154,7 +156,8 @@ fn place(
     };
     let quotes = view.history.quotes_of(&mut unseen);
     // A typist who does not wait for answers has not seen their own last keys, and the slower the peer, the more of them.
-    let goes_on_typing = is_one_key(&patches) && view.watchers > 0 && now < view.awaits_keys_until;
+    let may_type_ahead = matches!(intent, Some(Intent::Plain)) && is_one_key(&patches) && view.watchers > 0;
+    let own_keys = base.filter(|_| may_type_ahead).and_then(|base| view.history.keys_ahead_of(base, now, TYPING_PAUSE));
     // Any other edit is a program's, which has chosen what to type anew.
     let may_be_a_paste = matches!(intent, Some(Intent::Plain));
     let patches = if may_be_a_paste { without_the_unchanged(patches, &unseen, &view.document)? } else { patches };
@@ -163,12 +166,15 @@ fn place(
     let is_recent = || base.is_none_or(|base| view.history.was_current(base, now, TYPING_PAUSE));
     let sight = match intent {
         None => None,
-        Some(Intent::Plain) if goes_on_typing => None,
+        Some(_) if own_keys.is_some() => Some(Sight::Live),
         Some(Intent::Restoring) => Some(Sight::Planned),
         Some(_) if (view.watchers > 0 || is_a_key) && is_recent() => Some(Sight::Live),
         Some(_) => Some(Sight::Blind),
     };
-    let crossed = sight.map(|it| crossed::passages(&rebased, &view.document, &quotes, it, &documents.renumberings));
+    let has_a_rival =
+        |place: &Range<usize>| own_keys.as_ref().is_none_or(|it| crossed::has_a_rival(place, &unseen, it));
+    let crossed =
+        sight.map(|it| crossed::passages(&rebased, &view.document, &quotes, it, &documents.renumberings, has_a_rival));
     let (crossed, Rebased { splices, gone, .. }) = (crossed.transpose()?, rebased);
     let gone = ids_at(gone, view.history.removed_since(base.unwrap_or(current)));
     Ok((Patches { splices, gone }, crossed.unwrap_or_default()))

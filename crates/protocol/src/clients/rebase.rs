@@ -235,6 +235,7 @@ mod tests {
                 displaces: false,
                 is_named: false,
                 is_quoted: false,
+                key_lag: 0,
             }
         };
         let unseen: Vec<_> = unseen.iter().map(shift).collect();
@@ -275,6 +276,7 @@ mod tests {
             displaces: true,
             is_named: false,
             is_quoted: false,
+            key_lag: 0,
         };
         let b_moves_to_the_end = [shift(1, 1, 0), shift(2, 0, 1)];
         let rebased = |position, deleted, inserted: &str| {

@@ -130,9 +130,13 @@ impl Documents {
     }
 
     /// The patches that the document's view was kept for have come.
-    pub fn note_patched(&mut self, now: Time, doc: DocId, awaits_keys_until: Time) {
-        let view = self.parts.views.get_mut(doc).expect("it was just used");
-        (view.awaits_patches_until, view.awaits_keys_until) = (now, awaits_keys_until);
+    pub fn note_patched(&mut self, now: Time, doc: DocId) {
+        self.parts.views.get_mut(doc).expect("it was just used").awaits_patches_until = now;
+    }
+
+    /// The change that led away `from` this revision was a single key, whose client had seen the text of `base`.
+    pub fn note_key(&mut self, doc: DocId, from: Revision, base: Revision) {
+        self.parts.views.get_mut(doc).into_iter().for_each(|view| view.history.note_key(from, base));
     }
 
     /// Starts one watch of a view that was just used.

@@ -29,6 +29,8 @@ pub struct Shift {
     pub is_named: bool,
     /// The text that it deleted comes next in [`History::quotes_of`].
     pub is_quoted: bool,
+    /// If it is a single key of this peer's client: one more than the revisions by which that client was behind, at most.
+    pub key_lag: u8,
 }
 
 /// A view's newest shifts.
@@ -66,7 +68,7 @@ impl History {
             [splice.position, splice.deleted, splice.inserted.chars().count()].map(|count| count as u32);
         self.shifts.push_back((
             from,
-            Shift { position, deleted, inserted, displaces: false, is_named: false, is_quoted: false },
+            Shift { position, deleted, inserted, displaces: false, is_named: false, is_quoted: false, key_lag: 0 },
         ));
     }
 
@@ -85,6 +87,22 @@ impl History {
             let date = self.dates.iter().flatten().rfind(|(revision, _)| revision.0 <= left.0);
             date.is_some_and(|&(_, at)| now < at + ago + DATED_EVERY)
         })
+    }
+
+    /// The change that led away `from` this revision was a single key, whose client had seen the text of `base`.
+    pub(super) fn note_key(&mut self, from: Revision, base: Revision) {
+        let newest = self.shifts.back_mut().filter(|(revision, _)| *revision == from);
+        newest.into_iter().for_each(|(_, shift)| shift.key_lag = (from.0 - base.0 + 1).try_into().unwrap_or(u8::MAX));
+    }
+
+    /// For each of the shifts since `base`, whether it may be an earlier key of a client that still has that base. Such a client
+    /// had no later one then. None unless the last of those came no longer `ago` than this.
+    pub fn keys_ahead_of(&self, base: Revision, now: Time, ago: Duration) -> Option<Vec<bool>> {
+        let since = self.shifts.range(self.shifts.partition_point(|(revision, _)| revision.0 < base.0)..);
+        let is_ahead =
+            |(from, shift): &(Revision, Shift)| shift.key_lag == u8::MAX || u64::from(shift.key_lag) > from.0 - base.0;
+        let (last, _) = since.clone().rfind(|it| is_ahead(it))?;
+        self.was_current(*last, now, ago).then(|| since.map(is_ahead).collect())
     }
 
     /// The text that the `newest` shifts deleted, in their order. Those whose text is no longer kept cease to be quoted.

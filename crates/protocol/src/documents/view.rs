@@ -82,8 +82,6 @@ pub struct View {
     pub(super) changed: Time,
     /// A client has read it, and its patches would need the history.
     pub awaits_patches_until: Time,
-    /// A client has just sent a single key, and any that follows by then is more of that typing.
-    pub awaits_keys_until: Time,
     /// Its heap when that was last counted, which takes a walk over the document, and what has been inserted since.
     pub weight: usize,
     /// The checkpoint that it was last purged to, and when.
@@ -118,7 +116,6 @@ impl View {
             used: now,
             changed: now,
             awaits_patches_until: now,
-            awaits_keys_until: now,
             purged: (purged, now),
             purging: None,
             is_hidden: false,

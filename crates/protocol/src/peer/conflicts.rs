@@ -9,7 +9,7 @@ use crate::clients::retry::Attempt;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::FORKS;
-use crate::replication::{Link, Replication, is_through, takes_changes};
+use crate::replication::{Link, Replication, is_awaited, is_through, takes_changes};
 use crate::seals::{self, Audience, Contact, Editor, Intent, Issuer, Settlement};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,18 +56,26 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let may_write = |peer| ledger.roster().get(peer).is_some_and(|member| !member.is_reader());
     let shipmates = || network.contact().iter().filter(|&peer| peer != me && is_crew(peer));
     seals.author.has_no_stand_in = is_cut_off && shipmates().next().is_some() && !shipmates().any(may_write);
+    seals.author.calendar.note(&mut env.store, documents.progress.newest().index, ledger.age());
+    seals.author.note_contact(!is_cut_off);
     if before == Before::Commit {
         seals.author.deliveries.look(env.now, outlets(links, ledger, me).any(|link| is_through(link, network)));
     }
     if seals.author.deliveries.note_contact(is_cut_off) {
         seals.author.note_deliveries(None, |ids| outlets(links, ledger, me).any(|link| link.has_delivered(ids)));
     }
+    let is_aboard = |ids| {
+        let mut far = links.iter().filter(|link| !link.local);
+        let is_gateway = links.parent().is_none_or(|link| !link.local);
+        is_gateway && far.next().is_some_and(|link| is_awaited(link, ids)) && far.next().is_none()
+    };
     let mut editor = Editor { env, documents, recovery };
     seals.author.advance(
         &mut editor,
         |doc, now| seals.reviews.note(doc, now),
         contact,
         is_crew,
+        is_aboard,
         before == Before::Edit,
     );
     if before == Before::Commit {

@@ -342,8 +342,8 @@ impl Replica {
                 Kind::Segment => check_segment(env, &mut self.documents, slot),
                 Kind::Dates => self.documents.mend_dates(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
-                Kind::LedgerChunks | Kind::SubscriptionChunks | Kind::Erased => env.store.delete(slot),
                 Kind::Correspondence | Kind::ParcelBytes | Kind::Bulletin => env.store.delete(slot),
+                Kind::LedgerChunks | Kind::SubscriptionChunks | Kind::Erased | Kind::Calendar => env.store.delete(slot),
                 Kind::Seals | Kind::Wordings => self.seals.author.mend(&mut env.store, slot),
                 Kind::Kept => self.net_changes.kept.note_damaged(&mut env.store, slot.number),
                 // That fails the commit, and the start that follows mends it.

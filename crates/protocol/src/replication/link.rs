@@ -362,6 +362,11 @@ pub fn is_through(link: &Link, network: &Network) -> bool {
         && network.undelivered(link.id(), Channel::Live).is_empty()
 }
 
+/// Whether the neighbour would have said that it holds this change, which was made here, and has not.
+pub fn is_awaited(link: &Link, ids: Span) -> bool {
+    link.trust == Trust::Member && link.overlap().is_some_and(|it| it.theirs.is_all()) && !link.custody.is_taken(ids)
+}
+
 /// Whether changes may leave on the `link` before any more is heard, once this peer has `read` so far.
 pub fn takes_changes(link: &Link, network: &Network, read: Index) -> bool {
     link.feed.as_ref().is_some_and(|feed| feed.read <= read) && link.is_heard(network)

@@ -2,12 +2,12 @@
 //!
 //! That is right only while no rival has come, since the seals describe the text as it now is.
 
-use super::entries;
 use super::passage::Origins;
 use super::published::look_at;
 use super::seal::{Demand, Seal};
 use super::sealing::{self, Occasion, Part};
 use super::text::Text;
+use super::{entries, known};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, journal, stranded};
 use crate::env::Env;
@@ -62,5 +62,6 @@ fn seals_of(text: Text, changes: &[Change], cut: &Version) -> Vec<Seal> {
     let is_in_an_entry =
         |seal: &Seal| seal.place(text).is_some_and(|it| entries::ends_an_own_entry(text, seal.author(), it.end));
     seals.retain(|seal| !seal.demand.only_adds() || !is_in_an_entry(seal));
+    seals.iter_mut().for_each(|seal| seal.bounds.may_be_known = known::is_of_new_text(seal));
     seals
 }

@@ -1,15 +1,15 @@
 //! What an author has to add to the conflicts of a text.
 
-use super::conflicts::Clash;
+use super::conflicts::{Clash, MOST_SIDES};
 use super::crossing::overlap;
 use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::passage::{Origin, Run, stand_in_a_row, stand_in_order};
 use super::retyping::{Gone, dispute_over_the_end};
-use super::seal::{Bounds, Demand, Key, Seal, Verdict};
+use super::seal::{Bounds, Demand, Key, LONGEST_REPEATED, Seal, Verdict};
 use super::text::{IdSet, Text, covers, touch};
 use super::twins::AddedLines;
-use super::{latest, moves, neighbours, pairs, strays, wording};
+use super::{known, latest, moves, neighbours, pairs, strays, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Span, Version};
@@ -19,8 +19,6 @@ use std::ops::Range;
 
 /// For each conflict. The newest are given.
 const MOST_ANSWERS: usize = 8;
-/// A conflict that has the wordings of this many peers gets no other's.
-const MOST_SIDES: usize = 3;
 /// While more peers than this have unbroken seals in a document, many have just come back, and answers would crowd their
 /// edits off the links. Those seals go within minutes, and that starts another review. A wording that would mark a garbled
 /// word does not wait, since the seal that it has crossed may be among those that go.
@@ -28,7 +26,7 @@ const MOST_LATE_AUTHORS: usize = 4;
 /// So many wordings that have been corrected since are brought up to date, though they call for nothing as they are.
 const MOST_CORRECTED: usize = 8;
 /// After so many [steps](super::text::Meter), the older wordings wait for the review's next piece.
-const MOST_STEPS: usize = 500_000;
+pub const MOST_STEPS: usize = 500_000;
 /// For each run of two wordings that are made one.
 const STEPS_TO_JOIN_A_RUN: usize = 8;
 
@@ -74,6 +72,10 @@ pub fn respond(
     from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
+    let guards = if from.is_none() { known::needless(text, seals, clashes, kept) } else { Vec::new() };
+    if !guards.is_empty() {
+        return Response { replaced: guards, ..Response::default() };
+    }
     let mending = if from.is_none() { neighbours::mend(text, seals, clashes, kept) } else { Default::default() };
     if mending.seals.is_empty() {
         let mut response = due(text, seals, clashes, kept, from, &is_crew);
@@ -315,7 +317,10 @@ fn shortened(ours: &Seal, text: Text, extent: &Range<usize>) -> Seal {
     seal.bounds.has_subject = false;
     before.drain(..before.len().saturating_sub(left));
     after.truncate(right);
-    for run in before.iter_mut().chain(after).chain(&mut seal.passage.runs) {
+    // Its author may not have all of a rival's deletes yet, and a corrected word is short.
+    let is_a_word = seal.passage.runs.len() <= 3 && seal.passage.runs.iter().all(|run| run.ids.len <= LONGEST_REPEATED);
+    let runs = seal.passage.runs.iter_mut().filter(|run| !is_a_word || run.is_added());
+    for run in before.iter_mut().chain(after).chain(runs) {
         if stand_in_a_row(text, [&*run], None) {
             run.text = None;
         }
@@ -615,15 +620,19 @@ fn have_missed_each_other(ours: &Seal, cut: Index, seal: &Seal) -> bool {
         && seal.author() != ours.author()
         && !has_met(ours, seal)
         && !seal.has_seen(ours.edit)
+        && !known::was_read_by(ours, seal)
         && !ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
         && !(ours.demand.only_adds() && !ours.was_typed() && ours.passage.added().any(|ids| names(seal, ids)))
 }
 
-/// Whether the edit of one of the `rivals` seems to have brought back what that of `ours` deleted.
-pub fn may_have_undone<'a>(text: Text, rivals: impl Iterator<Item = &'a Seal>, ours: &Seal) -> bool {
+/// Whether the edit of one of the `rivals`, which stand in these places, may have brought back what that of `ours` deleted.
+/// Any may once the text has taken the `most` steps.
+pub fn may_have_undone(text: Text, rivals: &[(&Seal, Range<usize>)], ours: &Seal, most: usize) -> bool {
     let Some(gone) = Gone::of(text, ours) else { return false };
-    let mut crossed = rivals.filter(|it| !it.demand.only_adds() && may_have_crossed(ours, UNCUT, it));
-    crossed.any(|theirs| theirs.place(text).is_some_and(|place| gone.dispute_with(text, theirs, &place).is_some()))
+    rivals.iter().any(|(theirs, place)| {
+        text.charge(1);
+        text.steps() > most || may_have_crossed(ours, UNCUT, theirs) && gone.dispute_with(text, theirs, place).is_some()
+    })
 }
 
 /// Whether `ours` has only deleted, and the new text of `theirs` stands right where it did.
@@ -637,7 +646,11 @@ fn has_deleted_beside(text: Text, ours: &Seal, theirs: &Seal) -> bool {
 
 /// Whether `ours` shows that its author had the edit of `theirs`.
 fn has_met(ours: &Seal, theirs: &Seal) -> bool {
-    ours.has_seen(theirs.edit) || theirs.newest().is_some_and(|ids| names(ours, ids))
+    // A seal that is made afterwards has all its keys in one run.
+    let is_keys = |ids: Span| theirs.passage.runs.iter().any(|run| run.ids == ids && run.origin == Origin::Typed);
+    let last =
+        |ids: Span| if theirs.bounds.may_be_known && is_keys(ids) { ids.start.plus(ids.len - 1).into() } else { ids };
+    ours.has_seen(theirs.edit) || theirs.newest().is_some_and(|ids| names(ours, last(ids)))
 }
 
 fn names(seal: &Seal, ids: Span) -> bool {

@@ -1,19 +1,21 @@
 //! This peer as an author: sealing each edit, and publishing the seals of those that turn out to be late.
 
 use super::afterwards;
+use super::calendar::{Calendar, MONTH};
 use super::changed::Changed;
 use super::crossing::A_WORD;
 use super::early::{self, Early};
 use super::fencing::{Aim, Fencing};
 use super::holding::{self, Audience, MOST_HELD};
 use super::kept::{OwnWordings, UNCUT};
+use super::known::{self, Exposure};
 use super::notes::{Begun, Note};
 use super::passage::Origin;
-use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
+use super::pending::{Contact, MOST_TRACED, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::seal::{Demand, Seal};
 use super::sealing::{Sealed, Sealing, Word, ids_near, needs_distant_seals};
-use super::searching::settled;
+use super::searching::{Search, settled};
 use super::sittings::Sentences;
 use super::text::{Text, touch};
 use super::verdicts::Verdicts;
@@ -28,7 +30,7 @@ use crate::recovery::Recovery;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_text::{Id, Span, Splice};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +48,11 @@ const FEW_DOCUMENTS: usize = 16;
 const MOST_SEEN: usize = 8;
 /// How long after an edit its document's published seals stay parsed.
 const READING_KEPT: Duration = Duration::from_secs(30);
+/// How long after a cut its text may be pasted with other words.
+const PASTE_SECONDS: u64 = 3600;
+/// So many pastes are remembered, of up to so many characters.
+const MOST_PASTES: usize = 8;
+const LONGEST_PASTE: u64 = 256 << 10;
 const UNDO_SECONDS: u64 = 24 * 3600;
 const SAME_TURN: Duration = Duration::from_millis(100);
 
@@ -99,7 +106,7 @@ impl Issuer<'_> {
             return recovery.issue(env, documents, doc, patches, Some(edit_id));
         };
         let deletes = patches.splices.iter().any(|it| it.deleted > 0);
-        let pairs = if deletes { author.equal_copies(env, documents, doc) } else { Vec::new() };
+        let pairs = if deletes { author.equal_copies(env, documents, doc, &patches.splices) } else { Vec::new() };
         let saved = author.issue(&mut Editor { env, documents, recovery }, doc, patches, edit_id, intent)?;
         if !pairs.is_empty() {
             for splice in look_at(env, documents, doc, |text| copies::chosen(text, &pairs)).unwrap_or_default() {
@@ -119,9 +126,18 @@ pub struct Author {
     /// When that was, for [`READING_KEPT`].
     edited: BTreeMap<DocId, Time>,
     pub kept: OwnWordings,
+    pub calendar: Calendar,
     begun: Begun,
+    /// Its last ones, oldest first. Each may be the copy of a marked line that is about to be deleted.
+    pastes: VecDeque<(DocId, Span)>,
+    /// If its last edit may be part of a long restore: where and when that was, and the ids of all its parts so far.
+    restored: Option<((DocId, Time), Span)>,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
     pub has_no_stand_in: bool,
+    /// Its last edit, and the last that it had made when it was last in contact. Unless it `is_heard`, that was before now.
+    last_edit: Option<Id>,
+    last_exposed: Option<Id>,
+    is_heard: bool,
     /// When this peer last had an [`Audience`], or started. And whether any seal may be [held](holding).
     last_heard: Time,
     has_held: bool,
@@ -153,6 +169,7 @@ impl Author {
             last_heard: env.now,
             has_held: true,
             kept: OwnWordings::open(&mut env.store),
+            calendar: Calendar::open(&mut env.store, env.thresholds.day_of_seals),
             ..Author::default()
         }
     }
@@ -184,14 +201,25 @@ impl Author {
         self.pending.values().map(Pending::deadline).min().unwrap_or(Time::NEVER)
     }
 
-    /// See [`copies::before_an_edit`]. It reads no text unless two peers' settlements or restores are on record.
-    fn equal_copies(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> Vec<[Vec<Span>; 2]> {
+    /// See [`copies::before_an_edit`]. A key reads no text unless two peers' settlements or restores are on record.
+    fn equal_copies(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        splices: &[Splice],
+    ) -> Vec<[Vec<Span>; 2]> {
         let read = reading(&mut self.published, env, documents, doc);
         let mut settlers = read.settlers();
-        if settlers.next().is_none_or(|first| settlers.all(|it| it == first)) {
+        let Some(first) = settlers.next() else { return Vec::new() };
+        let (_, seals) = if !settlers.all(|it| it == first) {
+            read.counting(documents, doc)
+        } else if splices.iter().any(|it| it.deleted > 1) {
+            let near = look_at(env, documents, doc, |text| Vec::from_iter(ids_near(text, &Changed::by(splices))));
+            read.counting_near(env, documents, doc, &near.unwrap_or_default())
+        } else {
             return Vec::new();
-        }
-        let (_, seals) = read.counting(documents, doc);
+        };
         look_at(env, documents, doc, |text| copies::before_an_edit(text, &seals)).unwrap_or_default()
     }
 
@@ -212,7 +240,7 @@ impl Author {
         if pending.revision != Some(documents.catalog[doc].revision) {
             let now = env.now;
             pending.catch_up(documents, doc);
-            look_at(env, documents, doc, |text| pending.follow(text, now, false))?;
+            look_at(env, documents, doc, |text| pending.follow(text, now, false, |_| false))?;
         }
         let read = reading(&mut self.published, env, documents, doc);
         let changed = Changed::by(&patches.splices);
@@ -225,14 +253,22 @@ impl Author {
             Intent::Undoing(_) | Intent::Restoring => Aim::GoesBack,
             _ => Aim::GoesOn,
         };
-        // An undo reaches back no further than its page's session.
-        let oldest_fence =
-            if matches!(intent, Intent::Restoring) { 0 } else { env.wall.unix_seconds.saturating_sub(UNDO_SECONDS) };
+        // An undo reaches back no further than its page's session. A ship's note may name an old checkpoint, and any clock be wrong.
+        let (wall, is_a_restore) = (env.wall.unix_seconds, matches!(intent, Intent::Restoring));
+        let is_beyond_reach = |note: &Note| {
+            !is_a_restore && self.calendar.is_past(note, 1) && wall.saturating_sub(note.at) > UNDO_SECONDS
+        };
         // Two who tick one box mean one tick, as two who restore one text mean one copy.
         let is_tick = matches!(intent, Intent::Plain)
             && changed.replaces_one()
             && look_at(env, documents, doc, |text| copies::ticks_a_box(text, &changed, &patches.splices))?;
-        let intent = if is_tick { Intent::Restoring } else { intent };
+        // A change that leaves no trace could never prove that it was crossed. Nobody types such a one, so it is as late as an import.
+        let edits = patches.splices.iter().map(|it| usize::from(it.deleted > 0) + usize::from(!it.inserted.is_empty()));
+        let intent = match intent {
+            Intent::Plain if is_tick => Intent::Restoring,
+            Intent::Plain if edits.sum::<usize>() >= MOST_TRACED => Intent::Late(&[]),
+            _ => intent,
+        };
         let verdicts = Verdicts::on(&read.seals);
         let Met { lines, seals: met, fencing, is_inside } =
             meet(env, documents, doc, (read, &verdicts), &changed, aim)?;
@@ -257,11 +293,19 @@ impl Author {
             true => Vec::new(),
             false => notes_of_a_sitting(env, documents, doc, read, &changed, &mut noted)?,
         };
-        let before = |text: Text| {
-            Sealing::before(text, Changed(changed.0.clone()), &own, &published, matches!(intent, Intent::Settling(_)))
-        };
-        let sealing = look_at(env, documents, doc, |text| text.remembering(&verdicts).focus(around.old, before))?;
         let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now && !own.is_held());
+        let may_have_left = |edit: &Id| {
+            self.last_exposed.is_some_and(|last| last.stream == edit.stream && *edit <= last)
+                || is_in_a_cut(documents, (*edit).into())
+        };
+        let unflagged = own.iter().chain(&published).filter(|it| it.demand.only_adds() && !it.bounds.may_be_known);
+        let delivered = unflagged.map(|it| it.edit).filter(may_have_left).collect();
+        let stands_alone = !matches!(intent, Intent::Plain | Intent::Entry);
+        let exposure = Exposure { is_heard: self.is_heard, delivered, is_in_a_burst, stands_alone };
+        let is_settling = matches!(intent, Intent::Settling(_));
+        let before =
+            |text: Text| Sealing::before(text, Changed(changed.0.clone()), &own, &published, is_settling, &exposure);
+        let sealing = look_at(env, documents, doc, |text| text.remembering(&verdicts).focus(around.old, before))?;
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
             env.now + TYPING_PAUSE
         } else {
@@ -270,6 +314,14 @@ impl Author {
 
         let (revision, ids) = recovery.issue(env, documents, doc, patches, Some(edit_id))?;
 
+        self.last_edit = Some(ids.start.plus(ids.len - 1));
+        let cutter = (!matches!(intent, Intent::Entry)).then(|| (ids.start.stream, wall.saturating_sub(PASTE_SECONDS)));
+        let earlier_parts = self.restored.take().filter(|it| it.0 == (doc, now)).map(|it| it.1);
+        if matches!(intent, Intent::Restoring) && ids.len > LONGEST_PASTE {
+            let start = earlier_parts.map_or(ids.start, |it| it.start);
+            self.restored = Some(((doc, now), Span::new(start.stream, start.counter..ids.end().counter)));
+        }
+        let search = Search { goes_back, is_a_move: false, cutter };
         let (seen, now) = (documents.shown(doc).index, env.now);
         pending.catch_up(documents, doc);
         let last_seen = last_seen(documents, doc, intent, met.iter().copied().chain(read.newest()));
@@ -282,11 +334,11 @@ impl Author {
             let as_meant = Vec::from_iter(checked.iter().flatten().cloned());
             let word = match intent {
                 Intent::Settling(wording) => Word::Settles(std::slice::from_ref(wording)),
-                Intent::Restoring => Word::Settles(&[]),
+                Intent::Restoring => Word::Restores(earlier_parts),
                 Intent::Undoing(_) => Word::Undoes(&as_meant),
                 _ => Word::Vouches(&as_meant),
             };
-            let Sealed { mut new, continued, removed, dormant, parts } =
+            let Sealed { mut new, guards, continued, removed, dormant, parts } =
                 sealing.after(text, ids, seen, &published, word);
             for seal in new.iter_mut().filter(|_| !last_seen.is_empty()) {
                 seal.follows.extend(&last_seen);
@@ -302,12 +354,13 @@ impl Author {
                     let spared = (0..met.len()).filter(|at| met[*at].is_fence() && !fenced.removed.contains(at));
                     let standing = published.iter().enumerate().filter(|(at, _)| removed.binary_search(at).is_err());
                     let standing = standing.map(|(_, seal)| *seal).chain(spared.map(|at| met[at])).chain(&new);
-                    let (lines, woken) = dormant::wake(text, &changed, &read.notes, goes_back, standing.clone(), ids);
-                    let (left, standing) = (parts.iter().chain(&fenced.notes).chain(&dormant), standing.chain(&woken));
+                    let (lines, woken) = dormant::wake(text, &changed, &read.notes, search, standing.clone(), ids);
+                    let left = altered.iter().filter(|_| replaces).chain(&parts).chain(&fenced.notes).chain(&dormant);
+                    let standing = standing.chain(&woken);
                     let mut disputes = dormant::follow_moves(text, &changed, left, goes_back, standing.clone(), ids);
                     let ended = read.notes.iter().map(|(_, it)| it);
                     let ended =
-                        ended.filter(|it| matches!(aim, Aim::GoesBack) && it.seal.is_fence() && oldest_fence <= it.at);
+                        ended.filter(|it| matches!(aim, Aim::GoesBack) && it.seal.is_fence() && !is_beyond_reach(it));
                     if ended.clone().next().is_some() {
                         let marked = standing.filter_map(|it| it.disputed(text));
                         let marked = marked.chain(disputes.iter().filter_map(|it| it.disputed(text))).collect();
@@ -318,17 +371,26 @@ impl Author {
                 }
                 _ => BTreeSet::new(),
             };
+            if !matches!(intent, Intent::Settling(_)) {
+                let pastes = self.pastes.iter().filter(|it| it.0 == doc).map(|it| it.1);
+                let standing = published.iter().enumerate().filter(|(at, _)| removed.binary_search(at).is_err());
+                let standing = standing.map(|(_, seal)| *seal).chain(&new);
+                let left = altered.iter().chain(&parts).chain(&fenced.notes).chain(&dormant);
+                new.extend(dormant::follow_copies(text, pastes, left, standing, ids));
+            }
             let taken = pending.take(|at, _| continued.binary_search_by_key(&at, |(it, _)| near[*it]).is_ok());
             let continued = Vec::from_iter(taken.into_iter().zip(continued.into_iter().map(|(_, place)| place)));
             let earlier = continued.iter().map(|(own, _)| &own.seal).chain(removed.iter().map(|&at| published[at]));
-            entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids));
+            entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids), edit);
             // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let count = pending.seals.len();
             let disputed = add_pending(text, pending, new, continued, intent, [is_late, replaces], [now, due]);
             noted.extend(disputed.iter().map(|seal| seal.edit));
             let noted = Arc::<[Id]>::from(noted);
-            pending.seals[count..].iter_mut().for_each(|own| own.noted = Some(noted.clone()));
+            for own in &mut pending.seals[count..] {
+                (own.noted, own.is_a_guard) = (Some(noted.clone()), guards.contains(&own.seal.key()));
+            }
             pending.follow_own(text);
             let altered = altered.into_iter().map(|note| note.left_by(edit, seen));
             let notes = altered.chain(self.begun.due(text, doc, dormant)).chain(parts).chain(fenced.notes).collect();
@@ -346,7 +408,21 @@ impl Author {
             disputed.iter().filter(|it| it.is_fence()).for_each(|_| editor.env.counts.bump("fence put up"));
             publish(editor, doc, removed, &disputed);
         }
+        if !matches!(intent, Intent::Entry)
+            && changed.0.iter().any(|it| it.new.len() > A_WORD as usize)
+            && ids.len <= LONGEST_PASTE
+        {
+            self.pastes.push_back((doc, ids));
+            self.pastes.drain(..self.pastes.len().saturating_sub(MOST_PASTES));
+        }
         Ok((revision, ids))
+    }
+
+    /// Must come before each edit, and in each poll.
+    pub fn note_contact(&mut self, is_heard: bool) {
+        if std::mem::replace(&mut self.is_heard, is_heard) || is_heard {
+            self.last_exposed = self.last_edit;
+        }
     }
 
     /// Must come before each edit to a document, and for all documents when contact is lost.
@@ -416,12 +492,14 @@ impl Author {
     }
 
     /// Follows others' changes, publishes the late seals that are due, and lets the prompt ones go.
+    /// An edit `is_aboard` if its only way to other sites is a neighbour that has yet to say that it holds it.
     pub fn advance(
         &mut self,
         editor: &mut Editor,
         mut ask_for_a_review: impl FnMut(DocId, Time),
         contact: impl Fn(DocId) -> Contact,
         is_crew: impl Fn(PeerId) -> bool,
+        is_aboard: impl Fn(Span) -> bool,
         is_before_an_edit: bool,
     ) {
         if !std::mem::take(&mut self.heard_from).iter().all(&is_crew) {
@@ -458,8 +536,9 @@ impl Author {
                 pending.catch_up(documents, doc);
                 pending.rests_until = now + published::rest_after(documents, doc, 0);
                 let is_by_crew = pending.typists.replace(PeerSet::default()).is_some_and(|it| it.iter().all(&is_crew));
+                let is_stuck = |own: &Own| !self.deliveries.has(own) && is_aboard(own.seal.edit.into());
                 let _damage_changes_no_seal =
-                    look_at(env, documents, doc, |text| pending.follow(text, now, is_by_crew));
+                    look_at(env, documents, doc, |text| pending.follow(text, now, is_by_crew, is_stuck));
             }
 
             let (newest, is_cut) = (documents.progress.newest(), |ids| is_in_a_cut(documents, ids));
@@ -468,6 +547,7 @@ impl Author {
             let is_news = std::mem::replace(&mut pending.checkpoints, checkpoints) != checkpoints || has_cleared;
             let is_prompt =
                 |it: &Own| is_news && is_cut(it.seal.edit.into()) && (it.is_live() || shown.cut.contains(it.seal.edit));
+            known::share_lateness(pending, now);
             let mut late = Vec::new();
             for own in pending.seals.iter_mut().filter(|it| self.has_no_stand_in && !it.is_published) {
                 if matches!(own.seal.demand, Demand::Words | Demand::Inserted) {
@@ -502,8 +582,12 @@ impl Author {
                     if own.early == Early::Sent { sent_early.push(seal) } else { late.push(seal) }
                 }
                 let cut = if own.is_late { UNCUT } else { newest.index };
-                let has_replaced = own.trace.has_replaced();
-                self.kept.keep(env, doc, own.into_wording(), cut, has_replaced);
+                if own.is_a_guard || own.is_late && own.seal.bounds.may_be_known {
+                    delivered::keep_as_a_paste(env, doc, &mut self.kept, own, cut);
+                } else {
+                    let has_replaced = own.trace.has_replaced();
+                    self.kept.keep(env, doc, own.into_wording(), cut, has_replaced);
+                }
             }
             if pending.seals.len() < count || !early.is_empty() {
                 pending.save(&mut env.store, doc);
@@ -547,7 +631,7 @@ impl Author {
             let next_due = if situation.is_some() { self.first_due().max(rests_until) } else { now };
             self.pass = Pass { situation, at: now, rests_until, next_due };
         }
-        self.kept.tidy(editor.env, editor.documents);
+        self.kept.tidy(editor.env, editor.documents, self.calendar.held(MONTH));
     }
 
     pub fn check_invariants(&self, documents: &Documents) {

@@ -10,8 +10,13 @@ use super::wording::{self, Unseen, Wording};
 use crate::api::Side;
 use crate::identity::PeerId;
 use driftline_text::Version;
+use std::cell::LazyCell;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
+
+/// A conflict that has the wordings of this many peers gets no other's.
+pub const MOST_SIDES: usize = 3;
 
 /// Broken seals that touch each other, with the answers to them.
 pub struct Clash {
@@ -29,8 +34,14 @@ struct Additions {
 
 /// From left to right.
 pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
+    let settled_ends = LazyCell::new(|| {
+        seals.iter().filter(|it| it.demand == Demand::Settled).filter_map(|it| it.passage.end(text)).collect()
+    });
     let extent_of = |text: Text, seal: &Seal| match seal.judge(text) {
-        Verdict::Broken(extent) => Some(extent),
+        Verdict::Broken(extent) => match before_appended_lines(text, seal, &settled_ends) {
+            Some(place) => seal.is_answer.then_some(place),
+            None => Some(extent),
+        },
         Verdict::Intact(extent) if seal.is_answer => Some(extent),
         _ => None,
     };
@@ -62,6 +73,19 @@ pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
         }
     }
     clashes
+}
+
+/// The place of a settlement of the text's end, if nothing has broken it but what lies beyond another settlement too. Anything
+/// else that follows it may be a longer choice.
+fn before_appended_lines(
+    text: Text,
+    seal: &Seal,
+    settled_ends: &LazyCell<BTreeSet<usize>, impl FnOnce() -> BTreeSet<usize>>,
+) -> Option<Range<usize>> {
+    let passage = Some(&seal.passage).filter(|it| seal.demand == Demand::Settled && it.right.is_none())?;
+    let place = passage.place(text).filter(|it| text.is_line_start(it.end) || text.is_line_end(it.end))?;
+    (settled_ends.contains(&place.end) && stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)))
+        .then_some(place)
 }
 
 /// What any of `seals` has done but this `dispute`. Its wordings say nothing of that.

@@ -66,9 +66,36 @@ pub fn spare(text: Text, seals: &[&Seal], is_own: impl Fn(&Seal) -> bool) -> Vec
     spare.into_iter().rev().take(MOST_AT_ONCE).map(delete).collect()
 }
 
-/// Before a client's edit that deletes: the ids of both copies of each pair.
+/// Before a client's edit that deletes: the ids of both copies of each pair, from left to right.
 pub fn before_an_edit(text: Text, seals: &[&Seal]) -> Vec<[Vec<Span>; 2]> {
-    pairs(text, seals, |_| true).into_iter().map(|pair| pair.map(|place| text.ids(place))).collect()
+    let mut all = [pairs(text, seals, |_| true), half_sealed_pairs(text, seals)].concat();
+    all.sort_by_key(|[stays, spare]| (spare.start, stays.start));
+    all.dedup();
+    all.into_iter().map(|pair| pair.map(|place| text.ids(place))).collect()
+}
+
+/// Like [`pairs`], where the seal of one copy may still be on its way. That is a guess, by which nothing is deleted.
+fn half_sealed_pairs(text: Text, seals: &[&Seal]) -> Vec<[Range<usize>; 2]> {
+    let records = Vec::from_iter(seals.iter().filter(|seal| seal.demand == Demand::Settled));
+    let sealed = Version::from_iter(records.iter().flat_map(|seal| seal.passage.added()));
+    let mut all = Vec::new();
+    for piece in records.iter().flat_map(|seal| pieces_of(text, seal).flatten()) {
+        let Range { start, end } = piece.place;
+        for place in
+            [start.checked_sub(end - start).map(|it| it..start), Some(end..2 * end - start)].into_iter().flatten()
+        {
+            let ids = text.ids(place.clone());
+            let Some(first) = ids.first().map(|it| it.start) else { continue };
+            let other = Piece { first, place, ..piece };
+            if ids.iter().all(|&it| it.start.stream != piece.first.stream && !sealed.touches(it))
+                && !piece.was_typed_beside(text, &other)
+                && text.slice(start..end) == text.slice(other.place.clone())
+            {
+                all.push(if piece.first < first { [start..end, other.place] } else { [other.place, start..end] });
+            }
+        }
+    }
+    all
 }
 
 /// After that edit: types each spare copy anew, from right to left, if the user has left it and deleted from the other.

@@ -7,15 +7,13 @@
 
 use super::changed::Changed;
 use super::kept::OwnWordings;
+use super::known::is_of_new_text;
 use super::passage::Origin;
 use super::pending::{Own, Pending};
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::time::Time;
 use driftline_text::Span;
-
-/// In characters. A shorter passage is one correction, whose rival may be on its way.
-const SHORTEST_TEXT: u64 = 10;
 
 /// What the links have shown. A neighbour's word takes seconds longer than the acknowledgement of a packet.
 #[derive(Default)]
@@ -33,6 +31,10 @@ impl Deliveries {
         self.before = if is_through { last } else { self.before };
     }
 
+    pub fn has(&self, own: &Own) -> bool {
+        own.last_key < self.before
+    }
+
     /// Whether contact has only now been lost.
     pub fn note_contact(&mut self, is_cut_off: bool) -> bool {
         !std::mem::replace(&mut self.was_cut_off, is_cut_off) && is_cut_off
@@ -40,11 +42,8 @@ impl Deliveries {
 }
 
 pub fn note(pending: &mut Pending, deliveries: &Deliveries, is_held: impl Fn(Span) -> bool) {
-    let is_text = |own: &Own| {
-        own.seal.demand.only_adds() && own.seal.passage.added().map(|ids| ids.len).sum::<u64>() >= SHORTEST_TEXT
-    };
-    for own in pending.seals.iter_mut().filter(|own| !own.is_delivered && own.is_live() && is_text(own)) {
-        own.is_delivered = own.last_key < deliveries.before || is_held(own.seal.edit.into());
+    for own in pending.seals.iter_mut().filter(|own| !own.is_delivered && own.is_live() && is_of_new_text(&own.seal)) {
+        own.is_delivered = deliveries.has(own) || is_held(own.seal.edit.into());
     }
 }
 
@@ -66,9 +65,13 @@ pub fn retire(
 ) {
     for own in pending.take(|_, own| own.is_delivered && own.is_live() && over(own)) {
         env.counts.bump("seal ended by delivery");
-        let (is_kept, mut wording) = (own.trace.has_replaced() || own.wording().was_typed(), own.into_wording());
-        // Whoever changes the inside of it has had it, though no checkpoint says so.
-        wording.passage.runs.iter_mut().filter(|run| run.is_added()).for_each(|run| run.origin = Origin::Pasted);
-        kept.keep(env, doc, wording, Index(newest.0 + 1), is_kept);
+        keep_as_a_paste(env, doc, kept, own, Index(newest.0 + 1));
     }
+}
+
+/// Whoever changes the inside of its text has had it, though no checkpoint says so.
+pub fn keep_as_a_paste(env: &mut Env, doc: DocId, kept: &mut OwnWordings, own: Own, cut: Index) {
+    let (is_kept, mut wording) = (own.trace.has_replaced() || own.wording().was_typed(), own.into_wording());
+    wording.passage.runs.iter_mut().filter(|run| run.is_added()).for_each(|run| run.origin = Origin::Pasted);
+    kept.keep(env, doc, wording, cut, is_kept);
 }

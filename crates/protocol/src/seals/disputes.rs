@@ -6,7 +6,7 @@
 
 use super::changed::{Changed, Stretch};
 use super::choices::after_an_edit;
-use super::conflicts::{self, Clash};
+use super::conflicts::{self, Clash, MOST_SIDES};
 use super::kept::UNCUT;
 use super::nearby::choices_of_each;
 use super::notes::{self, Cause, Note};
@@ -97,7 +97,9 @@ fn garbled_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> BTreeSet<
     let is_answered = seals
         .iter()
         .any(|answer| answer.is_answer && seals.iter().all(|it| it.is_answer || it.author() != answer.author()));
-    let known = is_answered
+    // Unless so many have that its typist may not.
+    let has_room = BTreeSet::from_iter(seals.iter().map(|it| it.author())).len() < MOST_SIDES;
+    let known = (is_answered && has_room)
         .then(|| Version::from_iter(seals.iter().flat_map(|seal| seal.passage.all_runs()).map(|run| run.ids)));
     let is_known = |at: &Range<usize>| {
         known.as_ref().is_none_or(|known| text.ids(at.clone()).into_iter().any(|ids| known.touches(ids)))

@@ -3,16 +3,18 @@
 //! An edit that deletes from a conflict, or settles it, leaves a [`Note`] in the companion, so every peer has it. A note knows
 //! the passage and its sentence only by checksums. Its sides quote deleted text, so they go after a month, or with an erasure.
 
-use super::changed::Changed;
+use super::calendar::{Calendar, MONTH};
+use super::changed::{Changed, Stretch};
+use super::conflicts;
 use super::crossing::overlap;
 use super::disputes::dispute;
-use super::kept::{KEPT_SECONDS, OwnWordings, UNCUT};
+use super::kept::{OwnWordings, UNCUT};
 use super::notes::Note;
 use super::passage::Run;
 use super::published::{Editor, Published, companion};
 use super::seal::Seal;
-use super::searching::find;
-use super::text::{Text, covers};
+use super::searching::{Found, Search, find};
+use super::text::{Stretches, Text, covers};
 use crate::change::DocId;
 use crate::hidden;
 use driftline_text::{Id, Span};
@@ -27,11 +29,19 @@ pub fn wake<'a>(
     text: Text,
     changed: &Changed,
     notes: &[(Id, Note)],
-    goes_back: bool,
+    search: Search,
     standing: impl Iterator<Item = &'a Seal>,
     ids: Span,
 ) -> (BTreeSet<Id>, Vec<Seal>) {
-    let mut found = find(text, changed, notes, goes_back);
+    dispute_anew(text, find(text, changed, notes, search), standing, ids)
+}
+
+fn dispute_anew<'a>(
+    text: Text,
+    mut found: Vec<Found>,
+    standing: impl Iterator<Item = &'a Seal>,
+    ids: Span,
+) -> (BTreeSet<Id>, Vec<Seal>) {
     if !found.is_empty() {
         let marked = Vec::from_iter(standing.filter_map(|seal| seal.disputed(text)));
         found.retain(|found| !marked.iter().any(|it| covers(it, &found.place)));
@@ -41,8 +51,8 @@ pub fn wake<'a>(
     (lines, found.into_iter().map(|it| dispute(text, it.place, it.note.sides().into(), edit, UNCUT)).collect())
 }
 
-/// A dispute for each passage that the edit with these `ids` has moved. It has deleted those, which `left` these notes, and typed
-/// them again.
+/// A dispute for each passage that the edit with these `ids` has moved. It has deleted or changed their sentences, which `left`
+/// these notes, and made them again.
 pub fn follow_moves<'a>(
     text: Text,
     changed: &Changed,
@@ -53,9 +63,32 @@ pub fn follow_moves<'a>(
 ) -> Vec<Seal> {
     let left = left.filter(|it| it.lens[1] > 0 && changed.0.iter().any(|it| it.new.len() > 1));
     let left = Vec::from_iter(left.map(|note| (ids.start, note.clone())));
-    let (_, mut disputes) = wake(text, changed, &left, goes_back, standing, ids);
-    disputes.retain(|it| it.disputed(text).is_some_and(|place| text.ids(place).iter().all(|&it| overlap(it, ids))));
-    disputes
+    let mut found = find(text, changed, &left, Search { goes_back, is_a_move: true, cutter: None });
+    let is_typed = |it: &Found| !it.place.is_empty() && text.ids(it.place.clone()).iter().all(|&it| overlap(it, ids));
+    found.retain(|it| it.is_rebuilt || is_typed(it));
+    dispute_anew(text, found, standing, ids).1
+}
+
+/// The same for passages of which these `pastes` were copies, before the edit cut or changed the originals.
+pub fn follow_copies<'a>(
+    text: Text,
+    pastes: impl Iterator<Item = Span>,
+    left: impl Iterator<Item = &'a Note>,
+    standing: impl Iterator<Item = &'a Seal>,
+    ids: Span,
+) -> Vec<Seal> {
+    let left = Vec::from_iter(left.filter(|it| it.lens[1] > 0).map(|note| (ids.start, note.clone())));
+    let pasted = Stretches::from_iter(pastes.filter(|_| !left.is_empty()).flat_map(|it| text.stretches(it)));
+    let changed = Changed(pasted.0.iter().map(|it| Stretch { old: it.start..it.start, new: it.clone() }).collect());
+    let mut found = find(text, &changed, &left, Search::default());
+    found.retain(|found| pasted.touching(&found.place).iter().any(|it| covers(it, &found.place)));
+    if !found.is_empty() {
+        // The original may be such a paste itself, and still be marked.
+        let standing = Vec::from_iter(standing);
+        let marked = Stretches::from_iter(conflicts::find(text, &standing).into_iter().map(|it| it.extent));
+        found.retain(|it| !marked.touch(&it.place));
+    }
+    dispute_anew(text, found, std::iter::empty(), ids).1
 }
 
 /// Those of the `new` notes that say more than the later ones, and than the `notes` that are not `gone`. What they outdate goes.
@@ -99,9 +132,9 @@ pub fn forget(editor: &mut Editor, doc: DocId, chosen: impl Fn(&Editor, Id, &Sea
 }
 
 /// Takes the sides out of this peer's old notes, and publishes those that format 11 kept on this disk alone.
-pub fn tidy(editor: &mut Editor, kept: &mut OwnWordings, doc: DocId, notes: &[(Id, Note)]) {
-    let (now, me) = (editor.env.wall.unix_seconds, editor.documents.me());
-    let is_old = |note: &Note| Some(note.seal.author()) == me && now.saturating_sub(note.at) > KEPT_SECONDS;
+pub fn tidy(editor: &mut Editor, kept: &mut OwnWordings, calendar: &Calendar, doc: DocId, notes: &[(Id, Note)]) {
+    let me = editor.documents.me();
+    let is_old = |note: &Note| Some(note.seal.author()) == me && calendar.is_past(note, MONTH);
     let old = notes.iter().filter(|(_, note)| is_old(note) && !note.sides().is_empty());
     let (gone, mut new): (_, Vec<_>) = old.map(|(line, note)| (*line, note.clone().without_sides())).unzip();
     for seal in kept.take_dormant(&mut editor.env.store, doc) {
@@ -109,6 +142,7 @@ pub fn tidy(editor: &mut Editor, kept: &mut OwnWordings, doc: DocId, notes: &[(I
         let parts =
             [spell(before.iter().chain(&passage.left)), spell(&passage.runs), spell(passage.right.iter().chain(after))];
         if let [Some(before), Some(words), Some(after)] = parts {
+            let seal = Seal { seen: editor.documents.shown(doc).index, ..seal };
             new.push(Note::of_words([before, words, after], seal).dated(editor.env.wall));
         }
     }

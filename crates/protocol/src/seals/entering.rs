@@ -1,13 +1,14 @@
 //! Which seals are of [entries](super::entries), and when one is of a first text.
 
 use super::entries::{
-    LONGEST_ENTRY, ends_an_own_entry, has_part_of_one, is_heading, is_timed_heading, is_under_a_time,
+    LONGEST_ENTRY, ends_an_own_entry, has_part_of_one, is_heading, is_inside_an_own_entry, is_timed_heading,
+    is_under_a_time,
 };
 use super::passage::Origin;
 use super::seal::{Bounds, Demand, Seal};
 use super::text::Text;
 use crate::identity::PeerId;
-use driftline_text::{Span, Version};
+use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
 /// With the line break that the first one brings.
@@ -35,8 +36,10 @@ pub fn enter(seal: &mut Seal) {
 }
 
 /// Those of the `new` seals are of entries that have what was `appended`, or go on with the entry of an `earlier` one.
-pub fn carry_on<'a>(new: &mut [Seal], earlier: impl Iterator<Item = &'a Seal>, appended: Option<Span>) {
-    let entered = earlier.filter(|it| it.bounds.is_entry).flat_map(|it| it.passage.added());
+/// So is another's first text that this `edit` has gone on with, for lines may be added under that from anywhere.
+pub fn carry_on<'a>(new: &mut [Seal], earlier: impl Iterator<Item = &'a Seal>, appended: Option<Span>, edit: Id) {
+    let is_anothers_first = |it: &Seal| it.demand == Demand::FirstText && it.author() != PeerId::author_of(edit.stream);
+    let entered = earlier.filter(|it| it.bounds.is_entry || is_anothers_first(it)).flat_map(|it| it.passage.added());
     let entered = Version::from_iter(entered.chain(appended));
     for seal in new.iter_mut().filter(|it| it.demand.is_of_lines() && it.passage.added().any(|it| entered.touches(it)))
     {
@@ -63,5 +66,7 @@ pub fn as_a_first_text(text: Text, seal: &Seal, is_crew: impl Fn(PeerId) -> bool
 
 /// Whether `seal` is of an entry, or of a part of one.
 pub fn is_within_one(text: Text, seal: &Seal) -> bool {
-    seal.bounds.is_entry || has_part_of_one(text, &seal.passage, seal.author())
+    seal.bounds.is_entry
+        || has_part_of_one(text, &seal.passage, seal.author())
+        || seal.passage.remains(text).is_some_and(|it| is_inside_an_own_entry(text, seal.author(), &it))
 }

@@ -24,13 +24,22 @@ pub fn has_part_of_one(text: Text, passage: &Passage, author: PeerId) -> bool {
 
 /// Whether an `author` has typed up to this `end` in front of a line break that came with the first key of a line.
 pub fn ends_an_own_entry(text: Text, author: PeerId, end: usize) -> bool {
-    let closes = |at: usize| {
-        let id = text.ids(at..at + 1).pop().filter(|_| text.is_line_start(at + 1))?.start;
-        let first_key = text.position(Id { counter: id.counter.checked_sub(1)?, ..id })?;
-        let begins_a_line = text.is_line_start(first_key) || text.is_line_start(first_key + 1);
-        Some(PeerId::author_of(id.stream) == author && first_key + 1 < at && begins_a_line)
-    };
-    (end.saturating_sub(1)..=end).any(|at| closes(at) == Some(true))
+    (end.saturating_sub(1)..=end).any(|at| start_of_the_entry(text, author, at).is_some())
+}
+
+/// Whether these `words` lie in such an entry, which may go on below them.
+pub fn is_inside_an_own_entry(text: Text, author: PeerId, words: &Range<usize>) -> bool {
+    let below = text.slice(words.end..words.end + LONGEST_ENTRY);
+    let mut breaks = (words.end..).zip(below.chars()).filter(|it| it.1 == '\n');
+    breaks.any(|(at, _)| start_of_the_entry(text, author, at).is_some_and(|start| start <= words.start))
+}
+
+/// None unless the line break `at` this position closes an entry of this `author`'s.
+fn start_of_the_entry(text: Text, author: PeerId, at: usize) -> Option<usize> {
+    let id = text.ids(at..at + 1).pop().filter(|_| text.is_line_start(at + 1))?.start;
+    let first_key = text.position(Id { counter: id.counter.checked_sub(1)?, ..id })?;
+    let begins_a_line = text.is_line_start(first_key) || text.is_line_start(first_key + 1);
+    (PeerId::author_of(id.stream) == author && first_key + 1 < at && begins_a_line).then_some(first_key)
 }
 
 /// The words of a `passage`, if they begin its `author`'s entry, and nothing has happened but that whole lines have come above them.

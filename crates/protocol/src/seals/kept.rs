@@ -18,8 +18,6 @@ use driftline_text::Id;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-const DAY_SECONDS: u64 = 24 * 3600;
-pub const KEPT_SECONDS: u64 = 30 * DAY_SECONDS;
 /// When a document has twice as many, only the newest of them stay.
 const MOST_IN_A_DOCUMENT: usize = 1000;
 /// Stands for the checkpoint of an edit that none has yet.
@@ -29,6 +27,7 @@ const DORMANT: Index = Index(0);
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
+    /// Only earlier builds went by it.
     at: Wall,
     /// A checkpoint that has its edit.
     cut: Index,
@@ -38,7 +37,7 @@ struct Entry {
 /// What is in memory of one document's entries.
 struct Summary {
     count: usize,
-    oldest: Wall,
+    oldest_cut: Index,
     newest_cut: Index,
     /// The last edit that no checkpoint had.
     uncut: Option<Id>,
@@ -149,22 +148,20 @@ impl OwnWordings {
         }
     }
 
-    /// Once for each checkpoint, notes the edits that it has, and drops what is too old or too much.
-    pub fn tidy(&mut self, env: &mut Env, documents: &Documents) {
+    /// Once for each checkpoint, notes the edits that it has, and drops what is too much, or was in an `expired` one.
+    pub fn tidy(&mut self, env: &mut Env, documents: &Documents, expired: Option<Index>) {
         let newest = documents.progress.newest();
         if std::mem::replace(&mut self.tidied_at, newest.index) == newest.index {
             return;
         }
-        let now = env.wall;
-        let age = |at: Wall| now.unix_seconds.saturating_sub(at.unix_seconds);
         let is_cut = |it: &Summary| {
             it.uncut.is_some_and(|edit| newest.cut.covers(documents.renumberings.current(First(edit.into()))))
         };
-        let due = self.docs.iter().filter(|(_, it)| is_cut(it) || age(it.oldest) > KEPT_SECONDS + DAY_SECONDS);
+        let due = self.docs.iter().filter(|(_, it)| is_cut(it) || Some(it.oldest_cut) <= expired);
         for (doc, is_cut) in Vec::from_iter(due.map(|(&doc, summary)| (doc, is_cut(summary)))) {
             self.rewrite(&mut env.store, doc, |entry| {
                 entry.cut = if is_cut { entry.cut.min(newest.index) } else { entry.cut };
-                age(entry.at) <= KEPT_SECONDS
+                Some(entry.cut) > expired
             });
         }
     }
@@ -178,9 +175,10 @@ impl OwnWordings {
     }
 
     fn count(&mut self, doc: DocId, entry: &Entry) {
-        let none = Summary { count: 0, oldest: entry.at, newest_cut: entry.cut, uncut: None, has_dormant: false };
+        let none = Summary { count: 0, oldest_cut: entry.cut, newest_cut: entry.cut, uncut: None, has_dormant: false };
         let summary = self.docs.entry(doc).or_insert(none);
         (summary.count, summary.newest_cut) = (summary.count + 1, summary.newest_cut.max(entry.cut));
+        summary.oldest_cut = summary.oldest_cut.min(entry.cut);
         summary.has_dormant |= entry.cut == DORMANT;
         if entry.cut == UNCUT {
             summary.uncut = line::read(&entry.line).map(|seal| seal.edit);

@@ -139,6 +139,7 @@ pub fn write(seal: &Seal) -> String {
         is_later,
         is_early,
         has_pegs,
+        may_be_known,
     } = seal.bounds;
     let flags = [
         seal.was_unique,
@@ -153,6 +154,7 @@ pub fn write(seal: &Seal) -> String {
         is_later,
         is_early,
         has_pegs,
+        may_be_known,
     ];
     let flags = flags.into_iter().rev().fold(0, |higher, flag| 2 * higher + u64::from(flag));
     out.number(flags * 16 + demand * 2 + u64::from(seal.is_answer));
@@ -206,6 +208,7 @@ pub fn read(line: &str) -> Option<Seal> {
         is_later,
         is_early,
         has_pegs,
+        may_be_known,
     ] = std::array::from_fn(|bit| (head / 16) >> bit & 1 == 1);
     Some(Seal {
         demand,
@@ -226,6 +229,7 @@ pub fn read(line: &str) -> Option<Seal> {
             is_later,
             is_early,
             has_pegs,
+            may_be_known,
         },
         follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })

@@ -11,10 +11,13 @@ use crate::identity::PeerId;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// A shorter line may well be added by chance.
-const SHORTEST_MOVED: usize = 12;
+/// A shorter line has no room for its checksum.
+const SHORTEST_MOVED: usize = 2;
 const LONGEST_MOVED: usize = 5000;
+/// A checksum is written in so many digits, which are eight bytes either way. Wordings that earlier builds kept have the first kind.
 const CHECKSUM_DIGITS: usize = 8;
+const WIDE_DIGITS_BELOW: usize = 12;
+const FIRST_WIDE_DIGIT: u32 = 0x10000;
 
 /// Where each line of a text stands, with its line end, by its checksum. None if it stands more than once.
 pub struct Lines(BTreeMap<String, Option<Range<usize>>>);
@@ -36,10 +39,21 @@ fn checksums(text: Text, lines: Range<usize>) -> Vec<(String, Range<usize>)> {
         let place = at..at + line.chars().count();
         at = place.end;
         if line.trim().chars().count() >= SHORTEST_MOVED && line.contains(char::is_alphanumeric) {
-            all.push((format!("{:0CHECKSUM_DIGITS$x}", crc32fast::hash(line.trim().as_bytes())), place));
+            all.push((checksum(line.trim()), place));
         }
     }
     all
+}
+
+/// It has no more characters than the `line`.
+fn checksum(line: &str) -> String {
+    let sum = crc32fast::hash(line.as_bytes());
+    match line.chars().count() < WIDE_DIGITS_BELOW {
+        true => {
+            [sum >> 16, sum & 0xffff].into_iter().filter_map(|half| char::from_u32(FIRST_WIDE_DIGIT + half)).collect()
+        }
+        false => format!("{sum:0CHECKSUM_DIGITS$x}"),
+    }
 }
 
 /// The runs of the lines that a swap replaces. If it only deletes them, each line's checksum stands in for the text of its first
@@ -50,7 +64,7 @@ pub fn old_lines(text: Text, Stretch { old, new }: &Stretch) -> Vec<Run> {
     let is_noted = new.is_empty() && old.len() <= LONGEST_MOVED;
     for (checksum, line) in if is_noted { checksums(text, old.clone()) } else { Vec::new() } {
         runs.extend(bare(at..line.start));
-        at = line.start + CHECKSUM_DIGITS;
+        at = line.start + checksum.chars().count();
         let mut digits = checksum.chars();
         runs.extend(
             bare(line.start..at)

@@ -44,7 +44,7 @@ const HELD: &str = "+";
 /// The slot is written anew when it has this many lines more than twice those that count.
 const SPARE_LINES: usize = 64;
 /// Each seal of a change keeps a [`Trace`] of all its edits, if they are no more than these.
-const MOST_TRACED: usize = 64;
+pub const MOST_TRACED: usize = 64;
 /// In a longer passage, a rival's wording that comes at once is live typing.
 const LONGEST_WORD: usize = 24;
 /// To move a seal's place by more shifts than these takes longer than to find it anew.
@@ -103,6 +103,8 @@ pub struct Own {
     pub early: Early,
     /// Its text has been [delivered](super::delivered).
     pub is_delivered: bool,
+    /// Its author has turned back, and it is a [guard](super::known).
+    pub is_a_guard: bool,
     /// None at its birth.
     pub doubt: Option<Doubt>,
     /// It was live until an interruption, and no checkpoint has come since.
@@ -134,6 +136,7 @@ impl Own {
             is_published: false,
             early: Early::No,
             is_delivered: false,
+            is_a_guard: false,
             doubt: None,
             may_have_left: false,
             lacks_context: false,
@@ -250,9 +253,10 @@ impl Own {
 
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
     /// `last_key` is its author's last anywhere in the document.
-    fn follow(&mut self, text: Text, now: Time, last_key: Time, is_by_crew: bool) {
+    fn follow(&mut self, text: Text, now: Time, last_key: Time, is_by_crew: bool, is_stuck: impl Fn(&Own) -> bool) {
+        let is_in_doubt = self.doubt >= Some(if is_by_crew { Doubt::Interrupted } else { Doubt::Behind });
         let may_be_apart = self.crossing > Crossing::None
-            && self.doubt >= Some(if is_by_crew { Doubt::Interrupted } else { Doubt::Behind });
+            && (is_in_doubt || !is_by_crew && self.last_key + LONGEST_TRANSIT <= now && is_stuck(self));
         let verdict = self.seal.judge(text);
         if let (true, Verdict::Intact(place)) = (std::mem::take(&mut self.lacks_context), &verdict) {
             self.seal.copy_context(text, place.clone());
@@ -296,6 +300,7 @@ impl Own {
         let had = Version::from_iter(passage.runs.iter().filter(|run| run.text.is_some()).map(|run| run.ids));
         let mut seal = Seal::new(text, range, &origins, demand, edit, seen);
         seal.bounds.is_later = self.seal.bounds.is_later;
+        seal.bounds.may_be_known = self.seal.bounds.may_be_known && seal.demand.only_adds();
         // What others have put into it is theirs to keep a copy of.
         seal.passage
             .runs
@@ -545,15 +550,15 @@ impl Pending {
         }
     }
 
-    /// Follows others' changes, which [`Pending::catch_up`] has found.
-    pub fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
+    /// Follows others' changes, which [`Pending::catch_up`] has found. No other site has had an edit that `is_stuck`.
+    pub fn follow(&mut self, text: Text, now: Time, is_by_crew: bool, is_stuck: impl Fn(&Own) -> bool) {
         let last_key = self.seals.iter().map(|own| own.last_key).max().unwrap_or(now);
         let unplaced = self.seals.iter().filter(|own| own.is_touched && own.place.is_none()).count();
         text.for_judging(unplaced, |text| {
             for own in self.seals.iter_mut().filter(|own| own.is_touched) {
                 let around = own.place.as_ref().map_or(0..0, |it| it.start.saturating_sub(1)..it.end + 1);
                 text.focus(around, |text| {
-                    own.follow(text, now, last_key, is_by_crew);
+                    own.follow(text, now, last_key, is_by_crew, &is_stuck);
                     own.find_place(text);
                 });
             }

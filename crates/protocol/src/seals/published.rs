@@ -284,7 +284,15 @@ mod tests {
                 }
                 next = next.plus(1 + lines.len() as u64);
                 let [position, deleted, inserted] = [start, end - start, lines.len()].map(|it| it as u32);
-                shifts.push(Shift { position, deleted, inserted, displaces: false, is_named: false, is_quoted: false });
+                shifts.push(Shift {
+                    position,
+                    deleted,
+                    inserted,
+                    displaces: false,
+                    is_named: false,
+                    is_quoted: false,
+                    key_lag: 0,
+                });
             }
             let mut anew = Published::default();
             anew.update(&companion, None);

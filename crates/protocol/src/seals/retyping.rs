@@ -12,7 +12,7 @@ use super::text::{Text, hull, touch};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
-use driftline_text::{Id, Version};
+use driftline_text::{Id, Span, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -106,10 +106,15 @@ impl<'a> Gone<'a> {
         // A seal that has been mended has the other's lines in it.
         let mut own = anew.clone();
         own.passage.runs.retain(|run| run.ids.start.stream != self.seal.edit.stream || run.ids.start < self.seal.edit);
+        // A choice of a side that has no ids deletes all that it lacks.
+        let known = Version::from_iter(anew.passage.found().chain(anew.passage.added_with_corrections(text)));
+        let is_a_thirds =
+            |ids: Span| ![anew.author(), self.seal.author()].contains(&PeerId::author_of(ids.start.stream));
+        let has_later_text = text.ids(place.clone()).into_iter().any(|ids| !known.covers(ids) && is_a_thirds(ids));
         for Side { author, text: words, is_partial } in
             (Clash { extent: place.clone(), seals: vec![0] }).sides(text, &[&own])
         {
-            let is_outdated = !is_partial && !own.passage.still_stands(text);
+            let is_outdated = !is_partial && (!own.passage.still_stands(text) || has_later_text);
             sides.push(Side {
                 author,
                 text: words + if is_outdated { "…" } else { "" },

@@ -29,6 +29,7 @@ use crate::naming::Identity;
 use crate::time::Time;
 use driftline_text::Id;
 use rand::Rng;
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -162,7 +163,7 @@ impl Reviews {
             due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
         {
             let mut published = Published::read(editor.env, editor.documents, doc);
-            dormant::tidy(editor, &mut author.kept, doc, &published.notes);
+            dormant::tidy(editor, &mut author.kept, &author.calendar, doc, &published.notes);
             let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));
             published.refresh(editor.env, editor.documents, doc);
             let is_renamed = renamer(editor.documents.identity(doc)).is_some_and(|it| !is_crew(it));
@@ -262,7 +263,8 @@ impl Review {
             let clashes = conflicts::find(text, &seals);
             let parties = || clashes.iter().flat_map(|clash| &clash.seals);
             // An early copy stays for as long as its full seal does.
-            let copies = early.iter().filter(|(_, it)| parties().any(|&at| seals[at].key() == it.key()));
+            let keys = LazyCell::new(|| BTreeSet::from_iter(parties().map(|&at| seals[at].key())));
+            let copies = early.iter().filter(|(_, it)| keys.contains(&it.key()));
             // A fence marks all that the seals well inside it do, and needs no wordings.
             let fenced = fences::standing(text, &seals);
             let is_fenced = |seal: &Seal| {
@@ -277,11 +279,15 @@ impl Review {
             let in_conflict = BTreeSet::from_iter(needed.map(|at| lines[at]).chain(copies.map(|it| it.0)));
             let is_gone = |seal: &Seal| is_own(seal) && seal.is_gone_from(text);
             // It may be gone because a rival has typed its text anew, and is then the only sign of that.
-            let has_a_rival = seals.iter().any(|seal| !is_crew(seal.author()) && !seal.demand.only_adds());
-            let may_be_undone = |own: &Seal| {
-                has_a_rival
-                    && answers::may_have_undone(text, seals.iter().copied().filter(|it| !is_crew(it.author())), own)
-            };
+            let rivals = || seals.iter().filter(|seal| !is_crew(seal.author()) && !seal.demand.only_adds());
+            let has_a_rival = rivals().next().is_some();
+            let placed = LazyCell::new(|| {
+                (
+                    Vec::from_iter(rivals().filter_map(|&it| Some((it, it.place(text)?)))),
+                    text.steps() + answers::MOST_STEPS,
+                )
+            });
+            let may_be_undone = |own: &Seal| has_a_rival && answers::may_have_undone(text, &placed.0, own, placed.1);
             let is_at_odds =
                 !clashes.is_empty() || has_a_rival && seals.iter().any(|it| is_gone(it) && may_be_undone(it));
             let respond = |with_uncut: bool| {

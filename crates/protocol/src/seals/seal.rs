@@ -56,7 +56,7 @@ impl Demand {
 }
 
 /// See [`Seal::key`].
-pub type Key = (Id, Option<Id>);
+pub type Key = (Id, Option<Id>, u64);
 
 /// What a seal says of the text beyond its passage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,6 +81,8 @@ pub struct Bounds {
     pub is_early: bool,
     /// It has no passage, and marks all that stands between the characters of its context: see `fences.rs`.
     pub has_pegs: bool,
+    /// Others may have had some of its new text, and changed it without having this seal: see `known.rs`.
+    pub may_be_known: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -197,9 +199,10 @@ impl Seal {
         }
     }
 
-    /// The same in every form of one seal.
+    /// The same in every form of one seal. A guard and a correction at its start differ only in length.
     pub fn key(&self) -> Key {
-        (self.edit, self.passage.all_runs().next().map(|run| run.ids.start))
+        let len = self.passage.runs.iter().take_while(|_| self.bounds.may_be_known).map(|run| run.ids.len).sum();
+        (self.edit, self.passage.all_runs().next().map(|run| run.ids.start), len)
     }
 
     /// What its edit added, or one of the few keys before that. Other additions may be those of seals that it has taken over.

@@ -5,9 +5,10 @@
 
 use super::changed::{Changed, Stretch};
 use super::disputes::{LONGEST_CHOSEN, Touched};
+use super::known::{Exposure, is_of_new_text};
 use super::notes::{Cause, Note};
 use super::passage::{Origin, Origins, Passage, Run};
-use super::seal::{Bounds, Demand, START, Seal, Verdict, may_affect};
+use super::seal::{Bounds, Demand, Key, START, Seal, Verdict, may_affect};
 use super::text::{IdSet, Stretches, Text, covers, widened};
 use super::{conflicts, entering, entries, moves};
 use crate::change::Index;
@@ -41,8 +42,10 @@ pub enum Word<'a> {
     Vouches(&'a [Range<usize>]),
     /// The same, of an edit that puts deleted text back. That is a replacement, however long ago the delete was.
     Undoes(&'a [Range<usize>]),
-    /// It is a settlement of these stretches, or a restore. Its seals are the record of just what it has typed.
+    /// It is a settlement of these stretches. Its seals are the record of just what it has typed.
     Settles(&'a [Range<usize>]),
+    /// The same, of a restore. One that is too long for one edit has typed these ids in its earlier parts.
+    Restores(Option<Span>),
 }
 
 /// What the new seals of an edit are about.
@@ -61,6 +64,7 @@ struct Continued {
     /// In the old text.
     range: Range<usize>,
     only_adds: bool,
+    is_a_guard: bool,
 }
 
 /// What was found before an edit.
@@ -83,11 +87,18 @@ pub struct Sealing {
     /// The places of the published seals that the edit may affect, with their verdicts.
     near: Vec<(usize, Verdict)>,
     conflicts: Vec<Touched>,
+    /// The places of the published seals that go on as [guards](super::known), and how those and the pending ones had their text.
+    guards: Vec<usize>,
+    guarded: Origins,
+    /// Others may have some of the text that its own seals will be about.
+    may_be_known: bool,
 }
 
 /// What is to be done after an edit.
 pub struct Sealed {
     pub new: Vec<Seal>,
+    /// Those of them that are [guards](super::known).
+    pub guards: Vec<Key>,
     /// The places of the pending seals that go, in order, each with where its passage now stands.
     pub continued: Vec<(usize, Range<usize>)>,
     /// Those of the published seals that go, in order.
@@ -100,10 +111,17 @@ pub struct Sealed {
 
 impl Sealing {
     /// `pending` must have those of the pending seals that are near the edit.
-    pub fn before(text: Text, changed: Changed, pending: &[&Seal], published: &[&Seal], is_settling: bool) -> Sealing {
+    pub fn before(
+        text: Text,
+        changed: Changed,
+        pending: &[&Seal],
+        published: &[&Seal],
+        is_settling: bool,
+        exposure: &Exposure,
+    ) -> Sealing {
         // Most edits have no published seal to look for.
         let around = IdSet::of((!published.is_empty()).then(|| ids_near(text, &changed)).into_iter().flatten());
-        let continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
+        let mut continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
             let Verdict::Intact(range) = seal.judge(text) else {
                 return None;
             };
@@ -112,20 +130,39 @@ impl Sealing {
                 pastes(text, seal).any(|it| it.start < words.start && words.end < it.end)
             };
             let goes_on = changed.touching(&range).iter().any(|it| !is_inside_a_paste(&it.old));
-            goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds() })
+            goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds(), is_a_guard: false })
         }));
-        let mut origins = Origins::default();
-        continued.iter().for_each(|it| origins.add(&pending[it.at].passage));
-        let others = continued.iter().filter(|_| continued.len() > 1 || !published.is_empty());
+        let near = published.iter().enumerate().filter(|(_, seal)| may_affect(&around, seal));
+        let near = Vec::from_iter(near.map(|(at, seal)| (at, seal.judge(text))));
+        let touched = near.iter().filter_map(|(at, verdict)| match verdict {
+            Verdict::Intact(place) if !published[*at].is_answer && !changed.touching(place).is_empty() => {
+                Some((*at, place))
+            }
+            _ => None,
+        });
+        // Of a guard and the correction inside it, the keys go on with the correction.
+        let innermost = touched.clone().map(|(at, place)| (published[at], place));
+        let innermost = innermost.chain(continued.iter().map(|it| (pending[it.at], &it.range)));
+        let innermost = innermost.min_by_key(|(seal, place)| (exposure.has(seal), place.len()));
+        let typed_on =
+            innermost.filter(|(seal, place)| exposure.has(seal) && exposure.types_on(text, &changed, seal, place));
+        let typed_on = typed_on.map(|(seal, _)| seal);
+        let is_a_guard = |seal: &Seal| exposure.has(seal) && typed_on.is_none_or(|it| !std::ptr::eq(it, seal));
+        let may_be_known = exposure.is_heard || typed_on.is_some();
+        let guards = Vec::from_iter(touched.map(|(at, _)| at).filter(|&at| is_a_guard(published[at])));
+        let (mut origins, mut guarded) = (Origins::default(), Origins::default());
+        for it in &mut continued {
+            it.is_a_guard = is_a_guard(pending[it.at]);
+            if it.is_a_guard { &mut guarded } else { &mut origins }.add(&pending[it.at].passage);
+        }
+        let others = continued.iter().filter(|it| !it.is_a_guard && (continued.len() > 1 || !published.is_empty()));
         let found = others.flat_map(|it| pending[it.at].passage.found()).collect();
         let is_first_text = text.len() == 0 || continued.iter().any(|it| pending[it.at].demand == Demand::FirstText);
 
-        let near = published.iter().enumerate().filter(|(_, seal)| may_affect(&around, seal));
-        let near = Vec::from_iter(near.map(|(at, seal)| (at, seal.judge(text))));
         let intact =
             near.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Intact(_))).map(|&(at, _)| published[at]);
-        let typed_on = intact.filter(|seal| !seal.is_answer && is_typed_on(seal));
-        let sealed = continued.iter().map(|it| pending[it.at]).chain(typed_on.clone());
+        let typed_on = intact.filter(|seal| !seal.is_answer && is_typed_on(seal) && !is_a_guard(seal));
+        let sealed = continued.iter().filter(|it| !it.is_a_guard).map(|it| pending[it.at]).chain(typed_on.clone());
         let added = Version::from_iter(sealed.flat_map(|seal| seal.passage.added()));
         let insides = LazyCell::new(|| {
             let long = typed_on.clone().flat_map(|seal| pastes(text, seal)).filter(|it| it.len() > 2);
@@ -206,6 +243,9 @@ impl Sealing {
             continued,
             near,
             conflicts,
+            guards,
+            guarded,
+            may_be_known,
         }
     }
 
@@ -224,16 +264,21 @@ impl Sealing {
             continued,
             near,
             conflicts,
+            guards,
+            mut guarded,
+            may_be_known,
         } = self;
         let edit = ids.start.plus(ids.len - 1);
         let (also, occasion) = match word {
             Word::Settles(also) => (also, Occasion::Settlement),
+            Word::Restores(_) => (&[][..], Occasion::Settlement),
             Word::Undoes(also) => (also, Occasion::Undo),
             Word::Vouches(also) => (also, if is_first_text { Occasion::FirstText } else { Occasion::Edit }),
         };
+        let earlier_parts = if let Word::Restores(ids) = word { ids } else { None };
         let is_anew = matches!(occasion, Occasion::Undo | Occasion::Settlement);
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut dormant, mut cut_out) = (Vec::new(), Vec::new());
+        let (mut dormant, mut cut_out, mut to_guard) = (Vec::new(), Vec::new(), Vec::new());
         for mut conflict in conflicts {
             let parts = std::mem::take(&mut conflict.parts);
             let (seals, disputes, note) = conflict.after(text, published, edit, seen);
@@ -270,7 +315,9 @@ impl Sealing {
                 }
                 (Verdict::Broken(_), Verdict::Broken(_)) => continue,
                 (Verdict::Intact(range), _)
-                    if published[at].demand == Demand::Settled && is_appended(text, &changed, &range) =>
+                    if published[at].demand == Demand::Settled
+                        && earlier_parts.is_none()
+                        && is_appended(text, &changed, &range) =>
                 {
                     let (start, mut origins) = (changed.around(range.clone()).new.start, Origins::default());
                     origins.add(&published[at].passage);
@@ -285,6 +332,10 @@ impl Sealing {
                     (record.follows, record.bounds.names_the_seen) = (published[at].follows.clone(), true);
                     record.bounds.has_cut_the_end = published[at].bounds.has_cut_the_end;
                     new.push(record);
+                }
+                (Verdict::Intact(range), _) if guards.contains(&at) => {
+                    guarded.add(&published[at].passage);
+                    to_guard.push(changed.around(range).new);
                 }
                 (Verdict::Intact(range), _) => {
                     has_cut_the_end |= published[at].bounds.has_cut_the_end;
@@ -306,9 +357,12 @@ impl Sealing {
             }
             parts.push(Part { range, only_adds: only_adds && occasion != Occasion::Undo });
         }
-        origins.typed.merge(&origins.pasted.intersection(&reworded.into()));
+        let reworded = Version::from(reworded);
+        for origins in [&mut origins, &mut guarded] {
+            origins.typed.merge(&origins.pasted.intersection(&reworded));
+        }
         if occasion == Occasion::Settlement {
-            origins = Origins::default();
+            origins = Origins { pasted: earlier_parts.into_iter().collect(), ..Origins::default() };
         }
         origins.pasted.insert(ids);
         parts.extend(
@@ -316,10 +370,32 @@ impl Sealing {
         );
         let continued =
             Vec::from_iter(continued.into_iter().map(|it| Continued { range: changed.around(it.range).new, ..it }));
-        parts.extend(continued.iter().map(|it| Part { range: it.range.clone(), only_adds: it.only_adds }));
+        for Continued { range, only_adds, is_a_guard, .. } in &continued {
+            if *is_a_guard {
+                to_guard.push(range.clone())
+            } else {
+                parts.push(Part { range: range.clone(), only_adds: *only_adds })
+            }
+        }
+        to_guard.retain(|it| {
+            text.ids(it.clone()).into_iter().any(|it| guarded.typed.touches(it) || guarded.pasted.touches(it))
+        });
+        let mut guards = Vec::new();
+        if !to_guard.is_empty() {
+            guarded.pasted.insert(ids);
+            let parts = to_guard.into_iter().map(|range| Part { range, only_adds: true }).collect();
+            let occasion = if is_first_text { Occasion::FirstText } else { Occasion::Edit };
+            for mut guard in seals_over(text, parts, &guarded, occasion, edit, seen) {
+                guard.bounds.may_be_known = true;
+                guard.bounds.is_later = guard.place(text).is_some_and(|place| later.touch(&place));
+                guards.push(guard.key());
+                new.push(Seal { follows: follows.clone(), ..guard });
+            }
+        }
 
         for mut seal in seals_over(text, parts, &origins, occasion, edit, seen) {
             let is_vouched_for = |start: usize| also.iter().any(|it| it.start < start && start < it.end);
+            seal.bounds.may_be_known = may_be_known && also.is_empty() && is_of_new_text(&seal);
             seal.bounds.has_subject =
                 seal.demand.is_of_lines() && !also.is_empty() && seal.passage.start(text).is_some_and(is_vouched_for);
             seal.bounds.has_cut_its_last_line = !cuts.0.is_empty()
@@ -341,6 +417,7 @@ impl Sealing {
         removed.sort_unstable();
         Sealed {
             new,
+            guards,
             continued: continued.into_iter().map(|it| (it.at, it.range)).collect(),
             removed,
             dormant,

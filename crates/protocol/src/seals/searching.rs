@@ -4,7 +4,7 @@ use super::changed::{Changed, Stretch};
 use super::notes::{Cause, LEAD, LEAST_CONTEXT, Note, is_edge, is_landmark, lead};
 use super::text::{CHARACTERS_FOR_A_STEP, Text, covers, touch, widened};
 use crc32fast::Hasher;
-use driftline_text::Id;
+use driftline_text::{Id, StreamId};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,6 +19,24 @@ const BLOCK: usize = 256;
 /// If more notes read alike, each such place is held only against those that stood there, and against one other in turn.
 const FEW_ALIKE: usize = 16;
 
+/// What is known of an edit that may have brought passages back.
+#[derive(Clone, Copy, Default)]
+pub struct Search {
+    /// It is an undo or a restore. Keys may have deleted half of a sentence before they reached its passage.
+    pub goes_back: bool,
+    /// It has left the notes itself.
+    pub is_a_move: bool,
+    /// What this stream has cut since that time, in seconds, it may be pasting with other words at one end.
+    pub cutter: Option<(StreamId, u64)>,
+}
+
+impl Search {
+    fn takes_half_of(self, note: &Note) -> bool {
+        let has_cut_it = |(stream, since)| note.seal.edit.stream == stream && since <= note.at;
+        self.goes_back || note.cause == Cause::Cut && (self.is_a_move || self.cutter.is_some_and(has_cut_it))
+    }
+}
+
 /// A passage that an edit has brought back.
 pub struct Found<'a> {
     pub line: Id,
@@ -26,6 +44,8 @@ pub struct Found<'a> {
     pub place: Range<usize>,
     /// All of its sentence is there, and not only one end.
     pub is_whole: bool,
+    /// The edit has made that whole sentence, though it may have kept some of the words.
+    pub is_rebuilt: bool,
 }
 
 /// A place that reads as the passage of a note does.
@@ -97,7 +117,7 @@ impl Excerpt {
     }
 
     /// None unless the passage of the `note` begins at this byte.
-    fn match_at(&self, text: Text, (at, note): (usize, &Note), start: usize, goes_back: bool) -> Option<Match> {
+    fn match_at(&self, text: Text, (at, note): (usize, &Note), start: usize, search: Search) -> Option<Match> {
         let (all, [before, words, after]) = (&*self.all, note.lens);
         let len = all.get(start..start + words)?.len();
         let has = |side: usize| {
@@ -112,7 +132,7 @@ impl Excerpt {
         // The passage alone says too little, if there was more to its sentence.
         let is_telling = [before > 1 || after <= 1 || note.cause == Cause::Key, after > 1].map(|it| it && words > 0);
         let [head, tail] = [0, 1].map(has);
-        if !(head && tail || goes_back && (head && is_telling[0] || tail && is_telling[1])) {
+        if !(head && tail || search.takes_half_of(note) && (head && is_telling[0] || tail && is_telling[1])) {
             return None;
         }
         let is_in_place = self.checksum(text, lead(start)) == Some(note.checksums[2]);
@@ -123,14 +143,14 @@ impl Excerpt {
 }
 
 /// The places near an edit that read as `notes` do. Those of the newest note come first, and of those the likeliest.
-fn matches(text: Text, changed: &Changed, notes: &[(Id, Note)], goes_back: bool) -> Vec<Match> {
-    let longest = if goes_back { usize::MAX } else { LONG_PASSAGE + TIMES_THE_EDIT * changed.size() };
+fn matches(text: Text, changed: &Changed, notes: &[(Id, Note)], search: Search) -> Vec<Match> {
+    let longest = if search.goes_back { usize::MAX } else { LONG_PASSAGE + TIMES_THE_EDIT * changed.size() };
     let sought =
         notes.iter().map(|(_, note)| note).enumerate().filter(|(_, it)| it.lens[1] <= longest && !it.seal.is_fence());
     let Some(reach) = sought.clone().map(|(_, it)| it.lens.iter().sum::<usize>()).max() else { return Vec::new() };
     // Sides of one length share each checksum. A whole sentence is found by its first side alone.
-    let mut sides = Vec::from_iter(sought.flat_map(|(at, Note { lens, checksums, .. })| {
-        (0..1 + usize::from(goes_back))
+    let mut sides = Vec::from_iter(sought.flat_map(|(at, note @ Note { lens, checksums, .. })| {
+        (0..1 + usize::from(search.takes_half_of(note)))
             .map(move |side| ((side, lens[side] + lens[side + 1]), checksums[side], checksums[2], at))
     }));
     sides.sort_unstable();
@@ -158,10 +178,13 @@ fn matches(text: Text, changed: &Changed, notes: &[(Id, Note)], goes_back: bool)
         }
         starts.sort_unstable();
         starts.dedup();
-        let check = |(at, start): (usize, usize)| excerpt.match_at(text, (at, &notes[at].1), start, goes_back);
+        let check = |(at, start): (usize, usize)| excerpt.match_at(text, (at, &notes[at].1), start, search);
         matches.extend(starts.into_iter().filter_map(check));
     }
-    matches.retain(|it| is_brought(text, changed, &notes[it.at].1, it, goes_back));
+    matches.retain(|it| {
+        let note = &notes[it.at].1;
+        is_brought(text, changed, note, it, search.goes_back) || search.is_a_move && is_rebuilt(changed, note, it)
+    });
     matches.sort_by_key(|it| (notes.len() - it.at, !it.is_whole, !it.is_in_place));
     matches
 }
@@ -181,25 +204,34 @@ fn is_brought(text: Text, changed: &Changed, note: &Note, found: &Match, goes_ba
         && (place.is_empty() || is_whole || has_its_ends())
 }
 
+/// Whether the edit has made all of the sentence read so. A paste keeps the words that its lines share with those that they replace.
+fn is_rebuilt(changed: &Changed, note: &Note, Match { place, is_whole, .. }: &Match) -> bool {
+    let (start, end) = (place.start.saturating_sub(note.lens[0]), place.end + note.lens[2]);
+    let later = &changed.0[changed.0.partition_point(|it| it.new.end <= start)..];
+    *is_whole && !place.is_empty() && later.first().is_some_and(|it| it.new.start < end)
+}
+
 /// The lines of the notes whose passage someone has just chosen as this `wording`.
 pub fn settled(text: Text, wording: &Range<usize>, notes: &[(Id, Note)]) -> BTreeSet<Id> {
     let changed = Changed(vec![Stretch { old: wording.clone(), new: wording.clone() }]);
-    matches(text, &changed, notes, true).into_iter().map(|it| notes[it.at].0).collect()
+    matches(text, &changed, notes, Search { goes_back: true, ..Search::default() })
+        .into_iter()
+        .map(|it| notes[it.at].0)
+        .collect()
 }
 
 /// The passages of these `notes` that an edit has brought back.
-///
-/// An edit that `goes_back` may bring half of the sentence, since keys may have deleted the rest before they reached the passage.
-pub fn find<'a>(text: Text, changed: &Changed, notes: &'a [(Id, Note)], goes_back: bool) -> Vec<Found<'a>> {
+pub fn find<'a>(text: Text, changed: &Changed, notes: &'a [(Id, Note)], search: Search) -> Vec<Found<'a>> {
     let (mut found, mut taken) = (Vec::<Found>::new(), BTreeSet::new());
-    for places in matches(text, changed, notes, goes_back).chunk_by(|a, b| a.at == b.at) {
+    for places in matches(text, changed, notes, search).chunk_by(|a, b| a.at == b.at) {
         let key = |it: &Match, is_whole: bool| (it.place.start, it.place.end, is_whole);
         let is_free =
             |it: &&Match| !taken.contains(&key(it, true)) && (it.is_whole || !taken.contains(&key(it, false)));
         if let Some(best) = places.iter().find(is_free) {
             taken.insert(key(best, best.is_whole));
             let (line, note) = &notes[best.at];
-            found.push(Found { line: *line, note, place: best.place.clone(), is_whole: best.is_whole });
+            let (place, is_rebuilt) = (best.place.clone(), is_rebuilt(changed, note, best));
+            found.push(Found { line: *line, note, place, is_whole: best.is_whole, is_rebuilt });
         }
     }
     // The others are of the same conflict in another state.

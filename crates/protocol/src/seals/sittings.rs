@@ -10,7 +10,7 @@ use super::conflicts::{self, Clash};
 use super::disputes::dispute;
 use super::kept::UNCUT;
 use super::nearby::choices_of_each;
-use super::notes::{Cause, LONGEST_SHORT_SIDES, Note, sentences_around};
+use super::notes::{Cause, LEAST_CONTEXT, LONGEST_SHORT_SIDES, Note, sentences_around};
 use super::seal::Seal;
 use super::text::{Stretches, Text, covers, widened};
 use driftline_text::{Id, Span};
@@ -22,17 +22,22 @@ const NEAR: usize = 500;
 /// The sentences that an edit is about to change.
 pub struct Sentences {
     places: Stretches,
+    /// Where text has no stop or line break, what stands right beside the edit. Only short conflicts get a note there.
+    run_on: Stretches,
     /// Of the characters in and near them.
     pub ids: Vec<Span>,
 }
 
 impl Sentences {
-    /// None in text that runs on, with no stop or line break.
     pub fn changed_by(text: Text, changed: &Changed) -> Option<Sentences> {
-        let places = Stretches::from_iter(changed.0.iter().filter_map(|it| sentences_around(text, &it.old)));
-        let near = Stretches::from_iter(places.0.iter().map(|it| widened(it, NEAR)));
-        let ids = near.0.into_iter().flat_map(|it| text.ids(it)).collect();
-        (!places.0.is_empty()).then_some(Sentences { places, ids })
+        let all = Vec::from_iter(changed.0.iter().map(|it| sentences_around(text, &it.old).ok_or(&it.old)));
+        let places = Stretches::from_iter(all.iter().flatten().cloned());
+        let run_on = Stretches::from_iter(all.into_iter().filter_map(Result::err).map(|it| widened(it, LEAST_CONTEXT)));
+        let near = Stretches::from_iter(
+            places.0.iter().map(|it| widened(it, NEAR)).chain(run_on.0.iter().map(|it| widened(it, LEAST_CONTEXT))),
+        );
+        let ids = Vec::from_iter(near.0.into_iter().flat_map(|it| text.ids(it)));
+        (!ids.is_empty()).then_some(Sentences { places, run_on, ids })
     }
 
     /// A note for each of their conflicts of which the edit leaves something, unless the sitting has `noted` the edit of one of
@@ -42,8 +47,11 @@ impl Sentences {
             return Vec::new();
         }
         let is_altered = |extent: &Range<usize>| {
-            self.places.touch(extent)
-                && (extent.is_empty() || !changed.touching(extent).iter().any(|it| covers(&it.old, extent)))
+            // Whoever deletes the last key by key leaves only the note of its first cut, which may be of an older state.
+            (self.places.touch(extent) || extent.len() <= LONGEST_SHORT_SIDES && self.run_on.touch(extent))
+                && (extent.is_empty()
+                    || changed.deletes_at_most_a_key()
+                    || !changed.touching(extent).iter().any(|it| covers(&it.old, extent)))
         };
         let cause = if changed.deletes_at_most_a_key() { Cause::Key } else { Cause::Cut };
         let note = |clash: &Clash, sides| {

@@ -77,7 +77,7 @@ fn unbounded_reach(text: Text, seal: &Seal) -> Option<Range<usize>> {
     Some(start.unwrap_or(place.start.saturating_sub(REACH))..end.unwrap_or(furthest))
 }
 
-/// Whether the edit of `theirs` was in the words of `ours`, or has deleted text from where those begin or end.
+/// Whether the edit of `theirs` was in the words of `ours`, or may have deleted text from those, or from where they begin or end.
 fn may_have_torn(text: Text, theirs: &Seal, ours: &Seal) -> bool {
     let shares = |ids| theirs.passage.runs.iter().any(|run| overlap(run.ids, ids));
     let [left, their_left] = [ours, theirs].map(|it| it.passage.left.as_ref().map(|run| run.ids));
@@ -85,6 +85,7 @@ fn may_have_torn(text: Text, theirs: &Seal, ours: &Seal) -> bool {
         || ours.passage.start(text).is_none() || ours.passage.right.is_some() && ours.passage.end(text).is_none();
     ours.passage.runs.iter().any(|run| shares(run.ids))
         || theirs.demand == Demand::Words && (left == their_left || has_lost_a_neighbour())
+        || ours.passage.runs.iter().any(|run| !run.is_added() && !text.has_all(run.ids))
 }
 
 /// The words that have some of what `ours` added, and that its author never had.

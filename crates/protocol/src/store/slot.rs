@@ -75,6 +75,8 @@ pub enum Kind {
     ParcelBytes,
     /// What this site last read in the parcels of another.
     Bulletin,
+    /// When this peer had some checkpoints of the last month, by the fleet's age.
+    Calendar,
 }
 
 /// The name of one thing in the store.

@@ -72,7 +72,8 @@ impl Fleet {
     pub fn patch_from(&mut self, peer: usize, old: &Reading, range: Range<usize>, text: &str) -> Result<(), Rejection> {
         let patches = vec![Splice { position: range.start, deleted: range.len(), inserted: text.into() }];
         self.say(format_args!("{peer} is asked {patches:?} on {:?}", old.text));
-        let (doc, id, base) = (Fleet::LOG.into(), format!("paste-{}", old.revision.0), Some(old.revision));
+        let id = format!("paste-{}-{}-{}", old.revision.0, self.elapsed().as_micros(), range.start);
+        let (doc, base) = (Fleet::LOG.into(), Some(old.revision));
         let [reply] = self.call(peer, [&Request::Edit { doc, id, base, patches }]).expect("the peer is awake");
         reply.map(drop)
     }

@@ -4,6 +4,7 @@ mod neighbours;
 mod voyages;
 
 use super::changed::Changed;
+use super::known::Exposure;
 use super::line;
 use super::seal::{Demand, Seal, Verdict};
 use super::sealing::{Sealed, Sealing, Word};
@@ -25,6 +26,8 @@ struct Desk {
     edits: Vec<Edit>,
     pending: Vec<Seal>,
     published: Vec<Seal>,
+    /// The edits of those that the other desk has had.
+    delivered: Vec<Id>,
 }
 
 /// Two peers that have the same text.
@@ -42,6 +45,7 @@ fn apart(text: &str) -> [Desk; 2] {
         edits: vec![],
         pending: vec![],
         published: vec![],
+        delivered: vec![],
     })
 }
 
@@ -55,8 +59,15 @@ impl Desk {
         let (published, first) = (self.published.clone(), self.next);
         let published = Vec::from_iter(&published);
         let splices = Vec::from_iter(patches.iter().map(splice));
-        let sealing =
-            Sealing::before(self.text(), Changed::by(&splices), &Vec::from_iter(&self.pending), &published, false);
+        let exposure = Exposure { delivered: self.delivered.clone(), ..Exposure::default() };
+        let sealing = Sealing::before(
+            self.text(),
+            Changed::by(&splices),
+            &Vec::from_iter(&self.pending),
+            &published,
+            false,
+            &exposure,
+        );
         for &(position, deleted, inserted) in patches {
             if deleted > 0 || inserted.is_empty() {
                 self.edits.push(self.document.delete(self.next, position, deleted).unwrap());
@@ -209,6 +220,21 @@ fn the_second_copy_of_a_long_settlement_goes() {
     let [splice] = &copies::spare(reader.text(), &seals.each_ref(), |_| true)[..] else { panic!("one copy is spare") };
     assert_eq!(reader.text().authors(splice.position..splice.position + splice.deleted), [PeerId(2)]);
     assert_eq!(splice.deleted, text.len());
+}
+
+#[test]
+fn a_copy_that_a_person_leaves_is_typed_anew_though_the_seal_of_either_has_yet_to_come() {
+    let (text, mut desks) = ("Open the valve.\n", apart(""));
+    desks.iter_mut().for_each(|desk| desk.edit(&[(0, 0, text)]));
+    let seals = desks.each_ref().map(|desk| Seal { demand: Demand::Settled, ..desk.pending[0].clone() });
+    for seal in &seals {
+        let mut reader = desks[0].meet(&desks[1], false);
+        let spare = copies::spare(reader.text(), &seals.each_ref(), |_| true)[0].position;
+        let pairs = copies::before_an_edit(reader.text(), &[seal]);
+        reader.edit(&[(text.len() - spare, text.len(), "")]);
+        let anew = Splice { position: 0, deleted: text.len(), inserted: text.into() };
+        assert_eq!(copies::chosen(reader.text(), &pairs), [anew]);
+    }
 }
 
 #[test]

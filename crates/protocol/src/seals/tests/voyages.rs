@@ -137,6 +137,7 @@ impl Voyage {
         }
         self.story.push(format!("they meet: {:?} has {:?}", shore.document.text(), shore.conflicts()));
         self.story.extend(shore.published.iter().map(|seal| format!("  seal {}", line::write(seal))));
+        shore.delivered = shore.published.iter().map(|seal| seal.edit).collect();
         self.sites[SHIP] = self.sites[SHORE].clone();
     }
 
@@ -240,4 +241,20 @@ fn a_delete_is_sealed_as_one_though_a_paste_or_an_answer_has_just_added_its_text
 #[test]
 fn no_word_is_proved_by_a_later_wording_or_by_a_paste_that_others_have_changed() {
     assert_all_are_marked(short(4), &[4050012, 21001151]);
+}
+
+#[test]
+fn a_piece_of_a_word_is_marked_if_a_rival_has_deleted_only_letters_that_it_found() {
+    assert_all_are_marked(SHORT, &[31009566, 31063739]);
+}
+
+#[test]
+fn a_word_stays_marked_though_its_conflict_had_it_only_by_beginning_at_the_next_space() {
+    assert_all_are_marked(LONG, &[1842008302]);
+}
+
+#[test]
+#[should_panic(expected = "seed")]
+fn known_issue_a_word_can_lose_its_mark_when_keys_delete_the_rest_of_its_conflict() {
+    assert_all_are_marked(LONG, &[6004359, 6003638]);
 }

@@ -54,6 +54,8 @@ struct Crossing {
     rng: SmallRng,
     restarts: SmallRng,
     absence: Absence,
+    /// On the shore and at sea.
+    authors: [usize; 2],
     /// A conflict of two small changes may count as crowded, and then has no sides.
     may_be_crowded: bool,
     fleet: Fleet,
@@ -149,6 +151,7 @@ fn run_with(
         rng,
         restarts: more,
         absence,
+        authors: AUTHORS,
         may_be_crowded,
         fleet,
         words,
@@ -305,7 +308,7 @@ impl Crossing {
 
     /// Those of this `author` after each of its changes, or of either if a side names none.
     fn texts(&self, author: Option<usize>) -> Vec<String> {
-        let authors = (0..AUTHORS.len()).filter(|&at| author.is_none_or(|it| it == AUTHORS[at]));
+        let authors = (0..AUTHORS.len()).filter(|&at| author.is_none_or(|it| it == self.authors[at]));
         let deeds = authors.map(|at| [&self.deeds[at]].into_iter().chain(&self.sequels[at]));
         let done = |text: &mut String, deed: &Deed| {
             *text = deed.done_to(text);
@@ -332,7 +335,7 @@ impl Crossing {
             let after = settled(text, conflict, choice);
             let mut authors = had
                 .iter()
-                .zip(AUTHORS)
+                .zip(self.authors)
                 .filter(|&(_, peer)| side.author.is_none_or(|it| usize::from(it.0) == peer))
                 .map(|it| it.0);
             require(

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const MATE: usize = 3;
+const PAUSE: Duration = Duration::from_secs(3);
 const KEY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +24,11 @@ pub(super) enum WayIn {
     OlderBase,
     /// The ship's laptop is revoked, and a shipmate makes its change again.
     BroughtBack,
+    /// Like `JustTyped`, but the link goes as soon as the last key has arrived, and the author at sea may be no gateway.
+    CutAtTheLastKey,
 }
 
-pub(super) const WAYS: [WayIn; 3] = [WayIn::JustTyped, WayIn::OlderBase, WayIn::BroughtBack];
+pub(super) const WAYS: [WayIn; 4] = [WayIn::JustTyped, WayIn::OlderBase, WayIn::BroughtBack, WayIn::CutAtTheLastKey];
 
 pub(super) fn run(seed: u64, way: WayIn, counts: &mut BTreeMap<&'static str, u64>, trace: bool) -> Result<(), String> {
     let (mut rng, mut words) = (generator(seed, "ways in", way as usize), Words::default());
@@ -33,8 +36,9 @@ pub(super) fn run(seed: u64, way: WayIn, counts: &mut BTreeMap<&'static str, u64
     let (base, focus) = (words.lines(&mut rng, lines), rng.random_range(0..lines));
     let deeds = [(); 2].map(|()| Deed::draw(&mut rng, &mut words, &base, focus));
     let had = deeds.each_ref().map(|deed| deed.done_to(&base));
-    let sites = &[0, 1, 2, 2][..if way == WayIn::BroughtBack { 4 } else { 3 }];
-    let first_text = if way == WayIn::JustTyped { "" } else { &base };
+    let is_by_the_mate = way == WayIn::CutAtTheLastKey && rng.random();
+    let sites = &[0, 1, 2, 2][..if way == WayIn::BroughtBack || is_by_the_mate { 4 } else { 3 }];
+    let first_text = if matches!(way, WayIn::JustTyped | WayIn::CutAtTheLastKey) { "" } else { &base };
     let mut fleet = Fleet::new(Plan { seed, audit_chance: 0.0, trace, ..Plan::new(sites, first_text) });
     let voters =
         [&[0][..], &[1], &[0, 1, 2], &[1, 2]][rng.random_range(0..if way == WayIn::BroughtBack { 2 } else { 4 })];
@@ -44,6 +48,7 @@ pub(super) fn run(seed: u64, way: WayIn, counts: &mut BTreeMap<&'static str, u64
         rng,
         restarts,
         absence,
+        authors: if is_by_the_mate { [AUTHORS[0], MATE] } else { AUTHORS },
         may_be_crowded: false,
         fleet,
         words,
@@ -54,7 +59,8 @@ pub(super) fn run(seed: u64, way: WayIn, counts: &mut BTreeMap<&'static str, u64
         counts: BTreeMap::new(),
     };
     let result = match way {
-        WayIn::JustTyped => crossing.cross_just_typed(),
+        WayIn::JustTyped => crossing.cross_just_typed(&[3, 4, 5, 12], &[0, 4, 30]),
+        WayIn::CutAtTheLastKey => crossing.cross_just_typed(&[0], &[0, 4, 30, 200]),
         WayIn::OlderBase => crossing.cross_with_an_older_base(),
         WayIn::BroughtBack => crossing.cross_and_bring_back(),
     };
@@ -65,9 +71,11 @@ pub(super) fn run(seed: u64, way: WayIn, counts: &mut BTreeMap<&'static str, u64
 }
 
 impl Crossing {
-    fn cross_just_typed(&mut self) -> Result<(), String> {
+    /// So many seconds may pass `before` the link goes, and `after` that until the two changes.
+    fn cross_just_typed(&mut self, before: &[u64], after: &[u64]) -> Result<(), String> {
         self.meet()?;
-        let (typist, most_keys) = (AUTHORS[self.rng.random_range(0..2)], [1, 1, 4, 14][self.rng.random_range(0..4)]);
+        let authors = self.authors;
+        let (typist, most_keys) = (authors[self.rng.random_range(0..2)], [1, 1, 4, 14][self.rng.random_range(0..4)]);
         let mut done = 0;
         while done < self.base.len() {
             let end = self.base.len().min(done + self.rng.random_range(1..=most_keys));
@@ -76,12 +84,19 @@ impl Crossing {
             done = end;
         }
         let base = &self.base;
-        self.fleet.run_until(|fleet| AUTHORS.iter().all(|&peer| fleet.text(peer) == *base));
-        // An author who is cut off in mid-typing, or before its text is acknowledged, is a known issue.
-        self.fleet.run_for(Duration::from_secs(*[3, 4, 5, 12].choose(&mut self.rng).expect("there are some")));
-        self.fleet.isolate(&[SHIP]);
-        self.fleet.run_for(Duration::from_secs(*[0, 4, 30].choose(&mut self.rng).expect("there are some")));
-        std::iter::zip(&self.deeds, AUTHORS).for_each(|(deed, peer)| deed.carry_out(&mut self.fleet, peer));
+        let have_it = |fleet: &mut Fleet| authors.iter().all(|&peer| fleet.text(peer) == *base);
+        if before == [0] {
+            self.fleet.run_to_the_moment(have_it);
+        } else {
+            self.fleet.run_until(have_it);
+        }
+        self.fleet.run_for(Duration::from_secs(*before.choose(&mut self.rng).expect("there are some")));
+        self.fleet.isolate(&Vec::from_iter(SHIP..self.fleet.peers().end));
+        let after = Duration::from_secs(*after.choose(&mut self.rng).expect("there are some"));
+        // Keys at the last word that follow without a pause are more of that typing, and no change to what was read.
+        let types_on = before == [0] && self.deeds[usize::from(typist != authors[0])].old.end + 1 >= base.len();
+        self.fleet.run_for(if types_on { after.max(PAUSE) } else { after });
+        std::iter::zip(&self.deeds, authors).for_each(|(deed, peer)| deed.carry_out(&mut self.fleet, peer));
         self.stay_apart();
         self.judge("ways in: conflicts in text that was just typed")
     }

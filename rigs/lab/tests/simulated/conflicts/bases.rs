@@ -111,3 +111,20 @@ fn a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys() {
     meet(&mut fleet);
     assert_eq!(shown(&mut fleet, READER).len(), 0);
 }
+
+#[test]
+fn a_key_with_an_old_base_is_held_against_a_colleagues_change_whoever_has_just_typed() {
+    for (colleague, is_its_own) in [(SHORE, false), (SHORE, true), (SHIP, false), (SHIP, true)] {
+        let mut fleet = fleet("Set 45 psi.\nEnd\n");
+        fleet.toggle_watch(SHIP, Fleet::LOG, true);
+        fleet.run_for(HOUR);
+        let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+        fleet.splice(colleague, 5..6, "8");
+        fleet.run_for(20 * SECOND);
+        let others = if is_its_own { base.clone() } else { fleet.read(SHIP, Fleet::LOG).unwrap() };
+        fleet.patch_from(SHIP, &others, 15..15, "s").unwrap();
+        fleet.patch_from(SHIP, &base, 4..4, "1").unwrap();
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER), [["148", "145", "48"]], "{colleague}, {is_its_own}");
+    }
+}

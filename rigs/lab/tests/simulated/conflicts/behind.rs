@@ -47,3 +47,30 @@ fn a_change_that_crosses_an_edit_which_is_stuck_behind_a_thin_link_is_a_conflict
         }
     }
 }
+
+/// An edit of the ship's `author` is stuck for some 20 seconds, and gets through before the next checkpoint. The shore crosses it.
+fn crossed_in_a_short_stall(author: usize) -> Vec<Vec<String>> {
+    let plan = Plan { site_kbit: vec![10_000, 2], audit_chance: 0.0, ..Plan::new(&[0, 1, 1], "Set the scold tap.\n") };
+    let (mut fleet, mut rng) = (Fleet::new(plan), SmallRng::seed_from_u64(1));
+    fleet.seat(SHORE, &[SHORE]);
+    fleet.run_for(HOUR);
+    let line = |_| String::from_iter((0..99).map(|_| rng.random_range('a'..='z'))) + "\n";
+    fleet.append(author, &String::from_iter((0..70).map(line)));
+    fleet.splice(author, 8..9, "");
+    fleet.run_for(15 * SECOND);
+    assert!(fleet.text(SHORE).starts_with("Set the scold"));
+    fleet.splice(SHORE, 9..10, "");
+    fleet.run_for(HOUR);
+    shown(&mut fleet, SHORE)
+}
+
+#[test]
+fn so_is_one_that_crosses_a_gateways_edit_which_no_checkpoint_proves_to_have_been_stuck() {
+    assert_eq!(crossed_in_a_short_stall(1), [["old", "cold", "sold"]]);
+}
+
+#[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_a_shipmates_delete_that_was_stuck_for_seconds_passes_for_live_typing() {
+    assert_eq!(crossed_in_a_short_stall(2).len(), 1, "it is unmarked");
+}

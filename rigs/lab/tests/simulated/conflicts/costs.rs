@@ -6,6 +6,7 @@ use super::{HOUR, SECOND};
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::scenario::Scenario;
 use driftline_lab::sim;
+use driftline_protocol::config::Thresholds;
 use driftline_text::Splice;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::sync::atomic::AtomicU64;
@@ -278,4 +279,27 @@ fn a_flood_of_scattered_edits_leaves_one_copy_of_their_deletes() {
     let scenario = Scenario::parse(include_str!("../../../../../scenarios/flood.toml")).unwrap();
     let report = sim::run(&scenario, 1, &AtomicU64::new(0));
     assert!(report.passed, "{report}");
+}
+
+#[test]
+fn the_reviews_after_a_wipe_cost_no_more_for_each_conflict_however_many_there_were() {
+    let costs = [200, 800].map(|lines| {
+        let rng = &mut rng();
+        let text = String::from_iter((0..lines).map(|_| line(rng) + "Set 45 psi.\n"));
+        // So many conflicts get a fence, and keep their seals.
+        let thresholds = Thresholds { crowded_seals: 8, ..Thresholds::USUAL };
+        let mut fleet = Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1], &text) });
+        fleet.seat(SHORE, &[SHORE]);
+        fleet.isolate(&[SHIP]);
+        fleet.run_for(HOUR);
+        replace_all(&mut fleet, SHORE, "5", "8");
+        replace_all(&mut fleet, SHIP, "4", "5");
+        super::meet(&mut fleet);
+        steps(&mut fleet, |fleet| {
+            let len = fleet.text(SHORE).len();
+            fleet.splice(SHORE, 0..len, "");
+            fleet.run_for(HOUR);
+        })
+    });
+    assert_grows_at_most(6, costs);
 }

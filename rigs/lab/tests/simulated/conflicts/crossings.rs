@@ -2,6 +2,7 @@
 
 use super::*;
 use driftline_lab::fleet::Plan;
+use driftline_protocol::api::Request;
 use driftline_text::Splice;
 use std::collections::BTreeSet;
 
@@ -607,4 +608,63 @@ fn a_return_shows_no_garbled_word_before_its_mark() {
             garbled.len() == fleet.peers().len()
         });
     }
+}
+
+#[test]
+fn two_equal_restores_leave_one_copy_though_each_takes_several_edits() {
+    let text = "Open the valve by hand, and wait.\n".repeat(130_000);
+    let mut fleet = costs::at_sea("x");
+    for peer in [costs::SHORE, costs::SHIP] {
+        let (base, inserted) = (fleet.read(peer, Fleet::LOG).unwrap().revision, text.as_str().into());
+        let patches = vec![Splice { position: 0, deleted: 1, inserted }];
+        let request = Request::Restore { doc: Fleet::LOG.into(), id: "restore".into(), base, patches };
+        fleet.ask(peer, &request).unwrap().unwrap();
+    }
+    meet(&mut fleet);
+    fleet.run_for(HOUR);
+    assert_eq!((fleet.text(SHORE).len(), fleet.conflicts(SHORE).unwrap().len()), (text.len(), 0));
+}
+
+/// Both choose the `wording` for a conflict at the end of the text while they are apart, and the `appender` adds a line.
+fn appended_after_equal_choices(wording: &str, appender: usize) -> Fleet {
+    let mut fleet = apart("Pump\nSet 45", |fleet| {
+        fleet.splice(SHIP, 9..10, "5");
+        fleet.splice(SHORE, 10..11, "8");
+    });
+    fleet.isolate(&[SHIP, MATE]);
+    for peer in [SHORE, SHIP] {
+        let conflict = fleet.conflicts(peer).unwrap().remove(0);
+        fleet.settle_conflict(peer, &conflict, Some(wording)).unwrap();
+    }
+    fleet.append(appender, "\nAll well.\n");
+    fleet.run_for(HOUR);
+    meet(&mut fleet);
+    fleet.run_for(HOUR);
+    fleet
+}
+
+#[test]
+fn a_line_that_is_appended_after_one_of_two_equal_choices_raises_nothing() {
+    for (wording, appender) in [("58", SHORE), ("58", SHIP), ("48", SHORE), ("60", SHORE)] {
+        let mut fleet = appended_after_equal_choices(wording, appender);
+        assert_all_read(&mut fleet, &format!("Pump\nSet {wording}\nAll well.\n"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stands twice")]
+fn known_issue_a_line_that_comes_between_two_equal_choices_leaves_both_under_a_mark() {
+    let mut fleet = appended_after_equal_choices("48", SHIP);
+    assert_eq!(shown(&mut fleet, READER).len(), 1);
+    assert_eq!(fleet.text(READER).matches("48").count(), 1, "it stands twice");
+}
+
+#[test]
+#[should_panic(expected = "it has lost its place")]
+fn known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored() {
+    let mut fleet = apart(MANUAL, |fleet| {
+        fleet.insert_after(SHIP, "bypass", " slowly");
+        wipe_and_restore(fleet, SHORE);
+    });
+    assert!(fleet.text(READER).contains("bypass slowly"), "it has lost its place");
 }

@@ -170,3 +170,14 @@ fn the_first_seeds_of_fences_pass() {
     let tally = fuzz::run(0..60, fuzz::run_fences, &AtomicU64::new(0));
     assert!(tally.failures.is_empty() && tally.counts["fence put up"].1 > 0, "{tally}");
 }
+
+#[test]
+fn an_undo_brings_a_fence_back_though_the_clock_has_jumped_ahead() {
+    let (mut fleet, _) = fenced_table();
+    let text = fleet.text(SHORE);
+    fleet.splice(SHORE, 0..text.len(), "");
+    fleet.set_clock(SHORE, 7 * 24 * 3600);
+    fleet.run_for(60 * SECOND);
+    fleet.undo_to(SHORE, 0..0, &text[..HEAD.len() + 200]);
+    assert_all_garble_is_marked(&mut fleet, SHORE);
+}

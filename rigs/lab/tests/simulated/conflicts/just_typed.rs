@@ -1,7 +1,7 @@
 //! Text that was typed just before an outage is corrected like any other.
 
-use super::{HOUR, READER, SECOND, SHIP, SHORE, assert_all_read, fleet, meet, shown};
-use driftline_lab::fleet::Fleet;
+use super::{HOUR, MATE, READER, SECOND, SHIP, SHORE, assert_all_read, fleet, meet, shown};
+use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::fuzz;
 
 const TEXT: &str = "Set the fuel pressure to 45 psi.\nPreheat for 20 minutes.\nTank B holds 9 drums.\n";
@@ -54,18 +54,83 @@ fn a_choice_does_not_drop_both_versions_of_a_line() {
     assert!(tally.failures.is_empty(), "{tally}");
 }
 
-#[test]
-#[should_panic(expected = "it is needless")]
-fn known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed() {
+/// The link goes at the `typist`'s last key, which does not arrive.
+fn cut_at_the_last_key(typist: usize) -> Fleet {
     let mut fleet = fleet("");
     fleet.run_for(HOUR);
     for at in 0..TEXT.len() {
         fleet.run_for(SECOND / 10);
-        fleet.splice(SHIP, at..at, &TEXT[at..=at]);
+        fleet.splice(typist, at..at, &TEXT[at..=at]);
     }
-    fleet.isolate(&[SHIP]);
-    fleet.splice(SHORE, 25..27, "48");
-    fleet.run_for(HOUR);
-    meet(&mut fleet);
-    assert!(shown(&mut fleet, READER).is_empty(), "it is needless");
+    fleet.isolate(&[SHIP, MATE]);
+    fleet
+}
+
+#[test]
+fn an_author_who_is_cut_off_or_shut_down_at_its_last_key_disputes_no_correction_of_what_had_arrived() {
+    for (typist, is_shut) in [(SHIP, false), (MATE, false), (MATE, true)] {
+        let mut fleet = cut_at_the_last_key(typist);
+        if is_shut {
+            fleet.crash(typist, Crash::PowerLoss);
+        }
+        fleet.splice(SHORE, 25..27, "48");
+        fleet.splice(READER, 45..47, "30");
+        fleet.run_for(HOUR);
+        fleet.start(typist);
+        meet(&mut fleet);
+        assert_all_read(&mut fleet, &TEXT.replace("45", "48").replace("20", "30"));
+    }
+}
+
+#[test]
+fn its_own_corrections_have_their_true_sides_however_late_they_come() {
+    for (typist, seconds) in [(SHIP, 0), (MATE, 10), (MATE, 600)] {
+        let mut fleet = cut_at_the_last_key(typist);
+        fleet.run_for(seconds * SECOND);
+        fleet.splice(SHORE, 25..27, "48");
+        fleet.splice(typist, 25..27, "55");
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        let sides = Vec::from_iter(shown(&mut fleet, READER).into_iter().map(|it| it[1..].to_vec()));
+        assert_eq!(sides, [["48", "55"]], "{typist}, {seconds}");
+    }
+}
+
+#[test]
+fn a_line_that_it_deletes_and_a_colleague_types_anew_is_marked() {
+    for (typist, seconds) in [(SHIP, 0), (MATE, 10), (MATE, 600)] {
+        let mut fleet = cut_at_the_last_key(typist);
+        fleet.run_for(seconds * SECOND);
+        fleet.splice(SHORE, 0..33, "Set the fuel pressure to 48 psi.\n");
+        fleet.splice(typist, 0..33, "Set the fuel pressure to 55 psi.\n");
+        fleet.run_for(HOUR);
+        meet(&mut fleet);
+        let marked = String::from_iter(shown(&mut fleet, READER).into_iter().map(|it| it[0].clone()));
+        assert!(marked.contains("48") && marked.contains("55"), "{typist}, {seconds}: {marked}");
+    }
+}
+
+#[test]
+fn the_half_word_at_which_the_link_died_stays_marked_if_a_colleague_changes_it() {
+    for is_shut in [false, true] {
+        let mut fleet = fleet("");
+        fleet.run_for(HOUR);
+        for at in 0..TEXT.len() {
+            if at == 26 {
+                fleet.run_to_the_moment(|fleet| fleet.text(SHORE).ends_with('4'));
+                fleet.isolate(&[SHIP, MATE]);
+            }
+            fleet.splice(MATE, at..at, &TEXT[at..=at]);
+            fleet.run_for(SECOND / 10);
+        }
+        fleet.splice(SHORE, 25..26, "9");
+        fleet.splice(SHORE, 0..3, "Keep");
+        fleet.run_for(HOUR);
+        if is_shut {
+            fleet.stop(SHORE);
+        }
+        meet(&mut fleet);
+        fleet.run_for(HOUR);
+        assert!(shown(&mut fleet, READER).iter().any(|it| it[0].contains('9')), "{}", fleet.text(READER));
+    }
 }

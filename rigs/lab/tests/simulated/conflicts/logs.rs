@@ -99,3 +99,11 @@ fn known_issue_an_appended_line_can_land_under_a_colleagues_new_heading() {
         assert!(fleet.text(writer).ends_with("Clear.\n"), "it has changed its author");
     }
 }
+
+#[test]
+fn a_first_text_that_another_has_gone_on_with_and_the_middle_of_an_entry_raise_nothing() {
+    for seed in [4_100_000_886, 4_100_000_628] {
+        let tally = fuzz::run_logs(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}

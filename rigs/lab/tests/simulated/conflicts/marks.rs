@@ -2,8 +2,15 @@
 
 use super::crossings::apart;
 use super::*;
+use driftline_lab::fleet::Plan;
+use driftline_protocol::config::Thresholds;
+use driftline_protocol::store::Kind;
 use driftline_text::Splice;
+use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
 
+const DAY: Duration = Duration::from_secs(600);
+const A_YEAR: i64 = 365 * 24 * 3600;
 const STEPS: &str = "Never open valve three.\nCheck the oil.\nSet the idle to 700.\n";
 
 #[test]
@@ -88,17 +95,55 @@ fn a_sentence_that_is_moved_out_of_a_long_paragraph_keeps_its_mark() {
     assert_all_show(&mut fleet, &[["58", "48", "55"]]);
 }
 
+fn at_sea_on_short_days() -> Fleet {
+    let thresholds = Thresholds { day_of_seals: DAY, ..Thresholds::USUAL };
+    let mut fleet = Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1], "Set 45 psi.\n") });
+    fleet.seat(SHORE, &[SHORE]);
+    fleet.isolate(&[costs::SHIP]);
+    fleet.run_for(DAY);
+    fleet
+}
+
 #[test]
 fn after_a_month_a_mark_comes_back_without_its_wordings() {
-    let mut fleet = corrected_apart(|_| {});
-    fleet.delete(SHORE, "Set 58 psi.\n");
-    meet(&mut fleet);
-    fleet.peers().for_each(|peer| fleet.stop(peer));
-    fleet.run_for(31 * 24 * HOUR);
-    fleet.peers().for_each(|peer| fleet.start(peer));
-    meet(&mut fleet);
-    fleet.restore_text(READER, 0..0, "Set 58 psi.\n");
-    assert_eq!(shown(&mut fleet, READER), [["58"]]);
+    for (days, due) in [(0, &["58", "48", "55"][..]), (31, &["58"])] {
+        let mut fleet = at_sea_on_short_days();
+        fleet.splice(costs::SHIP, 4..5, "5");
+        fleet.splice(SHORE, 5..6, "8");
+        meet(&mut fleet);
+        fleet.delete(SHORE, "Set 58 psi.\n");
+        meet(&mut fleet);
+        fleet.stop(costs::SHIP);
+        // Only the fleet's age counts.
+        fleet.set_clock(SHORE, if days == 0 { A_YEAR } else { 0 });
+        fleet.run_for(days * DAY);
+        fleet.create(SHORE, "other");
+        fleet.run_for(DAY / 2);
+        fleet.stop(SHORE);
+        fleet.start(SHORE);
+        fleet.run_for(DAY / 2);
+        fleet.restore_text(SHORE, 0..0, "Set 58 psi.\n");
+        assert_eq!(shown(&mut fleet, SHORE), [due]);
+    }
+}
+
+#[test]
+fn an_author_keeps_its_wordings_for_a_month_of_the_fleets_age_whatever_its_clock_says() {
+    for (days, off_by_seconds, conflicts) in [(0, A_YEAR, 1), (28, 0, 1), (31, -A_YEAR, 0)] {
+        let mut fleet = at_sea_on_short_days();
+        fleet.splice(SHORE, 7..10, "bar");
+        fleet.splice(costs::SHIP, 4..6, "55");
+        fleet.run_for(DAY / 2);
+        fleet.stop(costs::SHIP);
+        fleet.set_clock(SHORE, off_by_seconds);
+        fleet.run_for(days * DAY);
+        fleet.create(SHORE, "other");
+        fleet.run_for(DAY / 2);
+        let slots = fleet.slots_on_disk(SHORE, &[Kind::Wordings]);
+        fleet.start(costs::SHIP);
+        meet(&mut fleet);
+        assert!(conflicts == 0 && slots.is_empty() || conflicts == 1 && shown(&mut fleet, SHORE).len() == 1, "{days}");
+    }
 }
 
 #[test]
@@ -267,4 +312,107 @@ fn a_line_that_is_moved_out_of_a_wide_conflict_stays_marked() {
 fn an_edit_is_late_though_its_laptop_sleeps_through_the_absence() {
     let tally = fuzz::run_corrections(80400032, false);
     assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn a_mark_comes_back_though_keys_have_deleted_the_last_of_a_conflict_that_was_cut_before() {
+    let mut fleet = corrected_apart(|_| {});
+    fleet.delete(SHORE, "Set 5");
+    meet(&mut fleet);
+    fleet.splice(SHORE, 0..1, "");
+    meet(&mut fleet);
+    fleet.restore_text(READER, 0..0, "8");
+    assert_eq!(shown(&mut fleet, READER).len(), 1);
+    let tally = fuzz::run_corrections(4_100_000_768, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn lines_that_one_paste_sorts_keep_their_conflicts() {
+    let rng = &mut costs::rng();
+    let mut names = Vec::from_iter(costs::prose(rng, 12).split_whitespace().map(String::from));
+    let line = |(at, it): (usize, &[String])| {
+        format!("Part {} {at} holds {} psi at the {} valve.\n", it[0], ["45", "45", "58"][at % 3], it[1])
+    };
+    names.truncate(80);
+    let mut fleet = apart(&String::from_iter(names.chunks(2).enumerate().map(line)), |fleet| {
+        let places = Vec::from_iter(fleet.text(SHORE).match_indices("45 psi").map(|it| it.0));
+        places.iter().for_each(|&at| fleet.splice(SHORE, at + 1..at + 2, "8"));
+        places.iter().for_each(|&at| fleet.splice(SHIP, at..at + 1, "5"));
+    });
+    let marked = |fleet: &mut Fleet| {
+        let lines = Vec::from_iter(fleet.text(READER).lines().map(String::from));
+        BTreeSet::from_iter(fleet.conflicts(READER).unwrap().iter().map(|it| lines[it.line - 1].clone()))
+    };
+    let (text, before) = (fleet.text(READER), marked(&mut fleet));
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    for _ in 0..3 {
+        lines.shuffle(rng);
+        fleet.paste(SHORE, 0..text.len(), &lines.concat());
+        meet(&mut fleet);
+        assert_eq!(Vec::from_iter(before.difference(&marked(&mut fleet))), [""; 0]);
+    }
+}
+
+#[test]
+fn a_line_keeps_its_conflict_if_it_is_pasted_before_it_is_deleted_or_with_other_words_at_one_end() {
+    const LINE: &str = "Set 58 psi.\n";
+    let ways: [fn(&mut Fleet); 4] = [
+        |fleet| {
+            put_at_the_end(fleet, SHORE, LINE);
+            fleet.run_for(600 * SECOND);
+            fleet.splice(SHORE, 0..LINE.len(), "");
+        },
+        |fleet| {
+            fleet.delete(SHORE, LINE);
+            put_at_the_end(fleet, SHORE, &format!("- {LINE}"));
+        },
+        |fleet| {
+            fleet.delete(SHORE, "58 psi.");
+            put_at_the_end(fleet, SHORE, "Keep 58 psi.\n");
+        },
+        |fleet| {
+            let now = fleet.read(SHORE, Fleet::LOG).unwrap();
+            let paste = Splice { position: STEPS.len() - 2, deleted: 0, inserted: ", and Set 58 psi".into() };
+            assert!(fleet.edit(
+                SHORE,
+                &now,
+                vec![Splice { position: 0, deleted: LINE.len(), inserted: "".into() }, paste]
+            ));
+        },
+    ];
+    for way in ways {
+        let mut fleet = corrected_apart(|fleet| fleet.append(READER, STEPS));
+        way(&mut fleet);
+        meet(&mut fleet);
+        assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+    }
+}
+
+#[test]
+fn every_version_of_a_marked_word_comes_back_marked_in_a_text_that_has_no_stop() {
+    let filler = |from: usize| String::from_iter((from..from + 200).map(|number| format!("w{number:x} ")));
+    let (head, tail) = (filler(256), filler(900));
+    let at = head.len();
+    let edits = [
+        (SHORE, at + 1..at + 1, "0"),
+        (SHIP, at..at + 1, ""),
+        (MATE, at + 1..at + 1, "1"),
+        (SHORE, at - 2..at + 6, ""),
+    ];
+    for version in 0..edits.len() {
+        let mut fleet = apart(&format!("{head}45 {tail}"), |fleet| {
+            fleet.splice(SHIP, at..at + 1, "5");
+            fleet.splice(SHORE, at + 1..at + 2, "8");
+        });
+        let mut versions = Vec::new();
+        for (peer, old, new) in edits.clone() {
+            versions.push((fleet.text(READER), shown(&mut fleet, READER)[0][0].clone()));
+            fleet.splice(peer, old, new);
+            meet(&mut fleet);
+        }
+        let (text, passage) = &versions[version];
+        restore(&mut fleet, 1, text);
+        assert!(shown(&mut fleet, 1).iter().any(|it| it[0].contains(passage)), "{version}");
+    }
 }

@@ -147,15 +147,16 @@ fn a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit() {
 
 #[test]
 fn a_line_that_one_moves_and_another_deletes_is_a_conflict() {
-    const STEP: &str = "Fill the day tank.\n";
     for [mover, deleter] in [[SHIP, SHORE], [SHORE, SHIP]] {
-        for to in [0, 20] {
+        for (to, step) in
+            [0, 20].into_iter().flat_map(|to| ["Fill the day tank.\n", "- rope\n", "Go\n"].map(|it| (to, it)))
+        {
             let rest = "Top\nOne\nTwo\nSix\nEnd\n";
-            let mut fleet = apart(&[&rest[..12], STEP, &rest[12..]].concat(), |fleet| {
-                [mover, deleter].into_iter().for_each(|peer| fleet.delete(peer, STEP));
-                fleet.splice(mover, to..to, STEP);
+            let mut fleet = apart(&[&rest[..12], step, &rest[12..]].concat(), |fleet| {
+                [mover, deleter].into_iter().for_each(|peer| fleet.delete(peer, step));
+                fleet.splice(mover, to..to, step);
             });
-            let mut due = [rest.into(), [&rest[..to], STEP, &rest[to..]].concat()];
+            let mut due = [rest.into(), [&rest[..to], step, &rest[to..]].concat()];
             due.sort();
             assert_eq!(choices(&mut fleet), due);
         }
@@ -587,4 +588,16 @@ fn no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_le
         }
     }
     assert!(seen > 0, "no copy was left over");
+}
+
+#[test]
+fn no_choice_deletes_what_a_third_has_typed_before_a_dispute_was_raised_there() {
+    let tally = fuzz::run_crossings(4_200_000_562, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn a_side_of_one_word_is_whole_though_its_author_answered_before_it_had_all_of_the_rivals_keys() {
+    let tally = fuzz::run_crossings(778_000_261, false);
+    assert!(tally.failures.is_empty(), "{tally}");
 }

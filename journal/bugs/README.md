@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-901 mended, 62 partly mended, 56 open, and 10 that no program can mend.
+912 mended, 62 partly mended, 52 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,14 +12,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
 | [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
-| [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
-| [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | wrong | open | see its file |
+| [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | see its file |
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
-| [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
@@ -45,7 +43,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
 | [Replacing a laptop can drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | see its file |
-| [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | open | see its file |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
 | [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | open | see its file |
@@ -64,7 +61,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A wrong clock destroys the tablets' certificate, and a running peer lets it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | open | `ordinary.py start_with_a_wrong_clock_destroys_the_certificate` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
-| [A clock that is a month ahead drops an author's wordings for conflicts](wrong-clock-drops-the-sides-of-conflicts.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
 | [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
@@ -74,16 +70,16 @@ Tests that are expected to fail have "known issue" in their names.
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | partly mended | `a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try` |
+| [An entry that is appended after one of two equal choices can raise a new conflict](an-entry-after-two-equal-choices-raises-a-conflict.md) | wrong | partly mended | `a_line_that_is_appended_after_one_of_two_equal_choices_raises_nothing` |
 | [Garbled text can show before its conflict](garbled-text-shows-before-its-conflict.md) | wrong | partly mended | `rigs/lab/tests/simulated/conflicts/early.rs` |
 | [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | wrong | partly mended | `a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | wrong | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
-| [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | partly mended | `known_issue_an_author_who_is_cut_off_at_its_last_key_disputes_all_that_it_has_just_typed` |
+| [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | partly mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | partly mended | `a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return` |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
 | [By parcel, a lone voter that restarts often is never confirmed](a-restarting-voter-is-never-confirmed-by-parcel.md) | hang | partly mended | `a_lone_voter_is_confirmed_by_one_exchange_whichever_laptops_make_it` |
-| [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | partly mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | hang | partly mended | `a_claim_on_what_the_leader_holds_alive_waits_for_the_cut_and_is_denied` |
@@ -142,6 +138,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
 | [A zeroed, cut or half-written file replaced a sound attachment](a-damaged-file-replaced-a-sound-attachment.md) | lost | mended | `a_zeroed_cut_or_unfinished_file_replaces_no_attachment` |
 | [A stale save of a dated file passed for a rotation, and deleted a logger's lines](a-dated-file-passed-for-the-oldest-archive.md) | lost | mended | `a_stale_save_of_a_dated_file_keeps_a_loggers_lines` |
+| [A dispute that was raised late offered a choice that deleted later text](a-late-dispute-offered-to-delete-later-text.md) | lost | mended | `no_choice_deletes_what_a_third_has_typed_before_a_dispute_was_raised_there` |
 | [Moving a mirrored file emptied its document](a-moved-file-emptied-its-document.md) | lost | mended | `a_file_that_is_moved_or_packed_by_hand_keeps_its_document` |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Under `mirror`, a colleague's line that had been moved could go with only a report](a-moved-line-went-to-a-report.md) | lost | mended | `days_that_once_went_wrong_go_well` |
@@ -313,6 +310,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A gap in a history went unnoticed if both its ends read the same](a-gap-with-equal-ends-goes-unnoticed.md) | wrong | mended | `a_gap_is_noticed_though_both_its_ends_read_the_same` |
 | [A guest that is cut off in its first catch-up answers searches from the little that has come](a-guest-cut-off-midway-finds-nothing.md) | wrong | mended | `a_guest_whose_host_goes_away_midway_lists_nothing_until_the_rest_has_come` |
 | [A held key took every document back](a-held-key-took-every-document-back.md) | wrong | mended | `neither a held Enter nor a double click takes every document back` |
+| [A key with an old base garbled a number unmarked, if anyone had just typed](a-key-with-an-old-base-passed-for-typing.md) | wrong | mended | `a_key_with_an_old_base_is_held_against_a_colleagues_change_whoever_has_just_typed` |
 | [An edit went unsealed if its laptop slept through the absence](a-laptop-slept-through-its-absence.md) | wrong | mended | `an_edit_is_late_though_its_laptop_sleeps_through_the_absence` |
 | [Under `mirror`, a late close counted as a second load](a-late-close-counted-as-a-load.md) | wrong | mended | `a_late_close_is_no_second_load` |
 | [After `revoked-edits leave-out`, a shipmate warned for good of a last copy](a-left-out-file-stayed-unsent.md) | wrong | mended | `a_file_that_a_revocation_has_unlisted_is_not_at_stake` |
@@ -597,6 +595,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A draft was saved twice, because an id was skipped after `base-too-old`](skipped-id-let-a-draft-be-saved-twice.md) | wrong | mended | `an edit whose base was too old leaves no id unused, under which an older draft would be saved again` |
 | [A ticket that was made under a slow clock died when the clock was set right](slow-clock-ended-a-ticket.md) | wrong | mended | `a_ticket_outlives_the_setting_of_a_slow_leaders_clock` |
 | [A snapshot that was written back in place after a crash passed for a restart](snapshot-put-back-after-a-crash.md) | wrong | mended | `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` |
+| [Lines that were sorted, copied or moved with other words lost their conflicts](sorted-or-copied-lines-lost-their-conflicts.md) | wrong | mended | `lines_that_one_paste_sorts_keep_their_conflicts` |
 | [Space deleted a search hit for everyone](space-deleted-a-search-hit.md) | wrong | mended | `no key replaces a search hit: Space scrolls, until %s begins editing` |
 | [Space typed into a document after a key had scrolled a search hit](space-typed-into-a-search-hit.md) | wrong | mended | `Space types nothing after %s has scrolled a search hit` |
 | [A volume that turned read-only at a failed sync could show the commit that had failed](stand-in-shows-a-commit-that-failed.md) | wrong | mended | `a_stand_in_shows_no_commit_that_could_be_neither_synced_nor_taken_back` |
@@ -604,6 +603,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
 | [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
+| [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | mended | `an_author_who_is_cut_off_or_shut_down_at_its_last_key_disputes_no_correction_of_what_had_arrived` |
 | [The page makes false statements about parcels, the link and losses](the-page-misstates-parcels-links-and-losses.md) | wrong | mended | `a lost pack is not called acknowledged, a failed mail stays, and Fleet counts a parcel as news` |
 | [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
@@ -618,6 +618,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Text that two members brought home at once stood twice, with no conflict](two-members-both-brought-text-home.md) | wrong | mended | `text_that_two_members_bring_home_at_once_is_a_conflict_whose_empty_side_leaves_one_copy` |
 | [Two replacements in one word, within seconds, went unmarked](two-quick-replacements-in-a-word-go-unmarked.md) | wrong | mended | `two_replacements_in_one_word_are_a_conflict_however_close_in_time` |
 | [When two rename one folder while apart, a file can end under the name that its documents have not taken](two-renames-parted-files-from-documents.md) | wrong | mended | `files_end_with_the_documents_of_a_folder_that_two_have_renamed` |
+| [Two replace-alls that crossed in contact garbled every number, with no conflict](two-replace-alls-in-contact-went-unmarked.md) | wrong | mended | `two_edits_of_many_patches_that_cross_in_contact_are_marked` |
 | [A correction was undone when two removed ships returned to an emptied document](two-ships-return-to-an-emptied-document.md) | wrong | mended | `the_edits_of_two_ships_stand_in_their_places_in_an_emptied_document_whichever_returns_first` |
 | [Two stories can blame a peer that did as the manual says](two-stories-blame-a-sound-peer.md) | wrong | mended | `give_up` |
 | [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
@@ -649,6 +650,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A cut was written off on a word from before a retirement](write-off-on-a-word-from-before-a-retirement.md) | wrong | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
 | [Reports blamed an old copy on a peer that never had one](write-off-was-blamed-on-an-old-copy.md) | wrong | mended | `an_edit_just_after_a_write_off_is_not_blamed_on_an_old_copy` |
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
+| [A clock that was a month ahead dropped an author's wordings for conflicts](wrong-clock-drops-the-sides-of-conflicts.md) | wrong | mended | `an_author_keeps_its_wordings_for_a_month_of_the_fleets_age_whatever_its_clock_says` |
 | [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
 | [To delete a text with many conflicts took gigabytes](deleting-many-conflicts-takes-gigabytes.md) | crash | mended | `to_delete_replace_or_restore_a_text_costs_the_same_for_each_of_its_conflicts` |
 | [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |
@@ -672,8 +674,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | mended | `a_renamed_folder_and_a_moved_document_come_with_the_next_pack` |
 | [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
+| [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
 | [A conflict of some megabytes killed a peer of 256 MiB, also at each start](a-wide-conflict-killed-a-small-peer.md) | hang | mended | `a_wide_conflict_is_reviewed_and_deleted_in_a_few_times_its_text` |
+| [Deleting a text with thousands of conflicts stopped its peer for half a minute](a-wipe-of-many-conflicts-froze-a-review.md) | hang | mended | `the_reviews_after_a_wipe_cost_no_more_for_each_conflict_however_many_there_were` |
 | [A withdrawal read every document's journal](a-withdrawal-read-every-journal.md) | hang | mended | `a_withdrawal_reads_only_the_journals_that_may_have_a_dead_change` |
 | [Each append to a log at sea took longer than the last](appends-at-sea-grow-slower.md) | hang | mended | `the_author_of_a_long_log_is_found_in_good_time_after_each_line` |
 | [`bring-back` waited for good if the holder had dropped the folder](bring-back-waited-for-a-dropped-folder.md) | hang | mended | `holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_back` |
@@ -804,6 +808,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A removed ship that returned just after an emptying kept the file for good](a-returned-ship-kept-an-emptied-file.md) | promise | mended | `replacing.py a_returned_crew_keeps_an_emptied_file` |
 | [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | mended | `a_salvage_has_every_kind_of_unsent_attachment_even_without_the_data` |
+| [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | mended | `a_side_of_one_word_is_whole_though_its_author_answered_before_it_had_all_of_the_rivals_keys` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
@@ -1024,6 +1029,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | mended | see its file |
 | [Two sites that hold only some folders exchanged nothing without a full peer](two-camps-exchange-nothing.md) | promise | mended | `two_camps_exchange_their_folder_with_no_full_peer` |
 | [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
+| [Two equal restores of over 4 MiB left the text twice](two-long-restores-in-parts-stood-twice.md) | promise | mended | `two_equal_restores_leave_one_copy_though_each_takes_several_edits` |
+| [Two more ways in which entries of a log conflicted](two-more-ways-for-entries-to-conflict.md) | promise | mended | `a_first_text_that_another_has_gone_on_with_and_the_middle_of_an_entry_raise_nothing` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
 | [`unpack` overlooks parcels in ordinary mail](unpack-misses-parcels-in-ordinary-mail.md) | promise | mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |

@@ -9,6 +9,7 @@ use crate::keeper::Owed;
 use driftline_node::problem::Problem;
 use driftline_protocol::api::{Enclosure, Enclosures};
 use driftline_protocol::awaited_by;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -36,8 +37,15 @@ impl Attachments {
     pub async fn enclosures_for(&self, site: &str) -> Result<(Enclosures, LeftBehind), Problem> {
         self.refresh().await?;
         let site = site.to_owned();
-        let awaited = self.0.engine.inspect(move |node| Ok(awaited_by(&mut node.peer, &site, TABLE))).await?;
-        let (awaited, until) = (Arc::new(awaited), Instant::now() + LONGEST_WAIT);
+        let look = self.0.engine.inspect(move |node| {
+            let roster = node.peer.ledger().into_iter().flat_map(|it| it.roster().iter());
+            let its_peers = BTreeSet::from_iter(roster.filter(|it| it.was_ever_at(&site)).map(|it| it.id));
+            Ok((Arc::new(awaited_by(&mut node.peer, &site, TABLE)), its_peers))
+        });
+        let (awaited, its_peers) = look.await?;
+        let asked = awaited.clone();
+        self.tell_of_copies(self.step(move |state| state.keeper.copies_to_tell(&asked, &its_peers)).await).await;
+        let until = Instant::now() + LONGEST_WAIT;
         let (Owed { blobs, lacking, unasked, .. }, wishes) = loop {
             let awaited = awaited.clone();
             let choice =
@@ -82,13 +90,17 @@ impl Attachments {
             }
             come.push(blob);
         }
-        if !come.is_empty() {
+        self.tell_of_copies(come).await;
+        Ok(new)
+    }
+
+    async fn tell_of_copies(&self, blobs: Vec<Blob>) {
+        if !blobs.is_empty() {
             let plan = move |changes: &mut Changes, _: &Catalog| {
-                come.into_iter().for_each(|blob| changes.note_copy(blob));
+                blobs.into_iter().for_each(|blob| changes.note_copy(blob));
                 Ok(())
             };
             let _or_its_sender_goes_on_warning = self.change(false, plan).await;
         }
-        Ok(new)
     }
 }

@@ -90,7 +90,7 @@ impl<D: Disk> Keeper<D> {
     }
 
     /// It has been at another site, by a note or because it came from there.
-    fn has_ever_left(&self, blob: Blob) -> bool {
+    pub(super) fn has_ever_left(&self, blob: Blob) -> bool {
         let has = |test: fn(Note) -> bool| self.store.notes(blob).any(test);
         // Folder format 12 did not note what a shipmate had sent.
         let is_ours =

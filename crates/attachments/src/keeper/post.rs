@@ -3,15 +3,19 @@
 //! A request reaches the bytes by any mix of links and parcels. A pack asks for all that people have asked for and no link can
 //! bring, wherever they are. Its reader takes that on as *errands*: it fetches them over its own links, and asks in its own packs.
 
-use super::Keeper;
+use super::{Crew, Keeper};
 use crate::Blob;
 use crate::catalog::{Entry, State};
 use crate::store::Disk;
 use driftline_protocol::api::{Awaited, Wish};
+use driftline_protocol::identity::PeerId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A request can come back to a site that has passed it on. One that has been withdrawn dies out after so many parcels.
 const MOST_HOPS: u8 = 6;
+
+/// It names no blob, and says that a laptop's departure has cast doubt on what has been delivered.
+const WHAT_DO_YOU_HAVE: Wish = Wish { hops: u8::MAX, name: 0 };
 
 impl Blob {
     /// Its name in parcels.
@@ -73,13 +77,30 @@ impl<D: Disk> Keeper<D> {
             (BTreeMap::from_iter(theirs.iter().map(|it| (name_of(it.name), it.hops))), BTreeSet::new());
         let is_an_echo = |wish: &Wish| theirs.get(&wish.name).is_some_and(|&hops| hops < wish.hops);
         wishes.retain(|it| !known.get(&it.name).is_some_and(is_at_hand) && !is_an_echo(it) && seen.insert(it.name));
+        if !self.crew.gone.is_empty() && self.at_stake().any(|blob| self.has_ever_left(blob)) {
+            wishes.insert(0, WHAT_DO_YOU_HAVE);
+        }
         wishes
+    }
+
+    /// The blobs of which this peer is to [say](crate::catalog::Changes::note_copy) that it has them, before it packs for a site.
+    /// They were added by `its_peers`, or by one that has gone. Of the others, that site knows a holder.
+    pub fn copies_to_tell(&self, awaited: &Awaited, its_peers: &BTreeSet<PeerId>) -> Vec<Blob> {
+        let Crew { here, gone, .. } = &self.crew;
+        let is_due = |&blob: &Blob| {
+            self.catalog.adders(blob).any(|(by, _)| its_peers.contains(&by) || gone.contains(&by))
+                && self.catalog.orders(blob).is_empty()
+                && !self.catalog.unpackers(blob).any(|it| here.contains(&it) && !gone.contains(&it))
+        };
+        let is_asked = awaited.wishes.contains(&WHAT_DO_YOU_HAVE);
+        self.store.blobs().iter().copied().take_while(|_| is_asked).filter(is_due).collect()
     }
 
     /// The previews of the files that a site has not heard of, and whatever it has asked for.
     pub fn owed_to(&self, awaited: &Awaited) -> Owed {
         let new = awaited.lines.iter().filter_map(|line| Entry::parse(line)).filter(|it| it.state == State::Live);
-        let mut asked = BTreeSet::from_iter(awaited.wishes.iter().map(|it| it.name));
+        let mut asked =
+            BTreeSet::from_iter(awaited.wishes.iter().filter(|&&it| it != WHAT_DO_YOU_HAVE).map(|it| it.name));
         let mut names = BTreeSet::from_iter(new.clone().filter_map(|it| it.contents.preview).map(Blob::enclosure_name));
         names.extend(&asked);
         let is_owed = |blob: &Blob| blob.names().iter().any(|name| names.contains(name));

@@ -201,6 +201,27 @@ fn a_lost_line_is_listed_again_though_its_author_has_dropped_the_folder() {
 }
 
 #[test]
+fn parcels_end_the_doubt_that_a_retirement_casts_on_what_crossed_by_link() {
+    let mut fleet = Fleet::new(0, &[0, 1, 0], vec![FREE; 2]);
+    fleet.set_links(&[[0, 1], [0, 2]]);
+    for (peer, size) in [(0, 100), (1, 200), (2, 300)] {
+        fleet.add(peer, "ice/a", &[&bytes(size)], IfTaken::GoBeside, false).unwrap();
+    }
+    fleet.rest();
+    fleet.drain();
+    fleet.set_links(&[[0, 2]]);
+    fleet.add(1, "ice/new", &[&bytes(400)], IfTaken::Refuse, false).unwrap();
+    fleet.replace(2);
+    fleet.drain();
+    let at_stake = |fleet: &Fleet| [0, 1].map(|it| Vec::from_iter(fleet.peers[it].keeper.at_stake().map(Blob::size)));
+    assert_eq!(at_stake(&fleet).map(|it| it.len()), [2, 3]);
+    for (from, to) in [(0, 1), (1, 0), (0, 1)] {
+        fleet.pack(from, to).iter().for_each(|parcel| _ = fleet.unpack(to, parcel));
+    }
+    assert_eq!(at_stake(&fleet), [vec![], vec![400]]);
+}
+
+#[test]
 fn only_an_operators_emptying_deletes_bytes() {
     for (emptier, is_kept) in [(1, true), (OPERATOR, false)] {
         let mut fleet = shore_and_ship(FREE);

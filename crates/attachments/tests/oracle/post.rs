@@ -48,6 +48,13 @@ impl Fleet {
         let theirs = self.post.words.get(&[from, to]);
         let lines = self.tables.lines_lacked(peer, theirs.map(|it| &it.seat));
         let awaited = Awaited { lines, wishes: theirs.map(|it| it.wishes.clone()).unwrap_or_default() };
+        let its_peers = self.peers.iter().filter(|it| it.site == to).map(|it| it.id).collect();
+        let copies = keeper.copies_to_tell(&awaited, &its_peers);
+        self.change(peer, |changes| {
+            copies.into_iter().for_each(|blob| changes.note_copy(blob));
+            Ok(())
+        });
+        let keeper = &self.peers[peer].keeper;
         let (number, seat) = (self.post.parcels.len(), self.tables.seats[peer].clone());
         let word = Rc::new(Word { number, from, seat, wishes: keeper.wishes(&awaited.wishes) });
         let sender = self.peers[peer].id;

@@ -2,7 +2,7 @@
 //! Disks are tight, and laptops are replaced as soon as they warn of nothing.
 
 use super::{Counts, Play, begin, has_copy};
-use crate::tables::OPERATOR;
+use crate::tables::{FOLDERS, OPERATOR};
 use driftline_attachments::RANGE_BYTES;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -44,8 +44,24 @@ impl Play<'_> {
         self.count("enclosure kept by a second laptop", kept > 0 && reader != parcel.to);
     }
 
+    /// The core has a laptop that packs join its shipmates' folders, and the driver waits a little for what is coming.
+    fn gather(&mut self, packer: usize) {
+        let fleet = &mut self.fleet;
+        let mates =
+            Vec::from_iter((0..fleet.peers.len()).filter(|&it| fleet.peers[it].site == fleet.peers[packer].site));
+        let is_lacked = |it: &&str| {
+            !fleet.tables.holds(packer, Some(it)) && mates.iter().any(|&mate| fleet.tables.holds(mate, Some(it)))
+        };
+        for folder in Vec::from_iter(FOLDERS.into_iter().filter(is_lacked)) {
+            fleet.tables.join_folder(packer, folder);
+            fleet.stir(packer);
+            fleet.drain();
+        }
+    }
+
     fn send(&mut self, from: usize, to: usize, arrives: f64) {
         let packer = self.anyone_at(from);
+        self.gather(packer);
         let mut parcels = self.fleet.pack(packer, to);
         parcels.shuffle(&mut self.fleet.rng);
         for parcel in parcels {

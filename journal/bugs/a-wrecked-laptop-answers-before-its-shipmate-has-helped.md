@@ -1,7 +1,7 @@
 # A laptop with a wrecked table answers without its own edit, which a shipmate in contact has
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: the story `worse_damage`, seed 249674683, at b5f3b795, as `F2/old-answer-though-in-contact`
 - Test: `a_damaged_laptop_at_sea_answers_only_once_it_has_its_edit_back_from_its_shipmate` and `a_laptop_that_has_lost_a_commit_answers_only_once_the_shore_has_sent_it_back` in `rigs/lab/tests/simulated/holding_back.rs`
 
@@ -20,3 +20,4 @@ It then refreshes an outdated old copy before it answers. A loss of writes is re
 
 **Cost.** Such reads get 503 for as long as the document takes to come. With nobody sending they do not wait. Each read of a pieced copy that is behind moves its stranded changes once.
 The list and searches do not wait for a damaged disk, and can lack such an edit until the next refresh.
+A child at another site does not say which documents it is sending, so it is [waited for only half a minute](a-retry-doubles-after-an-unseen-rollback.md).

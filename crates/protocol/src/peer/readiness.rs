@@ -13,6 +13,7 @@ use crate::disk_age::DiskAge;
 use crate::documents::Documents;
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Epoch, EpochKind, Ledger};
+use crate::naming::is_hidden;
 use crate::network::Network;
 use crate::replication::{Freshness, Gathered, Link, Replication, Withheld, Witness};
 use crate::time::Time;
@@ -182,20 +183,29 @@ impl Readiness {
         it.disk_age.may_be_old() && it.is_a_member() && self.first_company.is_some_and(|at| now >= at + ROLL_CALL_AFTER)
     }
 
-    /// For a disk that has lost something, and has not been confirmed since: whether a neighbour is sending what may be of this
-    /// document, or has only just come and has yet to say.
+    /// For a disk that has lost something, and has not been confirmed since: whether a neighbour is sending this document,
+    /// or has only just come and has yet to say. A backlog that may be of any document counts only for the first half minute.
     pub fn is_being_fed(&self, now: Time, doc: DocId, it: &Situation) -> bool {
         let Situation { links, network, .. } = it;
         let is_new = || self.meets_another(it) || now < self.met_another + LINGER;
         let has_yet_to_say =
             || links.has_unheard_shipmate(network) || links.freshness(network).is_none_or(Freshness::is_unknown);
-        let is_wanted = it.replica.documents.demand.is_wanted(doc);
+        let documents = &it.replica.documents;
+        let is_wanted = documents.demand.is_wanted(doc);
+        let is_all_it_wants =
+            || is_wanted && documents.demand.wanted().all(|other| other == doc || is_hidden(documents.identity(other)));
+        // Only a parent tells documents apart, and what a shipmate owes comes at once.
+        let brings_it = |link: &Link| {
+            (link.upward || link.local) && link.freshness(network).is_some_and(|word| word.is_coming(doc))
+                || link.upward && link.backlog(network).has_wanted && is_all_it_wants()
+        };
+        let is_early = self.first_company.is_none_or(|at| now < at + LINGER);
+        let is_coming = || links.iter().any(brings_it) || is_early && links.may_be_bringing(doc, is_wanted, network);
         !self.has_the_fleets_text(it)
             && it.company() > Company::Nobody
             && !it.is_sated
             && !it.is_out_for_good()
-            && (links.may_be_bringing(doc, is_wanted, network) && !it.council.has_all_of(network.contact())
-                || is_new() && has_yet_to_say())
+            && (is_coming() && !it.council.has_all_of(network.contact()) || is_new() && has_yet_to_say())
     }
 
     /// The same for the list, which must not wait for ever for one document that nobody can send.
@@ -226,7 +236,8 @@ impl Readiness {
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
         let may_be_fed = self.saw_a_backlog_within(now, PATIENCE, it) && it.may_lack_a_members_edits();
         let is_among_copies = now < self.among_copies_until || it.is_with_a_council_of_copies();
-        is_arriving && !it.is_sated || !is_current && (is_patient || may_be_fed || is_among_copies)
+        is_arriving && !it.is_sated && !it.council.has_all_of(it.network.contact())
+            || !is_current && (is_patient || may_be_fed || is_among_copies)
     }
 
     /// Another peer shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.

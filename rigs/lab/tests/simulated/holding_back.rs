@@ -111,6 +111,28 @@ fn a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_
     }
 }
 
+#[test]
+fn an_old_or_damaged_hub_takes_bare_edits_while_a_camp_sends_it_another_document() {
+    for is_damaged in [false, true] {
+        let mut plan = Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1], "wind") };
+        plan.documents.push(("busy".into(), String::new()));
+        let (mut fleet, [hub, camp]) = (Fleet::new(plan), [0, 1]);
+        fleet.seat(hub, &[hub]);
+        if is_damaged {
+            fleet.append(hub, WORD);
+            fleet.lose_a_commit(hub, WORD);
+        } else {
+            let backup = fleet.backup(hub);
+            fleet.restore_copy(hub, &backup);
+        }
+        folders::append(&mut fleet, camp, "busy", &letters(300_000));
+        fleet.start(hub);
+        fleet.run_for(Duration::from_secs(60));
+        assert!(fleet.append_as(hub, "reading-1", "!").is_some(), "damaged: {is_damaged}");
+        assert!(!is_damaged || fleet.read(hub, Fleet::LOG).is_some());
+    }
+}
+
 /// The council has been away since the fleet began, so its newest checkpoint is held by having nothing.
 #[test]
 fn an_emptied_disk_knows_that_it_is_one_though_no_checkpoint_has_any_text() {

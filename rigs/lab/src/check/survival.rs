@@ -83,7 +83,11 @@ impl Fates {
         }
         // Hundreds of peers can be late for one reason, which must not crowd other failures out of the report.
         let in_contact = evidence.looks().filter(|(_, look)| look.island.is_some() && evidence.all_in_contact);
-        failures.extend(in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look)).take(5));
+        let mut late = in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look));
+        failures.extend(late.by_ref().take(5));
+        let more = late.count();
+        failures
+            .extend((more > 0).then(|| format!("at the end, with all in contact, {more} more peers are not at rest")));
         // Nor must a seal that is still on its way hide the loss of what a user has saved.
         let mut unsaved = Vec::new();
         for (peer, look) in evidence.looks() {

@@ -634,6 +634,11 @@ pub fn slowness(network: &Network, now: Time) -> Duration {
     network.neighbours.slowness.at(now).max(network.lag())
 }
 
+/// Whether some other site is beneath this peer in its tree.
+pub fn spans_sites(network: &Network) -> bool {
+    network.neighbours.branch.spans_sites()
+}
+
 /// How late this peer's own turns run, until it keeps time again.
 pub fn own_lag(network: &Network) -> Duration {
     network.neighbours.present_lag()

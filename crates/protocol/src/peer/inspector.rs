@@ -334,7 +334,7 @@ impl Inspector<'_> {
         let is_withheld =
             |doc| peer.links.withhold(documents.identity(doc), &peer.network) || peer.links.holds_back(doc);
         let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc) && !is_withheld(doc);
-        self.1.find(self.0, doc).is_some_and(caught_up) && !is_site_cut_off(self)
+        self.1.find(self.0, doc).is_some_and(caught_up) && !is_site_cut_off(self) && !is_site_in_doubt(self)
     }
 
     /// The first ids of the text, from left to right, without keeping a view.
@@ -398,6 +398,12 @@ fn is_site_cut_off(it: &Inspector) -> bool {
     let network = &it.0.network;
     elsewhere.peek().is_some()
         && !(network.has_way_out() && elsewhere.any(|member| network.contact().contains(member.id)))
+}
+
+/// Contact comes back before any word of what is owed.
+fn is_site_in_doubt(it: &Inspector) -> bool {
+    let mut members = it.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
+    it.0.links.is_site_in_doubt(&it.0.network) && members.any(|member| member.profile.site != it.0.config.profile.site)
 }
 
 fn awaits_first_documents(peer: &Peer) -> bool {

@@ -95,6 +95,7 @@ pub struct ProgressSent {
     pub witness: Option<Witness>,
     pub withheld: Withholding,
     pub sends_markers: bool,
+    pub in_doubt: bool,
     /// The checkpoint of which it has all but the markers of its previews.
     pub shown: Index,
     pub progress_at: Time,
@@ -159,6 +160,7 @@ pub struct FeedContext<'a, 'b> {
     pub upstream: Option<&'a Freshness>,
     pub witness: &'a Witness,
     pub withheld: &'a Withholding,
+    pub in_doubt: bool,
 }
 
 impl FeedContext<'_, '_> {

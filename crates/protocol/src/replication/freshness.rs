@@ -29,6 +29,8 @@ pub struct Freshness {
     fresh: BTreeSet<DocId>,
     /// Markers of previews are on their way, from the neighbour or from further up.
     pub(super) sends_markers: bool,
+    /// See [`Message::Owed`](super::message::Message::Owed).
+    pub(super) in_doubt: bool,
     pub(super) witness: Option<Witness>,
     /// It outlasts [`Freshness::forget`], since a claim makes feeds start over just before its changes come.
     pub(super) withheld: Withholding,

@@ -64,7 +64,9 @@ pub struct Intake {
     pub serial: u32,
     pub stage: Stage,
     pub freshness: Freshness,
-    /// After a gap in this peer's time.
+    /// Its link was last seen stalled.
+    is_stalled: bool,
+    /// After a gap in this peer's time, or a stall.
     pub(super) question: Question,
     /// It does not subscribe again before this.
     pub ask_at: Time,
@@ -105,6 +107,17 @@ impl Intake {
             self.question.due = self.question.due.wrapping_add(1);
         } else {
             self.reset();
+        }
+    }
+
+    /// Call it in each poll, before anything is heard. What the neighbour said before a stall, or queued during it, is as old as the
+    /// stall is long. So it is asked again once the link is back.
+    pub fn follow_stalls(&mut self, is_stalled: bool) {
+        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+            self.freshness.forget();
+            // A subscription that is yet to be made asks anyway.
+            let must_ask = !is_stalled && self.stage != Stage::Unsubscribed;
+            self.question.due = self.question.due.wrapping_add(must_ask.into());
         }
     }
 

@@ -154,13 +154,22 @@ impl Feed {
             }
             _ => Flow::Stuck,
         };
-        let sends_markers = self.sends_markers(turn);
-        if std::mem::replace(&mut self.told.sends_markers, sends_markers) != sends_markers
+        let (sends_markers, in_doubt) = (self.sends_markers(turn), turn.in_doubt);
+        if (self.told.sends_markers, self.told.in_doubt) != (sends_markers, in_doubt)
             || self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1, &told.2) != (count, &flow, &fresh))
         {
             let names = fresh.iter().map(|&doc| turn.cx.docs.identity(doc).to_string()).collect();
             let (withheld, witness) = (turn.withheld.clone(), turn.witness.clone());
-            turn.send(&Message::Owed { count, flow: flow.clone(), fresh: names, withheld, witness, sends_markers });
+            turn.send(&Message::Owed {
+                count,
+                flow: flow.clone(),
+                fresh: names,
+                withheld,
+                witness,
+                sends_markers,
+                in_doubt,
+            });
+            (self.told.sends_markers, self.told.in_doubt) = (sends_markers, in_doubt);
             self.told.owed = Some((count, flow, fresh));
         }
     }

@@ -199,6 +199,62 @@ fn a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_
     assert_stale_without(&mut fleet, SHIP, &paste);
 }
 
+/// Looks after every poll, until each of the `crew` calls the log fresh.
+#[track_caller]
+fn assert_never_fresh_without(fleet: &mut Fleet, crew: &[usize], words: &str) {
+    fleet.run_to_the_moment(|fleet| {
+        let is_current = |&peer: &usize| {
+            let has_come = fleet.inspect(peer, |it| it.peek(Fleet::LOG).unwrap()).unwrap().contains(words);
+            assert!(has_come || !is_fresh(fleet, peer), "{peer} is fresh at {:?}", fleet.elapsed());
+            is_fresh(fleet, peer)
+        };
+        crew.iter().copied().filter(is_current).count() == crew.len()
+    });
+}
+
+#[test]
+fn a_ship_whose_link_comes_back_is_not_fresh_before_the_edits_of_the_outage_have_come() {
+    let crew = [3, 4];
+    for (seed, kbit, seconds) in [(1, 352, 40), (2, 16, 40), (3, 16, 150), (4, 8, 60)] {
+        let mut fleet = Fleet::new(Plan { seed, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3, 3], "Cross the bay.") });
+        set_rate(&mut fleet, kbit);
+        fleet.settle();
+        fleet.isolate(&crew);
+        fleet.run_for(Duration::from_secs(seconds));
+        fleet.append(SHORE, " Do not.");
+        fleet.run_for(Duration::from_secs(20));
+        assert!(!crew.iter().any(|&peer| is_fresh(&mut fleet, peer)));
+        fleet.heal();
+        assert_never_fresh_without(&mut fleet, &crew, " Do not.");
+    }
+}
+
+/// With three of the five peers, the ship may then be the root.
+#[test]
+fn shipmates_are_not_fresh_when_their_gateway_loses_the_parent_that_owed_it_documents() {
+    let crew = [2, 3, 4];
+    for seed in 1..=4 {
+        let mut fleet = Fleet::new(Plan { seed, audit_chance: 0.0, ..Plan::new(&[0, 1, 3, 3, 3], "Day 1.") });
+        set_rate(&mut fleet, 64);
+        fleet.settle();
+        fleet.isolate(&crew);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let paste = String::from_iter((0..300_000).map(|_| rng.random_range('!'..='~')));
+        fleet.append(SHORE, &paste);
+        fleet.run_for(Duration::from_secs(120));
+        fleet.heal();
+        let feeds_the_ship = |fleet: &mut Fleet, peer| {
+            let links = fleet.inspect(peer, |it| it.network().links(Default::default())).unwrap();
+            links.iter().any(|link| link.alive && link.peer.is_some_and(|it| crew.contains(&it.0.into())))
+        };
+        fleet.run_to_the_moment(|fleet| [0, 1].into_iter().any(|peer| feeds_the_ship(fleet, peer)));
+        fleet.run_for(Duration::from_secs(10));
+        let parent = usize::from(feeds_the_ship(&mut fleet, 1));
+        fleet.stop(parent);
+        assert_never_fresh_without(&mut fleet, &crew, &paste);
+    }
+}
+
 /// The ship has the log open, and that was fresh until the revocation.
 fn a_revocation_behind_a_paste() -> Fleet {
     let thief = 2;

@@ -51,3 +51,25 @@ impl Allowance {
         self.turn.as_ref().is_some_and(|(began, time)| 8 * Work::since(began).time() >= eighths * *time)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use driftline_text::work::Step;
+
+    /// In a turn that seals have spent.
+    fn steps_of_a_backlog(lag: Duration) -> usize {
+        let mut allowance = Allowance::of(Duration::from_millis(40));
+        while !allowance.is_spent(Task::Sending) {
+            Step::SealRead.charge(100);
+        }
+        allowance.renew_if_starved(lag);
+        (0..).take_while(|_| !allowance.is_spent(Task::Unawaited)).inspect(|_| Step::Link.charge(1)).count()
+    }
+
+    #[test]
+    fn only_a_starved_peer_gives_a_backlog_more_than_the_rest_of_its_turn() {
+        assert_eq!(steps_of_a_backlog(Duration::from_millis(500)), 0);
+        assert!((100..100_000).contains(&steps_of_a_backlog(Duration::from_secs(4))));
+    }
+}

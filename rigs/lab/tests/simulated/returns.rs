@@ -5,7 +5,7 @@ use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Rejection, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
-use driftline_protocol::ledger::Standing;
+use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -557,4 +557,42 @@ fn a_base_that_does_not_fit_holds_up_no_other_document_from_another_site() {
     assert_eq!(fleet.state(ship), Some(State::Member));
     fleet.settle();
     fleet.assert_promises_kept();
+}
+
+/// The camp falls silent, the base deletes the fog, and the ship acknowledges that and falls silent too. Out of the council's sight it
+/// meets the camp, and types on from the camp's text. The camp is removed. Returns the base's markers then, and how many changes are withdrawn in the end.
+fn remove_one_of_two_silent_members(awaits_hand_in: bool) -> (u64, u64) {
+    let [base, camp, ship] = [0, 1, 2];
+    let policy = Policy { awaits_hand_in, ..Policy::NEVER_REMOVE };
+    let mut fleet = Fleet::new(Plan { policy, ..Plan::new(&[0, 3, 4], "Day 1: fog") });
+    fleet.seat(base, &[base]);
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.append(camp, ", ice");
+    fleet.delete(base, " fog");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[camp, ship]);
+    assert!(fleet.run_until(|fleet| fleet.text(ship).ends_with("ice")));
+    fleet.append(ship, ", hail");
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.settle();
+    let markers = fleet.markers(base);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1:, ice, hail");
+    let withdrawn = fleet.counts().get("changes withdrawn").copied().unwrap_or(0);
+    (markers, withdrawn)
+}
+
+#[test]
+fn to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has() {
+    let [(_, if_it_waits), (markers, if_not)] = [true, false].map(remove_one_of_two_silent_members);
+    assert!(if_it_waits == 0 && markers == 0 && if_not > 0);
+}
+
+#[test]
+#[should_panic(expected = "the removal frees no markers")]
+fn known_issue_a_removal_frees_no_markers_while_a_second_member_is_silent() {
+    assert_eq!(remove_one_of_two_silent_members(true).0, 0, "the removal frees no markers");
 }

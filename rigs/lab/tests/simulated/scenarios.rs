@@ -40,6 +40,14 @@ fn a_root_is_replaced_in_seconds_though_every_peer_lags() {
 }
 
 #[test]
+#[should_panic(expected = "return_to_reported is")]
+fn known_issue_eight_ships_with_slow_disks_take_over_400_s_to_return() {
+    let report = run(include_str!("../../../../scenarios/mass-return.toml"), 1);
+    assert!(report.failures.iter().all(|it| it.starts_with("return_to_reported")), "it fails in another way");
+    assert!(report.passed, "{report}");
+}
+
+#[test]
 fn a_member_in_good_standing_is_not_reanchored_however_long_it_is_away() {
     let report = run(include_str!("../../../../scenarios/good-standing.toml"), 1);
     assert!(report.passed, "{report}");

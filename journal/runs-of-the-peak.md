@@ -130,4 +130,4 @@ In turns, on 32 idle cores with one disk. The second run of b07357ca waited 295 
 | Largest peer, MiB | 97, 110, 98 | 95, 94, 93 | |
 | Processor, s | 6,293, 6,557, 6,145 | 5,837, 5,649, 5,710 | 0.75 times; it is 0.91 |
 
-In the first run of 8bf879bd, each of the five peers of base.0, the site that loses power, still had 189 markers at the end. That is not traced. The slowest hundredth is now receivers' returns and the hub's failure.
+In the first run of 8bf879bd, the first five peers, which are [all that the checker named](bugs/peak-short-ends-with-markers.md), still had 189 markers at the end. The slowest hundredth is now receivers' returns and the hub's failure.

@@ -13,3 +13,10 @@ We infer that long turns let links time out, and that each catch-up then brings 
 
 **At 0.12.0** eight real peers with ten documents, at 25 edits a second on a clock of 80, failed too. The machine's load was 140, and no peer got over 0.22 of a core. They saved 73,226 of 270,668 edits, and one had not caught up at the end.
 The same fleet passed in the simulator with an eightieth of a core each, with a `delay_p99` of 36 s. Seals were most of its work.
+
+**In `three-days-small.toml` at 29b24160** the fleet stayed in contact through 17 million markers, and freed them after the removal. But each of five peers is given 480 keys a real second, and had 20,000 conflicts in the end.
+Reviews took half of a base's time on the first day and four fifths on the second. Saves queued for hours, 3.0 of 4.4 million edits got `base_too_old`, and the last were saved ten hours after the load, too late to settle. So the limit is the work on seals, and not the markers.
+
+**Tried.** To hold reviews to a fifth of the time that really passes, while people edit. It was worse: [the journal](../backlogs-on-a-starved-peer.md) has the numbers.
+
+**Left to try.** A review parses all the wordings that its peer has kept since the oldest seal, which took a fifth of that base's time, and asks for the authors of whole passages, which took a sixth.

@@ -21,3 +21,5 @@ That part has had no independent reading, and has not run on real peers.
 
 **Independent reading.** On real peers, with packets dropped between the two members, while all three typed and deleted at random. In four runs, two with kills, the texts met within two minutes of their time after the typing. An older program's did not in ten.
 Nothing was lost, doubled, out of order or out of sight. In the run where they were traced, all ten edits reported `moved` had lost their neighbour to a member, and without deletes all were `exact`.
+
+**Seen again** in one of 100 voyages at 0.13.0. With no council in reach, an edit had not passed from one ship through a second to a third after eight minutes, of which the ships were linked for about five, at 12 kbit/s. Old copies were crossing all that time. Nothing was lost.

@@ -34,3 +34,6 @@ The newer build had the seals of 82022313, and so not the last two cuts of their
 **It was not enough.** [Cleanup wrote 95 MB on each peer](../the-peak-and-the-disk.md), and read every base again. With both mended, three real runs of three passed, each of another build. A slower disk would still miss the bound.
 
 **One run on a busy host ended with 198 markers**, which we take for those of late answers. Reviews now [rest less once editing has stopped](../the-peak-and-the-disk.md#a-second-round), and the one run since has passed.
+
+**At 8bf879bd one run of three ended with 189 markers,** seemingly only at the site that loses power. But the checker named only the first five peers that were not at rest, and those are that site's. It now says how many more there are.
+So nothing points to that site, or to the waking of compaction, which we read again. It is likely the same as the run with 198: a few seals that were replaced too late to be stable. That was not run again, and the scenario still has little slack.

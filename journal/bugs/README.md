@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-912 mended, 63 partly mended, 52 open, and 10 that no program can mend.
+914 mended, 64 partly mended, 52 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -22,7 +22,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
-| [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | hang | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | hang | open | see its file |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
@@ -33,6 +32,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | hang | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
+| [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [Restoring a peer's folder lets removed people in again](a-restored-folder-lets-removed-people-in.md) | security | open | see its file |
@@ -42,7 +42,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
 | [Replacing a laptop can drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | open | see its file |
-| [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | see its file |
+| [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
 | [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | open | see its file |
@@ -80,6 +80,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | partly mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | partly mended | `a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return` |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
+| [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | partly mended | `only_a_starved_peer_gives_a_backlog_more_than_the_rest_of_its_turn` |
 | [By parcel, a lone voter that restarts often is never confirmed](a-restarting-voter-is-never-confirmed-by-parcel.md) | hang | partly mended | `a_lone_voter_is_confirmed_by_one_exchange_whichever_laptops_make_it` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
@@ -427,6 +428,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that went along with a moved anchor was called `exact`](follower-called-exact.md) | wrong | mended | `an_edit_that_goes_along_with_a_moved_anchor_has_moved` |
 | [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | mended | `an_edit_that_follows_an_unclaimed_move_is_moved` |
 | [The saved edits of a fork's abandoned side never came home](forks-were-never-healed.md) | wrong | mended | `the_edits_of_a_forks_abandoned_side_come_home_once` |
+| [When its link came back, a ship called a text `fresh` that lacked the edits of the outage](fresh-just-after-an-outage.md) | wrong | mended | `a_ship_whose_link_comes_back_is_not_fresh_before_the_edits_of_the_outage_have_come` |
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
 | [On a full disk, a read showed another's delete, which a power cut then took back](full-disk-shows-what-a-power-cut-takes.md) | wrong | mended | `what_a_full_disk_shows_outlasts_a_power_cut` |
 | [What changed while a folder was dropped is dated before the drop](gap-in-a-history-is-dated-too-early.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
@@ -589,6 +591,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A second holder that wrote on through its return scrambled its log](second-holder-scrambled-its-log.md) | wrong | mended | `a_second_holder_that_writes_on_through_its_return_keeps_its_entries_in_order` |
 | [Typing that was placed twice forgot which changes it had crossed](second-restart-hid-a-late-conflict.md) | wrong | mended | `typing that crossed a change still says so after a second restart (sent: %s)` |
 | [A second `restore --all` made a thief's emptied document twice](second-restore-all-made-a-document-twice.md) | wrong | mended | `going_back_twice_makes_a_thiefs_emptied_document_once` |
+| [When their gateway lost its parent in mid-catch-up, shipmates called the old text `fresh`](shipmates-fresh-without-a-parent.md) | wrong | mended | `shipmates_are_not_fresh_when_their_gateway_loses_the_parent_that_owed_it_documents` |
 | [Shipmates who typed together at sea raised conflicts, and their seals piled up](shipmates-object-to-each-other.md) | wrong | mended | `shipmates_who_take_turns_at_rewriting_each_others_words_raise_nothing` |
 | [An edit was called shown on a peer that lacked its folder](shown-in-a-folder-that-is-not-held.md) | wrong | mended | `a_camp_does_not_say_that_it_shows_an_edit_to_a_folder_that_it_lacks` |
 | [A side had its rival's correction in it](side-had-a-rivals-correction.md) | wrong | mended | `a_correction_inside_a_rivals_paste_is_no_part_of_the_other_side` |

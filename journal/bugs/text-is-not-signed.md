@@ -4,6 +4,7 @@
 - State: open
 - Found by: an independent reading of the project's record
 - Cases: none
+- Test: `known_issue_a_member_with_a_changed_program_writes_in_anothers_name`
 
 **How it shows.** That includes a reader and a removed peer. See [trust](../../docs/trust.md).
 

@@ -25,13 +25,20 @@ pub const EDIT_BYTES: u64 = 96;
 /// See [`EDIT_BYTES`].
 pub const TARGET_BYTES: u64 = 24;
 
-/// The highest clock that a document may have, for a peer that has read the ledger this far.
+/// The highest clock that a base may have, or a change leap to, for a peer that has read the ledger this far.
 ///
 /// An insert needs a clock above all that it has seen, so one absurd clock would end all typing in its document. No
 /// fixed limit can prevent that, since a clock right at the limit does the same. This one is beyond the reach of honest
 /// typing, and rises with every entry. A receiver has read as far as its sender, so it takes whatever the sender took.
 pub fn highest_clock(read: Index) -> u64 {
     read.0.saturating_mul(1 << 24).saturating_add(1 << 48)
+}
+
+/// The highest that typing may reach from there, a step for each character. So a leap leaves room to type.
+///
+/// A checkpoint that has such a change is a later entry, so its base is within [`highest_clock`] again.
+pub fn highest_typed_clock(read: Index) -> u64 {
+    highest_clock(Index(read.0.saturating_add(1)))
 }
 
 /// The edits of one client request, to one document. They are applied, and withdrawn, all together.

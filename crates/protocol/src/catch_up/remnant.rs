@@ -7,7 +7,7 @@
 
 use super::install::Unfit;
 use super::net_change::{Form, NetChange};
-use crate::change::{Change, DocId, Index, highest_clock};
+use crate::change::{Change, DocId, Index, highest_clock, highest_typed_clock};
 use crate::codec::{read_change, write_change};
 use crate::documents::{Documents, journal};
 use crate::env::Env;
@@ -61,12 +61,12 @@ impl Remnant {
     fn decode(documents: &Documents, NetChange { at, purged, bytes, .. }: NetChange) -> Option<Remnant> {
         let (image, mut rest): (&[u8], &[u8]) = postcard::from_bytes(&bytes).ok()?;
         let base = Document::is_fast_snapshot(image).then(|| Document::from_snapshot(image).ok())??;
-        let (most_clock, mut changes) = (highest_clock(documents.progress.read()), Vec::new());
+        let (read, mut changes) = (documents.progress.read(), Vec::new());
         while !rest.is_empty() {
-            changes.push(read_change(&mut rest).ok().filter(|change| change.clock() <= most_clock)?);
+            changes.push(read_change(&mut rest).ok().filter(|change| change.clock() <= highest_typed_clock(read))?);
         }
-        let is_plausible =
-            base.clock() <= most_clock && (purged.index..=documents.progress.newest().index).contains(&at.index);
+        let is_plausible = base.clock() <= highest_clock(read)
+            && (purged.index..=documents.progress.newest().index).contains(&at.index);
         is_plausible.then_some(Remnant { at, purged, base, changes })
     }
 }

@@ -8,10 +8,10 @@ use super::journal::{self, Block};
 use super::segments::ThinCopy;
 use super::state::Documents;
 use super::streams::Fate;
-use super::thin::{fleet_copy_for_stranded, thin_copy};
+use super::thin::{fleet_copy_for_stranded, thin_copy, thin_fleet_copy};
 use super::visible::Visible;
 use crate::api::{Observation, Rejection, Revision};
-use crate::change::{Change, DocId, Index, highest_clock};
+use crate::change::{Change, DocId, Index, highest_clock, highest_typed_clock};
 use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
 use crate::naming::has_the_names;
@@ -38,7 +38,7 @@ pub enum Arrival {
     New,
     /// It was held already.
     Duplicate,
-    /// Its basis is older than stable and no cut has it, so it may name a purged marker. It is dropped.
+    /// Its basis is older than stable and no cut has it, so it may name a purged marker. Or its clock leaps too far. It is dropped.
     Dead,
 }
 
@@ -100,6 +100,9 @@ impl Documents {
         } else if change.basis < self.parts.stability.stable() && !self.parts.progress.newest().cut.covers(span) {
             env.counts.bump("dead on arrival");
             Arrival::Dead
+        } else if change.clock() > highest_clock(self.parts.progress.read()) && !self.is_typed_on(env, doc, change) {
+            env.counts.bump("clock leaps too far");
+            Arrival::Dead
         } else {
             if has_the_names(self.identity(doc)) {
                 // Clients are told names without a wait of their own.
@@ -112,6 +115,14 @@ impl Documents {
             self.parts.previews.tell_if_hiding(&mut env.effects, doc);
             Arrival::New
         }
+    }
+
+    /// Whether a change raises the document's clock by no more than a client's typing could.
+    #[cold]
+    fn is_typed_on(&mut self, env: &mut Env, doc: DocId, change: &Change) -> bool {
+        let least = change.clock().saturating_sub(change.span().len.min(MAX_INSERTED_BYTES as u64));
+        self.view(env, doc).is_ok_and(|view| view.document.clock() >= least)
+            || thin_fleet_copy(env, self, doc, &Version::default()).is_some_and(|it| it.document.clock() >= least)
     }
 
     /// Makes one change. `edit_id` is the client's name for it.
@@ -190,7 +201,7 @@ impl Documents {
     ) -> Result<Change, Rejection> {
         let basis = self.shown(doc).index;
         let (most_bytes, most_clock) =
-            (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.parts.progress.read()));
+            (env.thresholds.limits.unpacked_batch_bytes, highest_typed_clock(self.parts.progress.read()));
         let document = &mut self.view_mut(env, doc)?.document;
         let inserted_bytes: usize = splices.iter().map(|splice| splice.inserted.len()).sum();
         if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {

@@ -9,7 +9,7 @@ use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
 use super::message::{EncodedCopy, Garbage, Message, OldCopyOffer};
 use crate::api::Revision;
-use crate::change::{Change, DocId, Index, highest_clock};
+use crate::change::{Change, DocId, Index, highest_typed_clock};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
 use crate::config::Limits;
 use crate::documents::Documents;
@@ -59,7 +59,7 @@ impl EncodedCopy {
         let mut decoded = Vec::new();
         ChangeDecoder::of_one_document(MAX_UNPACKED_BYTES).decode(&self.changes, |_| DocId(0), &mut decoded)?;
         let changes = Vec::from_iter(decoded.into_iter().map(|(_, change)| change));
-        if changes.iter().any(|change| change.clock() > highest_clock(read)) {
+        if changes.iter().any(|change| change.clock() > highest_typed_clock(read)) {
             return Err(Garbage);
         }
         let copy = Document::from_snapshot(self.image).map_err(|_| Garbage)?;

@@ -1,6 +1,6 @@
 //! What is new about a paste that has died and been issued again. It goes apart, so that the rest need not begin again.
 
-use crate::change::{Change, DocId, Index, highest_clock};
+use crate::change::{Change, DocId, Index, highest_typed_clock};
 use crate::codec::{ChangeDecoder, Malformed};
 use crate::config::Limits;
 use driftline_text::{Edit, Id};
@@ -32,6 +32,6 @@ impl Placement {
         ChangeDecoder::new(limits.unpacked_batch_bytes).decode(bytes, |_| DocId(0), &mut decoded)?;
         let [(_, mut change)] = <[_; 1]>::try_from(decoded).map_err(|_| Malformed)?;
         self.swap(&mut change);
-        if self.clock <= highest_clock(read).min(u64::MAX / 2) { Ok(change) } else { Err(Malformed) }
+        if self.clock <= highest_typed_clock(read).min(u64::MAX / 2) { Ok(change) } else { Err(Malformed) }
     }
 }

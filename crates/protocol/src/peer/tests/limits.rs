@@ -24,8 +24,12 @@ impl Site {
 
     /// The rogue sends these inserts as one change, which it does not keep.
     fn forge(&mut self, inserts: &[(u64, &str)]) {
+        self.forge_as(ROGUE, inserts)
+    }
+
+    fn forge_as(&mut self, author: usize, inserts: &[(u64, &str)]) {
         let rogue = &mut self.peers[ROGUE];
-        let mut id = Id { stream: PeerId(ROGUE as u16).stream(self.now.micros), counter: 0 };
+        let mut id = Id { stream: PeerId(author as u16).stream(self.now.micros), counter: 0 };
         let edits = inserts.iter().map(|&(clock, text)| {
             let edit = Edit::Insert { id, anchor: None, clock, text: text.into() };
             id = edit.span().end();
@@ -59,14 +63,31 @@ fn an_absurd_clock_is_refused() {
 }
 
 #[test]
-fn the_highest_clock_that_is_taken_stops_typing_only_until_the_next_checkpoint() {
+fn no_clock_that_is_taken_stops_typing_or_keeps_it_from_a_neighbour() {
+    for (beyond, text) in [(0, "??!ice"), (1, "??ice"), (1 << 24, "??ice")] {
+        let mut site = Site::new(0);
+        let read = site.peers[0].replica.documents.progress.read();
+        site.forge(&[(highest_clock(read) + beyond, "!")]);
+        for peer in [0, 1] {
+            site.run_for(Duration::from_secs(1));
+            site.edit(peer, splice(0, 0, "?")).unwrap();
+        }
+        site.run_for(Duration::from_secs(1));
+        assert_eq!([site.text(0), site.text(1)], [text; 2]);
+        assert_eq!(site.peers[0].replica.documents.progress.read(), read, "the council has not helped");
+        site.absent = vec![ROGUE];
+        site.run_for(Duration::from_secs(120));
+        site.edit(0, splice(0, 2, "")).unwrap();
+        site.run_until(|site| site.text(1) == text[2..]);
+    }
+}
+
+#[test]
+fn known_issue_a_member_with_a_changed_program_writes_in_anothers_name() {
     let mut site = Site::new(0);
-    site.forge(&[(highest_clock(site.peers[0].replica.documents.progress.read()), "!")]);
-    site.run_for(Duration::from_secs(1));
-    assert_eq!(site.edit(0, splice(0, 0, "?")), Err(Rejection::TooLarge));
-    site.run_for(Duration::from_secs(60));
-    site.edit(0, splice(0, 0, "?")).unwrap();
-    site.run_until(|site| site.text(1) == "?!ice");
+    site.forge_as(1, &[(1 << 20, "!")]);
+    site.run_until(|site| site.text(0) == "!ice");
+    assert_eq!(site.peers[0].inspect().unwrap().authors("log").unwrap().1[0].0, PeerId(1));
 }
 
 #[test]

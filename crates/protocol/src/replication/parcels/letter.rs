@@ -6,7 +6,7 @@ use super::envelope::MAX_LONG_BYTES;
 use super::holdings::{Holdings, Wants};
 use crate::base_protocol::{self, Bundle, CopyForm, Piece, Presence, Receipt};
 use crate::catch_up::{Form, NetChange};
-use crate::change::{Change, Index, highest_clock};
+use crate::change::{Change, Index, highest_typed_clock};
 use crate::codec::{Malformed, read_change};
 use crate::config::Limits;
 use crate::documents::Documents;
@@ -83,7 +83,9 @@ impl Records {
         let mut rest = &bytes[..];
         while !rest.is_empty() {
             let change = read_change(&mut rest)?;
-            require(change.clock() <= highest_clock(read) && change.unpacked_bytes() <= limits.unpacked_batch_bytes)?;
+            require(
+                change.clock() <= highest_typed_clock(read) && change.unpacked_bytes() <= limits.unpacked_batch_bytes,
+            )?;
         }
         Ok(Records(bytes))
     }

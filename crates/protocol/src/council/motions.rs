@@ -21,7 +21,6 @@ const REPEAT_PER_BYTE: Duration = Duration::from_millis(1);
 /// A whole crew's claims may share that link, and their repeats would leave no room for the council's votes. So a claim
 /// also waits as long as it takes to cross, and twice as long after each repeat.
 const MAX_DOUBLINGS: u32 = 5;
-const MOTIONS_PER_BATCH: usize = 64;
 /// How long a guest's request, or a profile, waits with a voter's removal, before it goes on alone.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -129,7 +128,7 @@ impl Motions {
     /// For another peer to carry to the leader. An order to restore the council is for this peer alone to carry out.
     pub fn hand_over(&mut self, now: Time, me: PeerId, secret: &Secret, ledger: &Ledger) -> MotionBatch {
         let pending = self.pending.iter().filter(|it| !matches!(it.motion, Motion::Restore { .. }));
-        let motions = Vec::from_iter(pending.take(MOTIONS_PER_BATCH).map(|it| it.sign_as(me, secret, ledger)));
+        let motions = Vec::from_iter(pending.take(MotionBatch::MOST_MOTIONS).map(|it| it.sign_as(me, secret, ledger)));
         self.last_sent = Some(now);
         MotionBatch { from: me, read: ledger.index(), motions }
     }
@@ -177,7 +176,7 @@ impl Motions {
                 is_claiming || (is_holding_up && expelled.iter().any(|peer| ledger.voters().contains(peer)));
             expelled.is_empty() || (!gives_way && pending.awaited(ledger, me, turn.cx.contact).is_empty())
         };
-        let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_BATCH).collect();
+        let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MotionBatch::MOST_MOTIONS).collect();
         if ready.is_empty() || !is_member || !turn.has_quorum() {
             // The batch may have been lost, so it goes again as soon as it can. But a gap does not cut a claim's backoff short.
             let kept = self.sent.take().filter(|_| is_claiming && is_member);

@@ -118,6 +118,11 @@ pub(super) fn claims_on<'a>(claims: &'a [Claimed], ids: &'a Version) -> impl Ite
 }
 
 impl Claimed {
+    pub fn is_by(&self, member: PeerId) -> bool {
+        // That is a claim's first field.
+        postcard::from_bytes::<PeerId>(&self.claim.bytes).is_ok_and(|by| by == member)
+    }
+
     pub fn new(index: Index, age: Age, claim: Claim) -> Claimed {
         Claimed { index, age, claim: claim.into() }
     }

@@ -4,6 +4,7 @@ use super::claim::{Claim, claims_on};
 use super::closings::Closings;
 use super::epoch::EpochKind;
 use super::motion::{Decision, Denial, Motion};
+use super::rations;
 use super::roster::Standing;
 use super::state::{Ledger, warrants_of};
 use super::ticket::TicketProof;
@@ -62,7 +63,7 @@ impl Transition<'_> {
             }
             Motion::Return { .. } => self.readmit(on_behalf_of),
             Motion::SetProfile(profile) => self.ledger.roster.change(from, index).set_profile(profile),
-            Motion::TakeOver(profile) => self.take_over(from, profile),
+            Motion::TakeOver(profile) => self.take_over(from, profile)?,
             Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(signed), reason),
             Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(signed), reason),
             Motion::Revoke { peers, reason } => self.expel(EpochKind::Revoked, &peers, Some(signed), reason),
@@ -94,13 +95,16 @@ impl Transition<'_> {
         Ok(())
     }
 
-    fn take_over(&mut self, peer: PeerId, profile: Profile) {
-        let line = self.ledger.roster.change(peer, self.ledger.head.position.index);
-        let is_another_folder = line.profile.instance != profile.instance;
-        line.set_profile(profile);
+    fn take_over(&mut self, peer: PeerId, profile: Profile) -> Result<(), Denial> {
+        let is_another_folder = self.ledger.roster.get(peer).is_some_and(|it| it.profile.instance != profile.instance);
+        if is_another_folder {
+            rations::may_change_folders(self.ledger, peer)?;
+        }
+        self.ledger.roster.change(peer, self.ledger.head.position.index).set_profile(profile);
         if is_another_folder {
             self.begin_epoch(EpochKind::Replaced, vec![peer], None, String::new());
         }
+        Ok(())
     }
 
     fn admit(&mut self, profile: Profile, proof: TicketProof) -> Option<()> {
@@ -132,6 +136,7 @@ impl Transition<'_> {
         if claim.ids.streams().any(|stream| self.ledger.standing_of(stream) == Some(Standing::Revoked)) {
             return Err(Denial::RevokedAuthor);
         }
+        rations::may_claim(self.ledger, claim.by)?;
         let wait = lock_out(self.ledger, &claim);
         if !wait.is_zero() {
             return Err(Denial::LockedOut { wait });

@@ -71,11 +71,18 @@ pub(crate) struct MotionBatch {
 }
 
 impl MotionBatch {
+    /// A leader takes no larger batch, since the voters must check and store all of it before they decide anything else.
+    pub const MOST_MOTIONS: usize = 64;
+    /// The largest motion is a claim. That takes about two for a range of ids, and no old copy has over three million.
+    const MOST_BYTES: usize = 16 << 20;
+
     /// One that is not must leave no decision, or it would make the true sender's next batch look like a repeat.
     pub fn is_genuine(&self, keys: &impl Keys) -> bool {
         let belongs = |it: &SignedMotion| (it.from, it.read) == (self.from, self.read) && it.is_genuine(keys);
         let is_new = |at: usize| self.motions[..at].iter().all(|it| it.token != self.motions[at].token);
-        !self.motions.is_empty() && (0..self.motions.len()).all(|at| is_new(at) && belongs(&self.motions[at]))
+        (1..=MotionBatch::MOST_MOTIONS).contains(&self.motions.len())
+            && encode(self).len() <= MotionBatch::MOST_BYTES
+            && (0..self.motions.len()).all(|at| is_new(at) && belongs(&self.motions[at]))
     }
 }
 

@@ -22,6 +22,7 @@ A member that calls from an unlisted address shares a flooding host's ration one
 It is then found only by its handshakes, which back off to 20 minutes apart in a long outage.
 
 **What is left.** A flood from many addresses, real or forged, can keep out a caller at an unlisted address while it lasts, and one that forges a member's address can keep that member from calling. Links that are up go on.
-A stranger that has finished a handshake still draws [a few bytes for each that it sends](../../docs/network.md#bounds), and the TCP and TLS handshakes of tunnels are not rationed.
+A stranger that has finished a handshake still draws [a few bytes for each that it sends](../../docs/network.md#bounds).
+Each host may open 128 tunnels at once and then one in five seconds, refunded for a known key: `a_flood_of_tunnels_from_one_host_draws_few_answers`. Many hosts are not rationed together, since that would keep callers out, and the system still answers each TCP handshake.
 
 **Tried.** Only on paper. A secret of the fleet in the first packet would tell members from strangers, but tickets that are already out have none, and any stolen laptop gives it away.

@@ -5,7 +5,8 @@ use driftline::http::fleet::Fleet;
 use driftline::http::status::Status;
 use driftline_node::folder::Contacts;
 use driftline_node::transport::{Listing, Secret, Transport, WIRE_FORMAT};
-use std::net::UdpSocket;
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 const ECHO: [u8; 8] = [1, 7, 7, 7, 7, 0, 0, 0];
@@ -51,4 +52,18 @@ async fn a_stranger_is_not_listed_among_the_links() {
     let is_sponsored = |status: &Status| status.waits.iter().any(|it| it.reason.contains("through ada"));
     stranger.reaches("it has a link", |status| status.refused || is_sponsored(status)).await;
     assert!(ada.client().get::<Fleet>("/v1/fleet").await.unwrap().links.is_empty());
+}
+
+#[tokio::test]
+async fn a_flood_of_tunnels_from_one_host_draws_few_answers() {
+    let [mut ada] = found(["ada"], Vec::new());
+    ada.clock_scale = 1;
+    ada.start().await;
+    let began = Instant::now();
+    let is_answered = |_: &usize| {
+        let mut stream = TcpStream::connect(ada.settings.listen).unwrap();
+        stream.write_all(b"no handshake").is_ok() && stream.read(&mut [0; 64]).is_ok_and(|len| len > 0)
+    };
+    let answered = (0..400).filter(is_answered).count();
+    assert!((1..=129 + began.elapsed().as_secs() as usize / 5).contains(&answered), "{answered}");
 }

@@ -181,6 +181,7 @@ impl Transport {
     pub fn note_invited(&mut self, key: Key) {
         for connection in self.connections.values_mut().filter(|it| it.key == Some(key)) {
             connection.is_invited = true;
+            self.reception.refund_tunnel(connection.tunnel().filter(|_| connection.charge.is_some()));
             self.reception.refund(connection.charge.take());
         }
     }
@@ -293,6 +294,11 @@ impl Transport {
     /// What to do about tunnels next.
     pub fn next_tunnel_order(&mut self) -> Option<TunnelOrder> {
         self.tunnels.orders.pop_front()
+    }
+
+    /// Whether to answer a host that has connected by TCP.
+    pub fn admits_tunnel(&mut self, now: Instant, host: IpAddr) -> bool {
+        self.reception.charge_tunnel(now, host)
     }
 
     /// That host is opening one.
@@ -505,6 +511,7 @@ impl Transport {
     fn establish(&mut self, now: Instant, handle: ConnectionHandle, connection: &mut Connection) {
         let Some(key) = tls::proven_key(&connection.quic) else { return };
         if self.is_known(&key) {
+            self.reception.refund_tunnel(connection.tunnel());
             self.reception.refund(connection.charge.take());
         }
         if let Some(wire_format) = versions::callers_if_apart(&connection.quic) {

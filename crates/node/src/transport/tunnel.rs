@@ -21,7 +21,7 @@ pub struct TunnelId(Ipv6Addr);
 
 impl TunnelId {
     /// The first half of the address follows from the real host, so that a crowd of tunnels from one counts as one host.
-    fn new(host: IpAddr, number: u64) -> TunnelId {
+    pub(super) fn new(host: IpAddr, number: u64) -> TunnelId {
         let host = match host.to_canonical() {
             IpAddr::V4(host) => 0xffff << 32 | u128::from(host.to_bits()),
             IpAddr::V6(host) => host.to_bits() >> 80,
@@ -42,7 +42,7 @@ impl TunnelId {
         (self.0, 1).into()
     }
 
-    fn host(self) -> u128 {
+    pub(super) fn host(self) -> u128 {
         self.0.to_bits() >> 64
     }
 

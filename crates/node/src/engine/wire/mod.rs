@@ -101,6 +101,7 @@ impl Wire {
     fn take_report(&mut self, now: Instant, report: Report) {
         match report {
             Report::Incoming(..) if self.transport.is_silent() => {}
+            Report::Incoming(_, host) if !self.transport.admits_tunnel(now, host) => {}
             Report::Incoming(stream, host) => self.tunnels.serve(self.transport.accept_tunnel(now, host), stream),
             Report::Open(id) => self.transport.note_tunnel_open(now, id),
             Report::Datagram(id, bytes) if self.tunnels.is_open(id) => {

@@ -175,3 +175,24 @@ async fn an_erased_secret_leaves_a_conflict_and_a_ships_report() {
         assert!(station.status().await.conflicts > 0);
     }
 }
+
+#[tokio::test]
+async fn an_erased_secret_leaves_a_removed_ship_that_has_typed_beside_it() {
+    let [ada, mut ship] = fleet(["ada", "ship"], &format!("It is {SECRET} for now.\n")).await;
+    ada.says("voters ada");
+    crate::council::hears_of(&ada, &["ada"]).await;
+    ship.stop();
+    ada.says("remove ship");
+    ship.start_at_sea(["ada"]).await;
+    until("it saves", async || ship.append("voyage", "At sea.\n").await.ok()).await;
+    edit(&ship, "log", 6 + SECRET.len(), 0, "!").await;
+    edit(&ada, "log", 6, SECRET.len(), "").await;
+    ada.says("history erase log --yes");
+    is_cleaned_up(&ada).await;
+    ship.stop();
+    ship.start().await;
+    ada.shows("It is ! for now.\nAt sea.\n").await;
+    is_cleaned_up(&ship).await;
+    until("it has reports", async || ship.client().get::<Vec<Value>>("/v1/reports").await.ok()?.pop()).await;
+    has_no_trace(&ship).await;
+}

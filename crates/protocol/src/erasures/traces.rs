@@ -111,7 +111,7 @@ impl Traces {
         owed.retain(|&doc, work| !self.work_on(editor, seals, reports, rescuer, doc, work));
         self.owed = owed;
         let Editor { env, documents, .. } = editor;
-        let is_judged = |it: &Arc<str>| documents.catalog.find(it).is_none_or(|doc| !reports.awaits_a_look(doc));
+        let is_judged = |it: &Arc<str>| !reports.may_yet_quote(documents, it);
         let judged = BTreeSet::from_iter(self.quoted.extract_if(.., is_judged));
         if !judged.is_empty()
             && (reports.forget_all_text(env, documents, &judged)
@@ -138,7 +138,7 @@ impl Traces {
         let [is_cut, is_stable] = [documents.level(doc), documents.purge_level(doc)].map(|it| has_all(it, lines));
         let may_be_final = is_stable
             && !seals.author.has_pending(doc)
-            && !reports.awaits_a_look(doc)
+            && !reports.may_yet_quote(documents, documents.identity(doc))
             && !rescuer.has_text_of(doc)
             && has_settled_seals(documents, doc);
         let is_ready = is_cut && documents.catalog.is_listed(doc) && matches!(documents.visible(doc), Visible::Base);

@@ -93,7 +93,10 @@ impl Reconfiguration<'_> {
         let ledger = &self.turn.ledger;
         // A seat that must be handed over does not wait for a named voter that cannot take it.
         let is_urgent = ledger.voters().iter().any(|voter| self.leaving.contains(voter));
-        let is_at_hand = |peer| !is_urgent || ledger.voters().contains(&peer) || candidates.contains(peer);
+        // Nor does one wait for a named voter that a restoration has given up on.
+        let is_given_up = |peer| ledger.row(peer) < ledger.restored() && !self.turn.reaches(peer);
+        let is_at_hand =
+            |peer| !is_urgent && !is_given_up(peer) || ledger.voters().contains(&peer) || candidates.contains(peer);
         let stays = |peer| ledger.roster().is_member(peer) && !self.leaving.contains(&peer) && is_at_hand(peer);
         let sits = |peer| ledger.voters().contains(&peer) && stays(peer) && !self.is_absent(peer);
         let steady = |peer| self.presence.unchanged_for(self.turn.now, peer) >= STEADY;

@@ -21,7 +21,7 @@ use super::voters::{Attendance, choose_voters};
 use super::warrant::SignedMotion;
 use crate::change::Index;
 use crate::codec::decode_version;
-use crate::identity::{PeerId, PeerSet};
+use crate::identity::PeerId;
 use crate::store::encode;
 use crate::time::Wall;
 use driftline_rules::Rule;
@@ -71,16 +71,12 @@ impl Ledger {
 
     /// Begins a new council of the `order`'s sender alone, `leap` places and terms on. Every member stays one and keeps its row, so
     /// nothing is discarded that the old council could not have discarded. If the sender was removed, this admits it.
-    /// Named voters stay so only if they are all in `contact`.
-    pub(crate) fn restore(&mut self, order: SignedMotion, contact: &PeerSet, leap: u64, age: Age, wall: Wall) {
+    pub(crate) fn restore(&mut self, order: SignedMotion, leap: u64, age: Age, wall: Wall) {
         let (by, Motion::Restore { reason }) = (order.from, order.motion.clone()) else { panic!("not a restoration") };
         let index = Index(self.index().0 + leap);
         let follows = self.move_to(Position { term: self.position().term + leap, index });
         (self.head.leader, self.head.age, self.head.wall) = (Some(by), age.max(self.age()), wall);
         let given_up = std::mem::replace(self.voters.change(index), vec![by]);
-        if !self.pinned_voters().iter().all(|&voter| voter == by || contact.contains(voter)) {
-            self.settings.change(index).pinned.clear();
-        }
         let mut restoring = Transition { ledger: self, follows };
         restoring.readmit(by);
         restoring.begin_epoch(EpochKind::Restored, given_up, Some(order.into()), reason);

@@ -1,6 +1,7 @@
 mod captures;
 mod forgeries;
 mod frozen;
+mod rations;
 mod signatures;
 
 use super::*;
@@ -373,7 +374,7 @@ fn two_lives_of_a_lone_voter_are_told_apart_however_far_each_has_got() {
 fn a_restoration_counts_as_a_change_to_the_roster() {
     let mut ledger = found(3);
     let order = ledger.sign(0, 0, Motion::Restore { reason: String::new() });
-    ledger.restore(order, &Default::default(), 1 << 24, Age::default(), Wall::default());
+    ledger.restore(order, 1 << 24, Age::default(), Wall::default());
     assert_eq!(ledger.roster_index(), ledger.index());
 }
 

@@ -148,6 +148,26 @@ fn when_two_sides_remove_each_other_only_the_majority_succeeds() {
 }
 
 #[test]
+fn the_named_voters_outlast_a_restoration_and_an_heir_takes_the_dead_ones_seat() {
+    let mut fleet = Fleet::led(5, &[1; 4]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0), id(1)])), Ok(()));
+    fleet.within(MINUTE * 5, |fleet| fleet.voters() == [0, 1]);
+    fleet.stop(1);
+    assert_eq!(fleet.ask(0, restore()), Ok(()));
+    // Another stands in, as it would after a removal.
+    fleet.run(MINUTE * 5);
+    assert_eq!(fleet.voters().len(), 2);
+    assert_eq!(fleet.ask(0, Motion::Retire { peers: vec![id(1)], reason: String::new() }), Ok(()));
+    let (ticket, asked, rights) = (TICKET.into(), Default::default(), Rights::Write);
+    assert_eq!(fleet.ask(0, Motion::Invite { ticket, uses: 1, asked, expires: HOUR, rights }), Ok(()));
+    let heir = crate::identity::Profile { name: profile(1, 1).name, ..profile(4, 1) };
+    assert_eq!(fleet.ask(0, joining(heir.clone(), TICKET)), Ok(()));
+    fleet.peers.push(Peer::new(heir, MemoryDisk::new()));
+    fleet.start(4);
+    fleet.within(MINUTE * 10, |fleet| fleet.voters() == [0, 4]);
+}
+
+#[test]
 fn a_working_council_refuses_to_be_restored() {
     let mut fleet = Fleet::led(5, &[1; 7]);
     fleet.stop(0);

@@ -12,7 +12,7 @@ fn fleet() -> Ledger {
 
 fn restored(mut ledger: Ledger, by: u16) -> Ledger {
     let order = ledger.sign(by, by, Motion::Restore { reason: String::new() });
-    ledger.restore(order, &Default::default(), 1 << 24, Age::default(), Wall::default());
+    ledger.restore(order, 1 << 24, Age::default(), Wall::default());
     ledger
 }
 
@@ -63,5 +63,17 @@ fn a_revocation_needs_an_operators_signature() {
         let order = SignedMotion { from: PeerId(claimed), ..forged.sign(4, claimed, revoke(1)) };
         std::sync::Arc::make_mut(&mut forged.history).last_mut().unwrap().warrant = Some(Box::new(order.into()));
         assert!(!gives_way(&restored(fleet(), 1), &forged));
+    }
+}
+
+/// The two fleets differ only in who holds which laptop, and no rule can see that.
+#[test]
+fn known_issue_a_stolen_operators_laptop_can_revoke_the_other_operator_first() {
+    for (first, other) in [(0, 1), (1, 0)] {
+        let members = (0..7).map(|number| Founder { profile: profile(number), operator: number < 2 }).collect();
+        let mut ledger = Ledger::found(1, members, Policy::default(), Version::default(), Wall::default());
+        ledger.record(0, Record::Voters(ledger.voters().iter().copied().filter(|&it| it != PeerId(other)).collect()));
+        assert_eq!(ledger.ask(first, first, revoke(other)), Some(Ok(())));
+        assert_ne!(ledger.ask(other, other, revoke(first)), Some(Ok(())));
     }
 }

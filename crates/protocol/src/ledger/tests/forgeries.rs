@@ -385,7 +385,7 @@ fn however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council() {
         forgery.apply(position, None);
         taken += usize::from(ledger.hear(&forgery.update_since(ledger.index()), passage(LIAR, 0)).is_ok());
         let (mut ship, order) = (ledger.clone(), ledger.sign(0, 0, Motion::Restore { reason: String::new() }));
-        ledger.restore(order, &Default::default(), 1 << 25, Age::default(), Wall::default());
+        ledger.restore(order, 1 << 25, Age::default(), Wall::default());
         assert_eq!(ship.hear(&ledger.update_since(ship.index()), passage(0, 1)), Ok(true), "{position:?}");
     }
     assert!(taken > 30);
@@ -393,9 +393,8 @@ fn however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council() {
 
 #[test]
 fn a_restoration_is_not_taken_twice() {
-    let (mut ledger, restore) = (home(), |ledger: &mut Ledger, order| {
-        ledger.restore(order, &Default::default(), 1 << 24, Age::default(), Wall::default())
-    });
+    let (mut ledger, restore) =
+        (home(), |ledger: &mut Ledger, order| ledger.restore(order, 1 << 24, Age::default(), Wall::default()));
     let order = ledger.sign(0, 0, Motion::Restore { reason: String::new() });
     restore(&mut ledger, order.clone());
     let mut forgery = ledger.clone();

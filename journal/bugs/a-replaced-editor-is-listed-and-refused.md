@@ -1,10 +1,15 @@
-# A replaced laptop is listed as a protected folder's editor, and is refused
+# A replaced laptop was listed as a protected folder's editor, and was refused
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: an independent test of the operator's tools
 - Cases: `operating.py replaced_editor_is_listed_and_refused`
+- Test: `the_laptop_that_replaces_an_editor_is_an_editor`
 
-**How it shows.** `folders` names the new laptop as the only editor, yet its edits get `protected`.
+**How it showed.** `folders` named the new laptop as the only editor, yet its edits got `protected`.
 
-**Cause,** by reading. `admits` in `protection.rs` goes by the retired peer's id, while the list shows the name that both have had.
+**Cause.** The check went by the retired peer's id, and the list by the name that both have had.
+
+**Fix.** Both go by the present bearer of a retired or revoked editor's name, as a named voter's seat does.
+
+**Cost.** None.

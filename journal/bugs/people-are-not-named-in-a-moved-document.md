@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the operator's tools
 - Cases: `person_is_not_named_in_a_moved_document`, `camp_forgets_who_wrote`
-- Test: `a_camp_holds_the_typists_of_a_document_that_was_moved_in`
+- Test: `a_camp_holds_the_typists_of_a_document_that_was_moved_in`, `a_camp_names_its_people_in_a_document_that_was_moved_to_it`
 
 **How it shows.** History credits a person's typing to the laptop, on every peer.
 

@@ -35,3 +35,10 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | `Fleet::patch_from` | Stricter. It gave all patches on one base one id, so `a_typist_who_is_ahead_of_a_slow_peer_…` saved only its first key. |
 | `known_issue_an_author_who_is_cut_off_at_its_last_key_…` | Turned round, and drawn for a shipmate and a laptop that is shut too. |
 | The model in `seals/tests/voyages.rs` | Its desks now know which seals have been delivered, as peers do. What it demands is unchanged. |
+
+## People, and changed programs
+
+| Check | Change |
+|---|---|
+| `the_site_is_served_by_https_across_restarts_until_that_is_turned_off` | Stricter: the redirection to HTTPS must keep the path. |
+| `the_highest_clock_that_is_taken_stops_typing_only_until_the_next_checkpoint` | It showed the bug. `no_clock_that_is_taken_stops_typing_or_keeps_it_from_a_neighbour` replaces it, and demands that typing go on before the next checkpoint, and after it. |

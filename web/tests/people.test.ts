@@ -72,3 +72,22 @@ test("a link signs a reader in, who keeps none of the rights that the browser ha
   await page.getByLabel("The eight digits").waitFor();
   expect(await peer.ask("GET", "/people")).toEqual([{ name: "cook", role: "write", devices: [] }]);
 });
+
+test("a tablet whose browser refuses sockets is told to install the certificate", async () => {
+  const peer = await lonePeer();
+  await peer.create("menu.md", "Fish soup");
+  await peer.command("lan", "on", "--listen", `127.0.0.1:${await freePort()}`);
+  const { link } = JSON.parse(await peer.command("people", "add", "cook", "--json"));
+  const tablet = await (await newProfile(TABLET)).newPage();
+  await tablet.addInitScript(
+    "WebSocket = class extends WebSocket { constructor(_, names) { super(`wss://${location.host}/x`, names); } };",
+  );
+  await tablet.goto(`${link}&to=${encodeURIComponent(docLink("menu.md").slice(1))}`);
+  await comesToSay(tablet, "until it trusts the laptop’s certificate");
+  expect(await tablet.locator("body").innerText()).not.toContain("proxy");
+
+  const owner = await visit(peer, "#/people");
+  await owner.getByText("Their browsers warn at first").click();
+  await comesToSay(owner, JSON.parse(await peer.command("lan", "--json")).authority_fingerprint);
+  await isUsable(owner);
+});

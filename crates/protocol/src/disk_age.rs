@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 const SLOT: Slot = Kind::EarlierLives.slot(0);
 /// Exists from a loss of writes until the peer is confirmed.
 const LOST_WRITES: Slot = Kind::EarlierLives.slot(12);
+/// See [`DiskAge::era`]. Absent until the first sign.
+const ERA: Slot = Kind::EarlierLives.slot(20);
 /// Signs come in floods, and are written down no more often than this.
 const SLACK_SECONDS: u64 = 600;
 
@@ -19,6 +21,8 @@ pub struct DiskAge {
     lacks_receipts_until: u64,
     #[serde(skip)]
     has_lost_writes: bool,
+    #[serde(skip)]
+    era: u64,
 }
 
 impl DiskAge {
@@ -30,7 +34,8 @@ impl DiskAge {
         if noted.is_err() || store.loss().is_some() {
             store.save(LOST_WRITES, &true);
         }
-        DiskAge { has_lost_writes: noted != Ok(None) || store.loss().is_some(), ..age }
+        let era = store.try_load(ERA).inspect_err(|_| store.delete(ERA)).ok().flatten().unwrap_or_default();
+        DiskAge { has_lost_writes: noted != Ok(None) || store.loss().is_some(), era, ..age }
     }
 
     fn set(&mut self, store: &mut Store, new: DiskAge) {
@@ -41,15 +46,29 @@ impl DiskAge {
 
     /// At a start. Another id than the last shows a copy.
     pub fn note_storage(&mut self, store: &mut Store, storage_id: u64) {
-        if self.storage_id.is_some_and(|last| last != storage_id) {
-            self.note_old(store);
+        let is_a_copy = self.storage_id.is_some_and(|last| last != storage_id);
+        self.set(store, DiskAge { storage_id: Some(storage_id), may_be_old: self.may_be_old || is_a_copy, ..*self });
+        if is_a_copy {
+            self.begin_era(store);
         }
-        self.set(store, DiskAge { storage_id: Some(storage_id), ..*self });
     }
 
     /// The disk is old, or is a copy and so may be.
     pub fn note_old(&mut self, store: &mut Store) {
-        self.set(store, DiskAge { may_be_old: true, ..*self });
+        if !self.may_be_old {
+            self.set(store, DiskAge { may_be_old: true, ..*self });
+            self.begin_era(store);
+        }
+    }
+
+    fn begin_era(&mut self, store: &mut Store) {
+        self.era = self.era.wrapping_add(self.storage_id.unwrap_or_default() | 1);
+        store.save(ERA, &self.era);
+    }
+
+    /// Changes whenever the disk turns out to be old or a copy. What lies beside it may then be old too.
+    pub fn era(&self) -> u64 {
+        self.era
     }
 
     /// It has back whatever the fleet can give it, but for its receipts, which would have lasted `until_seconds`.

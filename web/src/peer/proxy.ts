@@ -10,19 +10,23 @@ const refusal = signal<string>();
 const areSocketsCut = signal(false);
 let failingSince: number | undefined;
 
+/** The page has come from the peer's own port for the site, with the certificate that the peer has made. */
+const isDirect = signal(false);
+
+const whySocketsAreCut = () =>
+  isDirect.value
+    ? `This browser opens no document until it trusts the laptop’s certificate. Install ${location.origin}/driftline.crt. On an iPhone or iPad, then turn it on under Settings, General, About, Certificate Trust Settings.`
+    : "The proxy does not pass WebSockets, so no document can be opened. It must pass the Upgrade and Connection headers.";
+
 export const proxyTrouble = computed(
-  () =>
-    found.value ??
-    refusal.value ??
-    (areSocketsCut.value
-      ? "The proxy does not pass WebSockets, so no document can be opened. It must pass the Upgrade and Connection headers."
-      : undefined),
+  () => found.value ?? refusal.value ?? (areSocketsCut.value ? whySocketsAreCut() : undefined),
 );
 
 /** A browser names the page's origin in this request, and the peer answers with the path that it was asked for. */
 export async function probeProxy(): Promise<void> {
   const answer = await fetch("v1/a%2Fb", { method: "OPTIONS" });
   const path = answer.headers.get("Driftline-Path");
+  isDirect.value = answer.headers.has("Driftline-Direct");
   if (answer.status === 403) found.value = (await answer.json()).detail;
   else if (path !== null && path.toLowerCase() !== "/v1/a%2fb")
     found.value =
@@ -32,7 +36,8 @@ export async function probeProxy(): Promise<void> {
 /** Why the proxy has itself refused the request that got this answer, if it has. */
 export function noteAnswer({ status, headers }: Response): string | undefined {
   const isRefused = status >= 400 && status < 500 && !headers.has("Driftline-Run") && !isProblem(headers);
-  if (isRefused && status === 413) return "The proxy refuses a request of this size. It must allow 32 MiB.";
+  if (isRefused && status === 413)
+    return "The proxy refuses a request of this size. It must allow 32 MiB for text, and 2 GiB for attachments.";
   const advice = status === 401 ? " It must pass the Authorization header, and cannot ask for a password itself." : "";
   return (refusal.value = isRefused
     ? `The proxy refuses the page’s requests, with status ${status}.${advice}`

@@ -136,6 +136,7 @@ export type ReorderingKind = "swapped" | "guessed";
 export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "changed" | "failed";
 
 export type Restored = Saved & {
+  history_at_risk?: boolean;
   unchanged?: boolean;
 };
 
@@ -154,7 +155,8 @@ export type Topic =
   | "budget"
   | "orders"
   | "revoked-edits"
-  | "attachments";
+  | "attachments"
+  | "people";
 
 export interface Abandoned {
   copy: string;
@@ -603,6 +605,7 @@ export interface Invited {
 
 export interface Lan {
   address: string | null;
+  authority_fingerprint: string | null;
   fingerprint: string | null;
   on: boolean;
   problem: string | null;

@@ -117,7 +117,7 @@ export function PeoplePage() {
   );
 }
 
-function Network({ lan: { on, address, fingerprint, problem } }: { lan: Lan }) {
+function Network({ lan: { on, address, fingerprint, authority_fingerprint, problem } }: { lan: Lan }) {
   const action = useAction();
   const error = action.error ?? problem;
   return (
@@ -143,9 +143,12 @@ function Network({ lan: { on, address, fingerprint, problem } }: { lan: Lan }) {
           <details>
             <summary>Their browsers warn at first</summary>
             <p>
-              This laptop has made its own certificate. Go on past the warning, or install{" "}
-              <a href="driftline.crt">driftline.crt</a> on the device. The certificate’s SHA-256 is{" "}
-              <code>{fingerprint}</code>
+              This laptop has made its own certificate. Its SHA-256 is <code>{fingerprint}</code>
+            </p>
+            <p>
+              To end the warnings, install <a href="driftline.crt">driftline.crt</a> on the device. An iPhone or iPad
+              needs that, and then a switch under Certificate Trust Settings. That file’s SHA-256 is{" "}
+              <code>{authority_fingerprint}</code>
             </p>
           </details>
         </>

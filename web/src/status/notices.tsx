@@ -104,6 +104,7 @@ function PeerWarning({ topic, text }: Warning) {
     <Notice tone={isGrave ? "grave" : "waiting"}>
       <Sentence text={text} /> {topic === "conflicts" && <a href="#/conflicts">See the conflicts</a>}
       {topic === "revoked-edits" && route.value.path !== "/fleet" && <a href="#/fleet">See what went</a>}
+      {topic === "people" && route.value.path !== "/people" && <a href="#/people">See the people</a>}
       {topic === "budget" && route.value.path !== "/link" && <a href="#/link">See the usage</a>}
       {topic === "losses" && route.value.path !== "/losses" && <a href="#/losses">See what was lost</a>}
       {topic === "collisions" && route.value.path !== "/collisions" && <a href="#/collisions">See who did what</a>}

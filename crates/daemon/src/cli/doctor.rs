@@ -26,6 +26,8 @@ pub struct Doctor {
 struct Diagnosis {
     documents: usize,
     damage: Vec<Damage>,
+    /// Files in `history`. No start mends them, and no document needs them.
+    damaged_history: Vec<String>,
     /// Damaged tables and logs that earlier starts have kept.
     set_aside: Vec<PathBuf>,
     salvaged_files: Option<usize>,
@@ -72,6 +74,7 @@ impl Doctor {
             }
         }
         let busy = super::words::busy("Reading all of the folder");
+        diagnosis.damaged_history = driftline_node::chronicle::damaged_files(folder);
         let mut attachments = None;
         if has_data {
             let unreadable = BadPages::find(&data);
@@ -111,7 +114,9 @@ impl Doctor {
     fn in_words(&self, diagnosis: &Diagnosis) -> String {
         let mut lines: Vec<_> = diagnosis.damage.iter().map(|damage| harmless(&damage.what)).collect();
         let documents = count(diagnosis.documents, "document");
-        lines.push(if lines.is_empty() {
+        lines.push(if lines.is_empty() && !diagnosis.damaged_history.is_empty() {
+            format!("Nothing is lost of the present text: {documents}.")
+        } else if lines.is_empty() {
             format!("All is sound: {documents}.")
         } else if diagnosis.damage.iter().all(|damage| damage.is_mendable) {
             format!("Nothing is lost of the {documents}. The next start mends this. The disk may be wearing out.")
@@ -120,6 +125,8 @@ impl Doctor {
              --salvage FOLDER writes out all the text that can be read."
                 .into()
         });
+        let gap = |name| format!("`history/{name}` is damaged, so some earlier versions may be missing here.");
+        lines.extend(diagnosis.damaged_history.iter().map(gap));
         lines.extend(diagnosis.set_aside.iter().map(|old| format!("An earlier start set {} aside.", old.display())));
         if let Some((files, folder)) = diagnosis.salvaged_files.zip(self.salvage.as_ref()) {
             lines.push(format!("Wrote {} to {}.", count(files, "file"), folder.display()));

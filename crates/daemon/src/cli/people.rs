@@ -44,8 +44,10 @@ impl Lan {
             (None, Some(address)) => format!(
                 "The page is served to the site at {address}\n\
                  Let someone in with `driftline people add NAME`.\n\
-                 A browser warns at first, since this peer has made its own certificate. Its SHA-256 is\n  {}",
-                lan.fingerprint.as_deref().unwrap_or_default()
+                 A browser warns at first, since this peer has made its own certificate. Its SHA-256 is\n  {}\n\
+                 To end the warnings, install {address}driftline.crt on the device. That has the SHA-256\n  {}",
+                lan.fingerprint.as_deref().unwrap_or_default(),
+                lan.authority_fingerprint.as_deref().unwrap_or_default()
             ),
         })
     }

@@ -89,6 +89,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
     let witness = run.witness.as_deref().map(Writer::open).transpose().context("cannot write the witness file")?;
     let (mut engine, handle) = Engine::open(folder, &settings, run.clock_scale, witness)?;
+    let guard = guard.on_disk(engine.follow_era_of_disk());
     let attachments = Attachments::start(&mut engine, handle.clone(), folder, run.clock_scale);
 
     let running = Running { pid: std::process::id(), http: listener.local_addr()?, listen: engine.address()? };

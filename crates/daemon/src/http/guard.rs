@@ -16,7 +16,7 @@ use driftline_node::problem::{Code, Problem};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use subtle::ConstantTimeEq;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 /// Only a signed-in client may send more.
 const MAX_ANONYMOUS_BYTES: usize = 1024;
@@ -33,6 +33,8 @@ pub struct Guard {
     pub(super) codes: Codes,
     pub(super) run: Run,
     people: Mutex<Register>,
+    /// Of the peer's disk. No device is believed until it is known.
+    era: watch::Receiver<Option<u64>>,
     /// A client has asked the peer to stop.
     pub(crate) stop: Arc<Notify>,
     /// Where a token that stops the peer may be put.
@@ -56,6 +58,7 @@ impl Guard {
             token,
             codes: Codes::default(),
             people: Mutex::default(),
+            era: watch::channel(Some(0)).1,
             stop: Arc::default(),
             folder: None,
             allowed_hosts: settings.allowed_hosts.clone(),
@@ -69,8 +72,23 @@ impl Guard {
         Guard { folder: Some(Folder::new(folder.path())), people: Mutex::new(Register::load(folder)), ..self }
     }
 
+    /// See [`Engine::follow_era_of_disk`](driftline_node::engine::Engine::follow_era_of_disk).
+    pub fn on_disk(self, era: watch::Receiver<Option<u64>>) -> Guard {
+        Guard { era, ..self }
+    }
+
     pub(super) fn people(&self) -> MutexGuard<'_, Register> {
-        self.people.lock().expect("nothing panics while holding this")
+        let mut people = self.people.lock().expect("nothing panics while holding this");
+        people.enter_era(*self.era.borrow());
+        people
+    }
+
+    /// A neighbour may be the first to show that the disk is old. The sockets that are open by then must end too.
+    pub(super) async fn follow_the_disk(self: Arc<Self>) {
+        let mut era = self.era.clone();
+        while era.changed().await.is_ok() {
+            drop(self.people());
+        }
     }
 
     /// For a page that calls other peers on this machine, as the demo's does.
@@ -125,10 +143,10 @@ impl Guard {
         let caller = offered.find_map(|token| {
             let is_own = good.iter().flatten().any(|good| token.trim().as_bytes().ct_eq(good.as_bytes()).into());
             let own = is_own.then(|| Caller { role: Role::Operate, person: None, ended: Default::default() });
-            own.or_else(|| self.people().identify(token.trim()))
+            own.map(Ok).or_else(|| self.people().identify(token.trim()))
         });
         let advice = "send `Authorization: Bearer TOKEN`, with the token from the peer's api-token file";
-        caller.ok_or_else(|| Code::Unauthorized.because(advice))
+        caller.unwrap_or_else(|| Err(Code::Unauthorized.because(advice)))
     }
 
     async fn pass(&self, mut request: Request, next: Next) -> Result<Response, Problem> {

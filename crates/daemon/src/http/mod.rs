@@ -1,6 +1,7 @@
 //! The HTTP API and the page. `docs/api.md` is their manual.
 
 pub mod attempts;
+mod bequests;
 mod cleanup;
 pub mod conflict_preview;
 pub mod conflicts;
@@ -75,6 +76,8 @@ struct App {
     engine: Handle,
     attachments: Attachments,
     link_check: Arc<files::links::LinkCheck>,
+    /// The site's budget or schedule may have changed.
+    link_was_ruled: Arc<tokio::sync::Notify>,
     guard: Arc<Guard>,
     lan: Arc<lan::Service>,
     credits: Arc<people::Credits>,
@@ -118,11 +121,14 @@ pub(crate) fn router(
         engine,
         attachments,
         link_check: Default::default(),
+        link_was_ruled: Arc::default(),
         orders: Arc::new(orders),
         guard: Arc::new(guard),
         shown_trash: Arc::new(emptying::Shown::load(folder.clone())),
         previews: previews::Previews::new(folder),
     };
+    tokio::spawn(app.guard.clone().follow_the_disk());
+    tokio::spawn(bequests::keep(app.clone()));
     tokio::spawn(files::relinking::run(app.clone()));
     for order in undecided {
         tokio::spawn(operate::pursue(app.clone(), order, None));

@@ -307,12 +307,7 @@ async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Exp
         Ok((foresee(node, ledger, &peers, event), Vec::from_iter(peers.iter().copied().filter(is_due)), peers))
     });
     let (expelled, due, peers) = look.await?;
-    let motion = match (event, due) {
-        (EpochKind::Revoked, peers) => Motion::Revoke { peers, reason },
-        (EpochKind::Retired, peers) => Motion::Retire { peers, reason },
-        (_, peers) => Motion::Remove { peers, reason },
-    };
-    app.engine.submit(motion).await?;
+    app.engine.submit(motion(event, due, reason)).await?;
     let after = app.engine.inspect(move |node| {
         let ledger = node.ledger()?;
         Ok((ledger.epoch(), node.names_of(&whom::invited_by(ledger, node.peer.me(), &peers))))
@@ -323,6 +318,14 @@ async fn put_to_council(app: &App, order: &Order, was_tried: bool) -> Result<Exp
         return Box::pin(put_to_council(app, order, false)).await;
     }
     Ok(Expelled { epoch, obstacle: None, invited, ..expelled })
+}
+
+fn motion(event: EpochKind, peers: Vec<PeerId>, reason: String) -> Motion {
+    match event {
+        EpochKind::Revoked => Motion::Revoke { peers, reason },
+        EpochKind::Retired => Motion::Retire { peers, reason },
+        _ => Motion::Remove { peers, reason },
+    }
 }
 
 fn no_change() -> Motion {
@@ -343,8 +346,11 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId], event: EpochKind)
         "The order will be kept, and take effect later: the council needs contact with {} to decide it.",
         list(&awaited)
     );
+    let refusal = node.peer.me().and_then(|me| motion(event, peers.into(), String::new()).obstacle(ledger, me));
+    // A removed operator returns by itself, and its order waits for that.
+    let refusal = refusal.filter(|it| *it != Denial::NotMember).map(|it| format!("It would be refused: {it}."));
     Expelled {
-        obstacle: (!awaited.is_empty()).then_some(obstacle),
+        obstacle: refusal.or((!awaited.is_empty()).then_some(obstacle)),
         takes_out: match event {
             EpochKind::Revoked => Some(super::revoked::takes_out(node, ledger, peers)),
             EpochKind::Retired => super::revoked::unheard_revocations(node, ledger, peers),

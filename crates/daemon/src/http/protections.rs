@@ -5,10 +5,10 @@ use axum::Json;
 use axum::extract::{Path, State};
 use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
-use driftline_protocol::Tables;
 use driftline_protocol::api::{Protection, Request, Rewrite};
 use driftline_protocol::change::is_valid_name;
 use driftline_protocol::naming::composed;
+use driftline_protocol::{Tables, namesakes_of, protections as protections_of};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -27,8 +27,8 @@ pub struct ProtectedFolder {
 #[utoipa::path(get, path = "/v1/protections", responses((status = OK, body = [ProtectedFolder])))]
 pub(super) async fn protections(State(app): State<App>) -> Answer<Vec<ProtectedFolder>> {
     let all = app.engine.inspect(|node| {
-        let all = driftline_protocol::protections(&mut node.peer).into_iter();
-        let describe = |(Protection { folder, sites, members }, is_editor)| ProtectedFolder {
+        let all = protections_of(&mut node.peer).into_iter();
+        let describe = |(Protection { folder, sites, members, .. }, is_editor)| ProtectedFolder {
             folder,
             sites,
             members: node.names_of(&members),
@@ -80,13 +80,21 @@ async fn set(app: App, folder: &str, editors: Option<Vec<String>>) -> Answer<Vec
         return Err(Code::BadName.because("name a folder, such as manuals or manuals/safety"));
     }
     let rewrite = app.engine.inspect(move |node| {
-        let lines = Tables(&mut node.peer).lines(&Protection::TABLE)?.into_iter().map(|line| line.text);
-        let remove = Vec::from_iter(lines.filter(|line| Protection::parse(line).is_some_and(|it| it.folder == folder)));
-        let add = match editors {
-            Some(editors) => vec![protection(node, folder, &editors)?.line()],
-            None if remove.is_empty() => return Err(Code::NoSuchDocument.because(format!("{folder} is not protected"))),
-            None => Vec::new(),
-        };
+        let lines = Tables(&mut node.peer).lines(&Protection::TABLE)?.into_iter();
+        let written = Vec::from_iter(lines.filter_map(|line| Some((Protection::parse(&line.text)?.folder, line.text))));
+        let mut all = Vec::from_iter(protections_of(&mut node.peer).into_iter().map(|(it, _)| it));
+        let earlier = all.extract_if(.., |it| it.folder == folder).next();
+        if editors.is_none() && earlier.is_none() {
+            return Err(Code::NoSuchDocument.because(format!("{folder} is not protected")));
+        }
+        // A protection that has followed a rename gets a line of its own, so that either name can be opened alone.
+        let namesakes = namesakes_of(&node.peer, &folder);
+        all.retain(|it| namesakes.contains(&it.folder) || namesakes_of(&node.peer, &it.folder).contains(&folder));
+        all.extend(editors.map(|editors| protection(node, folder.clone(), &editors)).transpose()?);
+        let is_replaced = |name: &String| *name == folder || all.iter().any(|it| it.folder == *name);
+        let remove = written.into_iter().filter(|(name, _)| is_replaced(name)).map(|(_, line)| line).collect();
+        let line = |it: Protection| Protection { namesakes: namesakes_of(&node.peer, &it.folder), ..it }.line();
+        let add = all.into_iter().map(line).collect();
         Ok(Rewrite { table: Protection::TABLE, remove, add, names: Vec::new() })
     });
     app.engine.request(Request::RewriteTables { rewrites: vec![rewrite.await?], needs_operator: true }).await?;
@@ -95,7 +103,7 @@ async fn set(app: App, folder: &str, editors: Option<Vec<String>>) -> Answer<Vec
 
 fn protection(node: &NodeView, folder: String, editors: &[String]) -> Result<Protection, Problem> {
     let roster = Vec::from_iter(node.ledger()?.roster().iter().filter(|it| !it.standing.is_final()));
-    let mut protection = Protection { folder, sites: Vec::new(), members: Vec::new() };
+    let mut protection = Protection { folder, sites: Vec::new(), members: Vec::new(), namesakes: Vec::new() };
     for editor in editors {
         let (site, member) = match editor.split_once(':') {
             Some(("site", site)) => (Some(site), None),

@@ -178,7 +178,8 @@ async fn converse(stream: TcpStream, door: Door, router: Router, permit: Permit,
 /// For someone who has typed the address without `https://`.
 async fn to_https(request: hyper::Request<hyper::body::Incoming>) -> Result<Response, Infallible> {
     let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
-    Ok(Redirect::temporary(&format!("https://{host}/")).into_response())
+    let path = request.uri().path_and_query().map(|it| it.as_str()).filter(|it| it.starts_with('/')).unwrap_or("/");
+    Ok(Redirect::temporary(&format!("https://{host}{path}")).into_response())
 }
 
 /// The answer fits any socket's empty buffer, so this never waits.

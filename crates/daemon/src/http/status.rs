@@ -175,6 +175,7 @@ pub(super) async fn status(
     super::files::safety::count_in(&app, &mut status).await;
     status.warnings.extend(super::files::links::warning(&app));
     status.warnings.extend(app.orders.warnings(status.now).await);
+    status.warnings.extend(app.guard.people().warning().filter(|_| caller.role == Role::Operate));
     status.person = caller.person.map(|it| it.name.to_string());
     status.operator &= caller.role == Role::Operate;
     status.read_only |= caller.role == Role::Read;

@@ -123,6 +123,8 @@ pub(super) async fn resume(State(app): State<App>) -> Answer<Usage> {
 /// Answers once the order is in force. A site that falls silent may first take some seconds to tell the fleet.
 async fn obey(app: &App, order: Order) -> Answer<Usage> {
     app.engine.rule_the_link(order).await?;
+    let _or_it_is_tried_again = super::bequests::review(app).await;
+    app.link_was_ruled.notify_one();
     let once_in_force = |node: &mut NodeView| {
         let is_in_force = node.bill.silence(node.clock.now(), node.clock.wall()) == node.silence;
         Ok(is_in_force.then(|| Usage::of(node)))

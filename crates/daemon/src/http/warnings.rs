@@ -29,6 +29,8 @@ pub enum Topic {
     /// For operators: a revocation has taken out edits, which can be brought back.
     RevokedEdits,
     Attachments,
+    /// Devices were signed out, since the peer's folder may be from a backup.
+    People,
 }
 
 impl Topic {
@@ -39,6 +41,7 @@ impl Topic {
             Topic::Collisions => Some("driftline collisions"),
             Topic::Conflicts => Some("driftline conflicts"),
             Topic::Attachments => Some("driftline files"),
+            Topic::People => Some("driftline people"),
             Topic::Budget => Some("driftline usage"),
             Topic::Reports => Some("driftline reports"),
             Topic::RevokedEdits => Some("driftline revoked-edits"),

@@ -390,3 +390,23 @@ async fn a_new_budget_makes_a_site_metered_though_a_laptop_that_is_shut_has_lift
     bo.says("budget 50MB");
     is_metered(&bo, true).await;
 }
+
+#[tokio::test]
+async fn a_budget_and_the_months_count_outlast_a_camps_only_laptop() {
+    let [hub] = fleet(["hub"], "").await;
+    hub.says("voters hub");
+    let mut old = join("camp", &hub.says("invite"), "").await;
+    old.reaches("it has caught up", |status| status.confirmed).await;
+    let used = usage(&old).await.month;
+    old.says("budget 200MB --renews-on 15");
+    old.append("last", "The budget is set.").await.unwrap();
+    hub.shows("The budget is set.").await;
+    old.reaches("all has left it", |status| status.reach == driftline_protocol::api::Reach::Everyone).await;
+    old.stop();
+    hub.says("retire camp");
+
+    let new = join("camp", &hub.says("invite"), "").await;
+    let usage = until("it has the budget", async || Some(usage(&new).await).filter(|it| it.budget.is_some())).await;
+    assert_eq!((usage.budget, usage.renews_on), (Some(200_000_000), 15));
+    assert!(usage.month >= used + usage.today, "{used} and {usage:?}");
+}

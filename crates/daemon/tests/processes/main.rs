@@ -44,6 +44,7 @@ mod orders;
 mod parcels;
 mod paths;
 mod people;
+mod plain_answers;
 mod privacy;
 mod protection;
 mod readers;

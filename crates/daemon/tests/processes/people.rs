@@ -1,6 +1,8 @@
 //! People sign in from their own devices, and can do no more than they were allowed.
 
 use crate::api::Socket;
+use crate::files::{keep_a_copy, put_the_copy_back};
+use crate::fleet::join;
 use crate::station::{Station, code, fleet, until};
 use driftline::Client;
 use driftline::http::conflicts::Conflict;
@@ -167,7 +169,10 @@ async fn the_site_is_served_by_https_across_restarts_until_that_is_turned_off() 
     let (mut plain, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
     write!(plain, "GET /v1/docs/log HTTP/1.1\r\nhost: {address}\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
     plain.read_to_string(&mut answer).unwrap();
-    assert!(answer.contains(&format!("location: https://{address}/")) && !answer.contains("secret"), "{answer}");
+    assert!(
+        answer.contains(&format!("location: https://{address}/v1/docs/log\r")) && !answer.contains("secret"),
+        "{answer}"
+    );
 
     ada.kill();
     let squatter = until("the port is free", async || TcpListener::bind(address).ok()).await;
@@ -312,4 +317,85 @@ async fn a_download_ends_when_its_reader_is_removed() {
     let mut rest = Vec::new();
     let _or_it_was_reset = stream.read_to_end(&mut rest);
     assert!(rest.len() < BYTES / 2, "{} bytes came", rest.len());
+}
+
+#[tokio::test]
+async fn a_removal_outlasts_a_folder_that_is_put_back() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    let read = async |it: &Client| Client::new(it.address, it.token.clone()).get::<Value>("/v1/docs/log").await;
+    let (cadet, _) = (device(&ada, "cadet").await, device(&ada, "mate").await);
+    keep_a_copy(&mut ada).await;
+    read(&cadet).await.unwrap();
+    ada.says("people remove cadet");
+    for _ in 0..2 {
+        put_the_copy_back(&mut ada).await;
+        assert_eq!(code(read(&cadet).await), Code::Unauthorized);
+        assert!(ada.says("status").contains("the devices of cadet and mate are signed out"));
+        let mate = device(&ada, "mate").await;
+        ada.kill();
+        ada.start().await;
+        read(&mate).await.unwrap();
+        assert_eq!(code(read(&cadet).await), Code::Unauthorized);
+        ada.says("people remove cadet");
+        assert!(!ada.says("status").contains("signed out"));
+    }
+}
+
+#[tokio::test]
+async fn a_camp_names_its_people_in_a_document_that_was_moved_to_it() {
+    let [ada] = fleet(["ada"], "").await;
+    let append = async |client: &Client, doc: &str, text: &str| {
+        let (path, edit) = (format!("/v1/docs/{doc}/append"), json!({"id": text, "text": text}));
+        until("it is saved", async || client.post::<Value>(&path, &edit).await.ok()).await
+    };
+    ada.client().put::<Value>("/v1/docs/drafts%2Fmenu", &()).await.unwrap();
+    append(&ada.client(), "drafts%2Fmenu", "Menu. ").await;
+    append(&device(&ada, "mate").await, "drafts%2Fmenu", "Bread. ").await;
+    ada.says("mv drafts/menu galley/menu");
+    let bo = join("bo", &ada.says("invite"), "--folders galley").await;
+    until("it has the menu", async || bo.read("galley/menu").await.ok().filter(|it| it.text == "Menu. Bread. ")).await;
+    append(&device(&bo, "cook").await, "galley%2Fmenu", "Soup.").await;
+    until("the shore names both", async || {
+        let Authors { runs, .. } = ada.client().get("/v1/docs/galley%2Fmenu/authors").await.ok()?;
+        runs.iter().map(|it| &it.0).eq(["ada", "mate on ada", "cook on bo"]).then_some(())
+    })
+    .await;
+}
+
+/// Restarts the peer as if its clock had jumped by so many seconds, as far as its certificates can tell.
+async fn move_the_clock(station: &mut Station, seconds: i64) {
+    station.stop();
+    let mut lan: Value = serde_json::from_str(&station.folder.lan().unwrap().unwrap()).unwrap();
+    let age = |it: &mut Value| it["made"] = json!(it["made"].as_i64().unwrap() - seconds);
+    age(&mut lan["certificate"]);
+    lan["earlier"].as_array_mut().into_iter().flatten().for_each(age);
+    station.folder.save_lan(&lan.to_string()).unwrap();
+    station.start().await;
+}
+
+#[tokio::test]
+async fn the_certificate_outlasts_a_wrong_clock_and_is_renewed_while_the_peer_runs() {
+    const DAY: i64 = 86_400;
+    let [mut ada] = fleet(["ada"], "").await;
+    let address = SocketAddr::new(ada.settings.http.ip(), 17743);
+    let said = ada.says(&format!("lan on --listen {address}"));
+    let authority = |ada: &Station| crate::hostile::http(ada, "GET /driftline.crt", "host: localhost\r\n", b"");
+    let is_served = |authority: &str| {
+        TcpStream::connect(address).is_ok() && connect_securely(address, authority).write_all(b"GET").is_ok()
+    };
+    let installed = authority(&ada);
+    for (days, is_kept) in [(-3000, true), (3000, true), (3000, false), (-3000, true)] {
+        move_the_clock(&mut ada, days * DAY).await;
+        until("it serves the right one", async || {
+            (is_served(&authority(&ada)) && is_served(&installed) == is_kept).then_some(())
+        })
+        .await;
+    }
+    let der = CertificateDer::from_pem_slice(installed.as_bytes()).unwrap();
+    assert!(said.contains(&driftline_node::hex(ring::digest::digest(&ring::digest::SHA256, &der).as_ref())));
+
+    let lan: Value = serde_json::from_str(&ada.folder.lan().unwrap().unwrap()).unwrap();
+    let age = driftline_node::engine::system_wall().unix_seconds as i64 - lan["certificate"]["made"].as_i64().unwrap();
+    move_the_clock(&mut ada, 800 * DAY - age - 5).await;
+    until("it serves a new one", async || (is_served(&authority(&ada)) && !is_served(&installed)).then_some(())).await;
 }

@@ -1,6 +1,7 @@
 //! Only a protected folder's editors change it, and nothing that was saved is dropped for its sake.
 
 use crate::api::Socket;
+use crate::fleet::join;
 use crate::station::{Station, code, fleet, until};
 use driftline::client::document_path;
 use driftline_node::problem::{Code, Problem};
@@ -195,4 +196,49 @@ async fn a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receip
     }
     let refusal = append(&bo, "sms/air.md", "Late.\n").await.unwrap_err().downcast::<Problem>().unwrap();
     assert_eq!((refusal.code, refusal.maybe_saved_before), (Code::Protected, true));
+}
+
+#[tokio::test]
+async fn a_protection_follows_a_rename_that_has_crossed_it_and_no_earlier_one() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    assert!(ada.output("append sms/air.md", "Last year's.\n").status.success());
+    ada.says("mv sms old");
+    for doc in ["sms/air.md", "deck/fire/drill.md"] {
+        assert!(ada.output(&format!("append {doc}"), "Test it.\n").status.success());
+        comes_to_show(&bo, doc, "Test it.\n").await;
+    }
+    bo.stop();
+    ada.says("folders protect sms --editors ada");
+    ada.says("folders protect deck/fire --editors ada");
+    ada.stop();
+    bo.start_at_sea(["ada"]).await;
+    for line in ["mv sms draft", "mv draft books/sms", "mv deck/fire deck/flames", "mv old attic"] {
+        bo.says(line);
+    }
+    bo.stop();
+    ada.start().await;
+    bo.start().await;
+    hears(&bo, &["books/sms", "deck/fire", "deck/flames", "sms"]).await;
+    for doc in ["books/sms/air.md", "deck/flames/drill.md"] {
+        assert_eq!(code(append(&bo, doc, "Late.\n").await), Code::Protected);
+    }
+    assert_eq!(code(bo.client().put::<Value>("/v1/docs/books%2Fsms%2Fnew.md", &()).await), Code::Protected);
+    append(&bo, "attic/air.md", "Free.\n").await.unwrap();
+
+    comes_to_show(&ada, "attic/air.md", "Last year's.\nFree.\n").await;
+    ada.says("folders unprotect sms");
+    ada.says("folders unprotect deck/flames");
+    hears(&bo, &["books/sms", "deck/fire"]).await;
+}
+
+#[tokio::test]
+async fn the_laptop_that_replaces_an_editor_is_an_editor() {
+    let [ada, mut bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
+    ada.says("folders protect sms --editors member:bo");
+    bo.stop();
+    ada.says("retire bo");
+    let heir = join("bo", &ada.says("invite"), "").await;
+    heir.reaches("it has caught up", |status| status.confirmed).await;
+    assert!(heir.says("folders").contains("Only bo may change sms/"));
+    heir.client().put::<Value>("/v1/docs/sms%2Fair.md", &()).await.unwrap();
 }

@@ -1,8 +1,9 @@
 //! What a site's link has carried, and whether it may carry more: a budget, a pause and a schedule.
 //!
 //! Each peer counts its own bytes. The peers of a site tell each other their counts and the rules, on their own network,
-//! and each comes to the same [`Silence`] by itself. None of it ever crosses the link. `docs/metered.md` is the manual.
+//! and each comes to the same [`Silence`] by itself. Only a [`Bequest`] crosses the link. `docs/metered.md` is the manual.
 
+mod bequest;
 mod calendar;
 mod daily_contact;
 mod dates;
@@ -14,6 +15,7 @@ mod schedule;
 mod tests;
 mod usage;
 
+pub use bequest::Bequest;
 pub use calendar::Day;
 pub(crate) use daily_contact::Contact;
 pub(crate) use files::Files;
@@ -59,6 +61,8 @@ pub struct Bill {
     counter: Counter,
     rules: Rules,
     usage: Usage,
+    /// The fleet keeps it, so it is not saved here.
+    inherited: Bequest,
     dates: Dates,
     /// This peer tells the fleet whether the rules make its site metered.
     declares_metered: bool,
@@ -73,6 +77,7 @@ impl Bill {
             counter: Counter::from_le_bytes(*key.0.first_chunk().expect("a key is longer")),
             rules: Rules::default(),
             usage: Usage::default(),
+            inherited: Bequest::default(),
             dates: Dates::default(),
             declares_metered: false,
             daily_contact: DailyContact::trying(now),
@@ -89,6 +94,10 @@ impl Bill {
     }
 
     pub(crate) fn obey(&mut self, now: Time, wall: Wall, order: Order) {
+        if let Order::Inherit(bequest) = &order {
+            self.inherited.merge(bequest);
+            return self.rules.merge(&self.inherited.rules);
+        }
         self.rules.obey(wall, order);
         self.daily_contact = DailyContact::trying(now);
     }
@@ -171,7 +180,7 @@ impl Bill {
         let mut months = Vec::from_iter(self.dates.days_of_others(self.counter).map(|day| day.month(self.renews_on())));
         months.push(self.month(wall));
         months.dedup();
-        self.usage.total_of_dearest(&months)
+        self.usage.total_of_dearest(&months).saturating_add(self.inherited_bytes(wall))
     }
 
     /// The site's bytes on each day that had any, oldest first.

@@ -1,5 +1,6 @@
 //! What people have said about their site's link. Any peer there can change each rule, and the later word counts.
 
+use super::bequest::Bequest;
 use super::calendar::Day;
 use super::schedule::Schedule;
 use driftline_protocol::time::Wall;
@@ -18,6 +19,8 @@ pub enum Order {
     Pause,
     /// Ends a pause. Near the budget, the site catches up once more today.
     Resume,
+    /// Takes in what the site has left with the fleet.
+    Inherit(Box<Bequest>),
 }
 
 /// A value, between two times in seconds: one that never goes back, and what its setter's clock said.
@@ -57,6 +60,7 @@ impl Rules {
             Order::RenewsOn(day) => self.renews_on.set(wall, Some(day)),
             Order::Schedule(schedule) => self.schedule.set(wall, schedule),
             Order::Pause => self.paused.set(wall, true),
+            Order::Inherit(_) => {}
             Order::Resume => {
                 self.paused.set(wall, false);
                 self.caught_up_on.set(wall, None);
@@ -70,6 +74,11 @@ impl Rules {
         self.schedule.merge(&other.schedule);
         self.paused.merge(&other.paused);
         self.caught_up_on.merge(&other.caught_up_on);
+    }
+
+    /// Those that are meant for more than a day.
+    pub fn lasting(&self) -> Rules {
+        Rules { paused: Dated::default(), caught_up_on: Dated::default(), ..self.clone() }
     }
 
     /// Grows as those change that can make the site silent. Zero if none ever has.

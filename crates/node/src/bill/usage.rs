@@ -63,6 +63,15 @@ impl Usage {
         self.days.range(days).map(|(&day, counts)| (day, counts.values().copied().fold(0, u64::saturating_add)))
     }
 
+    /// What each peer has moved on those days.
+    pub fn by_peer(&self, days: Range<Day>) -> BTreeMap<Counter, u64> {
+        let mut sums = BTreeMap::<Counter, u64>::new();
+        for (&by, &bytes) in self.days.range(days).flat_map(|(_, counts)| counts) {
+            sums.entry(by).and_modify(|sum| *sum = sum.saturating_add(bytes)).or_insert(bytes);
+        }
+        sums
+    }
+
     /// The sum, over the peers, of the most that each has moved in any one of these periods.
     pub fn total_of_dearest(&self, periods: &[Range<Day>]) -> u64 {
         if let [only] = periods {

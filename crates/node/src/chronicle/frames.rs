@@ -94,6 +94,17 @@ pub fn scan(file: &dyn File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8
     Ok(())
 }
 
+/// Whether more of it is unsound than the end of a write that a crash has torn.
+pub fn is_damaged(file: &dyn File) -> io::Result<bool> {
+    let (len, mut end, mut has_a_hole) = (file.bytes()?, 0, false);
+    scan(file, len, |_, place, _| {
+        has_a_hole |= place.offset != end;
+        end = place.offset + u64::from(place.len);
+    })?;
+    let mut next = [0; MAGIC.len()];
+    Ok(has_a_hole || file.read(end, &mut next).is_ok() && next != MAGIC && (end == 0 || next != [0; MAGIC.len()]))
+}
+
 /// Gives zeros for each page that cannot be read, so that a bad sector is like any other damage.
 struct Forgiving<'a> {
     file: &'a dyn File,

@@ -14,7 +14,7 @@ use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
-const NAME: &str = "intake";
+pub const NAME: &str = "intake";
 const DRAFT: &str = "intake.new";
 /// The first frame has this key. It holds the batch, when the history began, and since format 10 two more times.
 /// Since format 11, it also has a [`Timeline`], which is empty unless the clock has jumped.

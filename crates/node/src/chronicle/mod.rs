@@ -151,6 +151,13 @@ impl Queue {
     }
 }
 
+/// The names of the damaged files in a stopped peer's history.
+pub fn damaged_files(folder: &Folder) -> Vec<String> {
+    let names = std::iter::once(intake::NAME.into()).chain((0..shelves::SHELVES).map(shelves::name_of));
+    let is_damaged = |file: std::fs::File| frames::is_damaged(&file).unwrap_or(true);
+    names.filter(|name| std::fs::File::open(folder.history().join(name)).is_ok_and(is_damaged)).collect()
+}
+
 /// The way to a peer's history.
 #[derive(Clone, Default)]
 pub struct Chronicle(Arc<Shared>);

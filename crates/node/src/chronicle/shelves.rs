@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use zstd::zstd_safe::CCtx;
 
-const SHELVES: u64 = 64;
+pub const SHELVES: u64 = 64;
 const DRAFT: &str = "shelf.new";
 /// A frame begins with a *tag*: its batch, with these low bits flipped by its number among the document's frames of that batch.
 const NUMBER_BITS: u32 = 16;

@@ -29,6 +29,7 @@ pub struct Spending {
 pub struct Features {
     pub edition: watch::Sender<u64>,
     pub list: watch::Sender<ListCursor>,
+    pub era: watch::Sender<Option<u64>>,
     pub listener: Option<mpsc::UnboundedSender<BackgroundNews>>,
     /// What the listener was last told. None until there is a table, or the channel has been used.
     told: Option<(Vec<Neighbour>, Spending)>,
@@ -68,6 +69,9 @@ impl Features {
         let cursor = ListCursor::of(peer);
         if *self.list.borrow() != cursor {
             self.list.send_replace(cursor);
+        }
+        if *self.era.borrow() != Some(peer.era_of_disk()) {
+            self.era.send_replace(Some(peer.era_of_disk()));
         }
         let edition = Tables(peer).edition();
         if *self.edition.borrow() != edition {

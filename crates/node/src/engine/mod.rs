@@ -281,6 +281,11 @@ impl Engine {
         receiver
     }
 
+    /// Follows [`Inspector::era_of_disk`]. It is None until the disk has been read.
+    pub fn follow_era_of_disk(&self) -> tokio::sync::watch::Receiver<Option<u64>> {
+        self.features.era.subscribe()
+    }
+
     /// Runs until `stop`, or until the disk is beyond hope.
     pub async fn run(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let mut stop = std::pin::pin!(stop);

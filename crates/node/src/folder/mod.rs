@@ -5,12 +5,13 @@ mod address;
 mod contacts;
 mod founding;
 mod proxy_url;
+mod reserve;
 mod settings;
 mod spares;
 mod unfinished;
 
-pub use address::guess_address;
 pub(crate) use address::is_local;
+pub use address::{addresses_at_the_site, guess_address};
 pub use contacts::{Contact, Contacts, Disowned, HexKey, Mates};
 pub use founding::{found_fleet, found_in};
 pub(crate) use proxy_url::ProxyUrl;
@@ -18,7 +19,6 @@ pub use settings::Settings;
 pub use spares::DamagedFile;
 
 use crate::disk::FileLock;
-use crate::files::{Folder as _, Owned};
 use crate::transport::Secret;
 use crate::{disk, hex, platform, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -130,6 +130,7 @@ impl Folder {
         self.ensure_token()?;
         self.keep_secrets_private()?;
         self.restore_from_spares()?;
+        let _no_reason_to_stop = self.refill_reserve();
         Ok(lock)
     }
 
@@ -422,7 +423,7 @@ impl Folder {
 
     /// Private, durable, and all or nothing.
     pub(crate) fn write(&self, file: &str, text: &str) -> Result<()> {
-        let written = Owned(self.clone()).replace(file, text.as_bytes(), true);
+        let written = self.replace_with_reserve(file, text.as_bytes());
         written.with_context(|| format!("cannot write {}", self.path.join(file).display()))?;
         self.stand_ins().remove(file);
         Ok(())

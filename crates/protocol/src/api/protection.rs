@@ -13,7 +13,13 @@ pub struct Protection {
     pub sites: Vec<String>,
     /// So are these.
     pub members: Vec<PeerId>,
+    /// The folders that its author knew to have had its name before. Any other that turns out to have had it was renamed
+    /// by a peer that had not heard of the protection, and is protected too.
+    pub namesakes: Vec<String>,
 }
+
+/// Stands before each namesake, among the sites. No site's name has it.
+const NAMESAKE: char = '\u{1f}';
 
 impl Protection {
     /// Every peer has it.
@@ -22,7 +28,8 @@ impl Protection {
     /// No name has a tab in it.
     pub fn line(&self) -> String {
         let members = Vec::from_iter(self.members.iter().map(|it| it.0.to_string())).join(",");
-        [&[self.folder.clone(), members], &self.sites[..]].concat().join("\t")
+        let namesakes = Vec::from_iter(self.namesakes.iter().map(|it| format!("{NAMESAKE}{it}")));
+        [&[self.folder.clone(), members], &self.sites[..], &namesakes].concat().join("\t")
     }
 
     /// The reverse of [`Protection::line`].
@@ -30,7 +37,9 @@ impl Protection {
         let mut fields = line.split('\t');
         let (folder, members) = (fields.next()?.into(), fields.next()?.split_terminator(','));
         let members = members.map(|it| it.parse().ok().map(PeerId)).collect::<Option<_>>()?;
-        Some(Protection { folder, members, sites: fields.map(String::from).collect() })
+        let namesakes = fields.clone().filter_map(|it| it.strip_prefix(NAMESAKE)).map(String::from).collect();
+        let sites = fields.filter(|it| !it.starts_with(NAMESAKE)).map(String::from).collect();
+        Some(Protection { folder, members, sites, namesakes })
     }
 
     /// Whether it has the document or the folder of that name, or is that folder with a slash at its end.

@@ -15,6 +15,13 @@ const MAX_NAME_BYTES: usize = 255;
 pub(super) const MAX_REASON_BYTES: usize = 1024;
 const MAX_PINNED_VOTERS: usize = 7;
 
+impl Motion {
+    /// Why a council with that ledger would not let `from` ask for this.
+    pub fn obstacle(&self, ledger: &Ledger, from: PeerId) -> Option<Denial> {
+        ledger.check(from, from, self).err()
+    }
+}
+
 impl Ledger {
     /// Whether `from` may ask for this.
     pub(crate) fn check(&self, from: PeerId, on_behalf_of: PeerId, motion: &Motion) -> Result<(), Denial> {

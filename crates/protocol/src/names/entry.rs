@@ -1,5 +1,6 @@
-//! One line of the names: `state, identity, name, former name, who, when, hash of the text, age, hash of its ids, its folder's former names`, with tabs between.
+//! One line of the names: `state, identity, name, former name, who, when, hash of the text, age, hash of its ids, its folder's former names, its folders' moves`, with tabs between.
 
+use super::folder_moves::FolderMoves;
 use crate::change::is_valid_name;
 use crate::identity::PeerId;
 use crate::ledger::Age;
@@ -59,6 +60,7 @@ pub struct Entry {
     pub arrived: Option<Age>,
     /// What its top-level folder was called before that was renamed as a whole, with `/` between several.
     pub folder_was: Arc<str>,
+    pub folder_moves: FolderMoves,
 }
 
 impl Entry {
@@ -85,18 +87,29 @@ impl Entry {
             seen,
             arrived,
             folder_was: next().unwrap_or_default().into(),
+            folder_moves: FolderMoves::parse(next().unwrap_or_default()),
         })
     }
 }
 
 impl fmt::Display for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Entry { state, identity, name, former, by: PeerId(by), at, seen: Seen { text, ids }, arrived, folder_was } =
-            self;
+        let Entry {
+            state,
+            identity,
+            name,
+            former,
+            by: PeerId(by),
+            at,
+            seen: Seen { text, ids },
+            arrived,
+            folder_was,
+            folder_moves,
+        } = self;
         let (word, former) = (WORDS[*state as usize].1, if former == name { "" } else { former });
         write!(f, "{word}\t{identity}\t{name}\t{former}\t{by}\t{}\t{text:x}\t", at.unix_seconds)?;
         arrived.iter().try_for_each(|age| write!(f, "{}", age.seconds))?;
-        let rest = format!("\t{}\t{folder_was}", ids.map(|ids| format!("{ids:x}")).unwrap_or_default());
+        let rest = format!("\t{}\t{folder_was}\t{folder_moves}", ids.map(|ids| format!("{ids:x}")).unwrap_or_default());
         f.write_str(rest.trim_end_matches('\t'))
     }
 }

@@ -82,7 +82,9 @@ pub fn plan(
     let changed = moves.iter().filter(|_| state != State::Emptying).flat_map(both_names).collect();
     let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
     let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.identity(doc).clone()));
-    let renamed = renamed_folder(documents, names, filing).map(|folder| names.with_former_names(&folder));
+    let whole = moved_folder(documents, names, filing);
+    let at_the_top = whole.as_ref().filter(|(folder, to)| !folder.contains('/') && !to.contains('/'));
+    let renamed = at_the_top.map(|(folder, _)| names.with_former_names(folder));
     for (doc, name) in moves {
         let seen = if state == State::Live {
             Seen::default()
@@ -95,9 +97,11 @@ pub fn plan(
             let place = names.place(&identity).filter(|place| folder_of(&place.name) == folder_of(&name));
             place.and_then(|place| place.entries.first()).map(|(_, it)| it.folder_was.clone()).unwrap_or_default()
         });
-        lines.push(
-            Entry { state, identity, name, former, by, at: env.wall, seen, arrived: None, folder_was }.to_string(),
-        );
+        let earlier = names.place(&identity).and_then(|it| it.entries.first()).map(|(_, it)| it.folder_moves.clone());
+        let folder_moves = earlier.unwrap_or_default().after(whole.as_ref().map(|it| (&*it.0, &*it.1)), &name);
+        let (at, arrived) = (env.wall, None);
+        lines
+            .push(Entry { state, identity, name, former, by, at, seen, arrived, folder_was, folder_moves }.to_string());
     }
     let is_replaced = |line: &Line| {
         Entry::parse(&line.text).is_some_and(|entry| identities.contains(names.closings().current(&entry.identity)))
@@ -105,12 +109,13 @@ pub fn plan(
     Ok(Plan { splices: hidden::splices_for(env, documents, source, is_replaced, &lines)?, docs, changed })
 }
 
-/// The top-level folder that this gives a new name. To move it into another, or to merge two, is no renaming.
-fn renamed_folder(documents: &Documents, names: &Names, filing: &Filing) -> Option<String> {
+/// The folder that this moves as a whole, with its new name. To merge two is no such move.
+fn moved_folder(documents: &Documents, names: &Names, filing: &Filing) -> Option<(String, String)> {
     let Filing::MoveFolder { folder, to } = filing else { return None };
-    let top = |name| prefix_of(name).strip_suffix('/').filter(|it| !it.contains('/')).map(String::from);
-    let (folder, to) = (top(folder)?, top(to)?);
-    names.live(&documents.catalog).all(|doc| folder_of(names.name_of(documents.identity(doc))) != to).then_some(folder)
+    let (folder, to) = (prefix_of(folder), prefix_of(to));
+    let is_free =
+        names.live(&documents.catalog).all(|doc| !composed(names.name_of(documents.identity(doc))).starts_with(&to));
+    Some((folder.strip_suffix('/')?.into(), to.strip_suffix('/')?.into())).filter(|_| is_free)
 }
 
 /// The identities that still have a line from the change with these ids.

@@ -14,6 +14,7 @@
 //! | `table` | The names, as a pure function of lines, documents and closings |
 //! | `state` | That table, kept up to date |
 //! | `filing` | What a rename, a trashing, a restoration or an emptying does to the lines |
+//! | `folder_moves` | Where a folder has gone that was renamed as a whole |
 //! | `trash` | What is in the trash, and how its text goes in the end |
 //! | `rescue` | Handing back the text of a document that was emptied while this peer worked on it |
 //! | `carried` | The renames and trashings of a fork's other side |
@@ -23,6 +24,7 @@ mod carried;
 pub mod collisions;
 mod entry;
 pub mod filing;
+mod folder_moves;
 pub mod rescue;
 mod spelling;
 mod state;

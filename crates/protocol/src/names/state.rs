@@ -120,6 +120,12 @@ impl Names {
         Vec::from_iter(BTreeSet::from_iter(former.chain([folder]))).join("/").into()
     }
 
+    /// The present names of the folders that have had this one, at any depth, and still have a document from then.
+    pub fn folders_once_called(&self, folder: &str) -> BTreeSet<String> {
+        let counting = self.table.places.values().filter_map(|place| place.entries.first());
+        counting.flat_map(|(_, entry)| entry.folder_moves.names_for(folder)).collect()
+    }
+
     fn follow_renamed_folders(&mut self) {
         self.chosen = self.with_renamed(&self.asked_for);
     }

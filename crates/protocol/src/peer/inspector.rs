@@ -115,6 +115,11 @@ impl Inspector<'_> {
         self.0.readiness.is_confirmed(None, &self.0.situation())
     }
 
+    /// Changes whenever its disk turns out to be old or a copy. It is zero until then.
+    pub fn era_of_disk(&self) -> u64 {
+        self.0.env.disk_age.era()
+    }
+
     /// Whether its disk may be old, and it is in contact with nobody. It then answers with what it has.
     pub fn is_an_old_disk_alone(&self) -> bool {
         self.0.env.disk_age.may_be_old() && self.0.network.contact().len() <= 1 && !self.0.is_alone()

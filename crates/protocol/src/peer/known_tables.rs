@@ -26,5 +26,9 @@ impl KnownTables {
 #[derive(Default)]
 pub(super) struct KnownProtections {
     pub read: Option<(DocId, Revision)>,
+    pub written: Vec<Protection>,
+    /// The edition of the names by which `all` was worked out.
+    pub followed: Option<u64>,
+    /// With those that have followed a rename.
     pub all: Vec<Protection>,
 }

@@ -8,14 +8,39 @@ use super::{Inspector, Peer};
 use crate::api::{Filing, Protection, Rejection};
 use crate::change::DocId;
 use crate::hidden;
+use crate::identity::PeerId;
 use crate::naming::{composed, table_of};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 fn admits(protection: &Protection, peer: &Peer) -> bool {
-    peer.me().is_some_and(|me| protection.members.contains(&me.id) || protection.sites.contains(&me.profile.site))
+    let is_named = |me| protection.members.iter().any(|&editor| heir_of(editor, peer) == me);
+    peer.me().is_some_and(|me| is_named(me.id) || protection.sites.contains(&me.profile.site))
+}
+
+/// An operator names an editor by its name, so a laptop that takes over the name takes over the right.
+fn heir_of(editor: PeerId, peer: &Peer) -> PeerId {
+    let roster = peer.council.ledger().map(|ledger| ledger.roster());
+    let heir = roster.and_then(|all| all.by_name(&all.get(editor).filter(|it| it.standing.is_final())?.profile.name));
+    heir.map_or(editor, |heir| heir.id)
 }
 
 fn refresh(peer: &mut Peer) {
+    read_the_table(peer);
+    let (known, names) = (&mut peer.protections, &peer.replica.names);
+    if known.followed.replace(names.edition()) == Some(names.edition()) {
+        return;
+    }
+    let mut all = BTreeMap::from_iter(known.written.iter().map(|it| (it.folder.clone(), it.clone())));
+    for it in &known.written {
+        let older = it.namesakes.iter().flat_map(|it| names.folders_once_called(it).into_iter().chain([it.clone()]));
+        for folder in &names.folders_once_called(&it.folder) - &BTreeSet::from_iter(older) {
+            all.entry(folder.clone()).or_insert(Protection { folder, ..it.clone() });
+        }
+    }
+    known.all = all.into_values().collect();
+}
+
+fn read_the_table(peer: &mut Peer) {
     let (documents, closings) = (&mut peer.replica.documents, peer.replica.names.closings());
     let is_the_table = |&&doc: &&DocId| {
         let identity = documents.identity(doc);
@@ -28,7 +53,7 @@ fn refresh(peer: &mut Peer) {
     {
         let parsed = lines.iter().filter_map(|line| Protection::parse(&line.text));
         let last = BTreeMap::from_iter(parsed.map(|it| (it.folder.clone(), it)));
-        peer.protections = KnownProtections { read: now, all: last.into_values().collect() };
+        peer.protections = KnownProtections { read: now, written: last.into_values().collect(), ..Default::default() };
     }
 }
 
@@ -49,7 +74,7 @@ fn refuse_any(peer: &Peer, is_touched: impl Fn(&Protection) -> bool) -> Result<(
     closed.map_or(Ok(()), |it| Err(Rejection::Protected(it.folder.clone())))
 }
 
-/// A protection goes by the folder's name, so to rename the folder would end it unnoticed.
+/// To merge a protected folder with another would end its protection unnoticed, and to rename it would protect both names.
 pub(super) fn require_no_escape(peer: &mut Peer, filing: &Filing) -> Result<(), Rejection> {
     let Filing::MoveFolder { folder, .. } = filing else { return Ok(()) };
     refresh(peer);
@@ -61,5 +86,14 @@ pub(super) fn require_no_escape(peer: &mut Peer, filing: &Filing) -> Result<(), 
 /// The protected folders in the order of their names, each with whether this peer is one of its editors.
 pub fn protections(Inspector(peer, _): &mut Inspector) -> Vec<(Protection, bool)> {
     refresh(peer);
-    peer.protections.all.iter().map(|it| (it.clone(), admits(it, peer))).collect()
+    let as_of_now = |it: &Protection| Protection {
+        members: it.members.iter().map(|&editor| heir_of(editor, peer)).collect(),
+        ..it.clone()
+    };
+    peer.protections.all.iter().map(|it| (as_of_now(it), admits(it, peer))).collect()
+}
+
+/// See [`Protection::namesakes`].
+pub fn namesakes_of(Inspector(peer, _): &Inspector, folder: &str) -> Vec<String> {
+    peer.replica.names.folders_once_called(folder).into_iter().collect()
 }

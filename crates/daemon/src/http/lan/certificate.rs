@@ -53,14 +53,21 @@ impl Certificate {
     }
 
     pub fn serves(&self, names: &[String], now: u64) -> bool {
-        (self.made.saturating_sub(BEFORE)..self.made + AFTER).contains(&now)
-            && names.iter().all(|it| self.names.contains(it))
+        !self.is_early(now) && now < self.made + AFTER && names.iter().all(|it| self.names.contains(it))
+    }
+
+    pub fn is_early(&self, now: u64) -> bool {
+        now < self.made.saturating_sub(BEFORE)
     }
 
     /// Its SHA-256, as a browser shows it.
     pub fn fingerprint(&self) -> Option<String> {
-        let der = CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok()?;
-        Some(hex(ring::digest::digest(&ring::digest::SHA256, &der).as_ref()))
+        fingerprint_of(&self.certificate)
+    }
+
+    /// That of its authority, as a device shows it on installing that.
+    pub fn authority_fingerprint(&self) -> Option<String> {
+        fingerprint_of(&self.authority)
     }
 
     pub fn acceptor(&self) -> Result<TlsAcceptor> {
@@ -72,4 +79,9 @@ impl Certificate {
             .with_single_cert(chain, PrivateKeyDer::from_pem_slice(self.key.as_bytes())?)?;
         Ok(Arc::new(config).into())
     }
+}
+
+fn fingerprint_of(pem: &str) -> Option<String> {
+    let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+    Some(hex(ring::digest::digest(&ring::digest::SHA256, &der).as_ref()))
 }

@@ -10,33 +10,42 @@ use super::{Answer, App, Body};
 use anyhow::{Context, Result};
 use axum::extract::State;
 use axum::http::header;
-use axum::response::IntoResponse;
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use certificate::Certificate;
 use driftline_node::Folder;
 use driftline_node::engine::system_wall;
-use driftline_node::folder::guess_address;
+use driftline_node::folder::addresses_at_the_site;
 use driftline_node::problem::{Code, Problem};
 use serde::{Deserialize, Serialize};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 /// Not IPv6, where a satellite terminal gives each laptop an address that the world can dial.
-const USUAL: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7743);
-const BETWEEN_TRIES: Duration = Duration::from_secs(2);
+const USUAL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7743);
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+const MOST_EARLIER: usize = 8;
+/// By this the page knows that no proxy stands between it and the peer.
+const DIRECT: &str = "driftline-direct";
+const TOO_EARLY: &str =
+    "by this laptop's clock the certificate is not valid yet; put the clock right, or if it is, run `driftline lan on`";
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Stored {
     on: bool,
     listen: SocketAddr,
     certificate: Certificate,
+    /// The clock or the address that ended one of these may have been wrong, and devices still trust it. Last served first.
+    #[serde(default)]
+    earlier: Vec<Certificate>,
 }
 
 #[derive(Default)]
@@ -52,6 +61,7 @@ pub(super) struct Service {
     limits: Limits,
     router: OnceLock<Router>,
     now: Mutex<Now>,
+    turned_on: Notify,
 }
 
 impl Service {
@@ -61,29 +71,49 @@ impl Service {
             Ok(stored) => now.stored = stored,
             Err(error) => now.complain(format!("lan.json cannot be read ({error:#}); run `driftline lan on` again")),
         }
-        Service { folder, host_names, limits, router: OnceLock::new(), now: Mutex::new(now) }
+        Service { folder, host_names, limits, router: OnceLock::new(), now: Mutex::new(now), turned_on: Notify::new() }
     }
 
-    /// Goes on as the last run did. The address or the port may be missing at first, so it keeps trying.
+    /// Goes on as the last run did. The address or the port may be missing at first, and the clock may be set at any time, so
+    /// it keeps looking while this is on.
     pub fn resume(self: Arc<Self>, router: Router) {
-        let _ = self.router.set(router);
+        let is_direct = map_response(async |response: Response| ([(DIRECT, "true")], response));
+        let _ = self.router.set(router.layer(is_direct));
         tokio::spawn(async move {
-            while self.try_to_resume(&mut *self.now.lock().await).is_some() {
-                tokio::time::sleep(BETWEEN_TRIES).await;
+            loop {
+                let is_on = self.look(&mut *self.now.lock().await).await;
+                if is_on { tokio::time::sleep(BETWEEN_LOOKS).await } else { self.turned_on.notified().await }
             }
         });
     }
 
-    /// Gives something if it has failed.
-    fn try_to_resume(&self, now: &mut Now) -> Option<()> {
-        let stored = now.stored.clone().filter(|it| it.on && now.server.is_none())?;
-        // A new certificate makes every device ask again, so a change of address alone brings none.
-        let is_good = stored.certificate.serves(&[], system_wall().unix_seconds);
-        let opened = bind(stored.listen).and_then(|listener| {
-            let stored = if is_good { stored } else { self.store(now, stored.listen)? };
-            stored.certificate.acceptor().map(|tls| self.open(now, listener, tls))
-        });
-        opened.err().map(|error| now.complain(format!("the page is not served to the site: {error:#}")))
+    /// Returns whether it is on.
+    async fn look(&self, now: &mut Now) -> bool {
+        let Some(stored) = now.stored.as_ref().filter(|it| it.on) else { return false };
+        let (listen, time) = (stored.listen, system_wall().unix_seconds);
+        // A new certificate makes every device ask again. So a change of address alone brings none, and nor does a clock that
+        // has gone back, since the devices have clocks of their own.
+        let is_good = stored.certificate.serves(&[], time);
+        let must_change =
+            !is_good && (!stored.certificate.is_early(time) || stored.earlier.iter().any(|it| it.serves(&[], time)));
+        let outcome = async {
+            if must_change {
+                self.store(now, listen, &[])?;
+                now.close().await;
+            }
+            if let (Some(stored), None) = (&now.stored, &now.server) {
+                let tls = stored.certificate.acceptor()?;
+                self.open(now, bind(listen)?, tls);
+            }
+            anyhow::Ok(())
+        };
+        match outcome.await {
+            Err(error) if now.server.is_some() => now.complain(format!("the certificate cannot be renewed: {error:#}")),
+            Err(error) => now.complain(format!("the page is not served to the site: {error:#}")),
+            Ok(()) if is_good || must_change => now.problem = None,
+            Ok(()) => now.complain(TOO_EARLY.into()),
+        }
+        true
     }
 
     async fn turn_on(&self, wanted: Option<SocketAddr>) -> Result<()> {
@@ -99,7 +129,8 @@ impl Service {
         };
         let address = listener.as_ref().map(TcpListener::local_addr).transpose()?.or(known).expect("one is served");
         let before = now.fingerprint();
-        let tls = self.store(now, address)?.certificate.acceptor()?;
+        let tls = self.store(now, address, &self.names_at(&[shown(address).ip()]))?.certificate.acceptor()?;
+        self.turned_on.notify_one();
         if listener.is_some() || now.fingerprint() != before {
             now.close().await;
             self.open(now, listener.map_or_else(|| bind(address), Ok)?, tls);
@@ -109,21 +140,30 @@ impl Service {
 
     async fn turn_off(&self) -> Result<()> {
         let now = &mut *self.now.lock().await;
-        if let Some(stored) = now.stored.clone() {
-            self.save(now, Stored { on: false, ..stored })?;
-        }
         now.close().await;
-        Ok(())
+        let Some(stored) = &mut now.stored else { return Ok(()) };
+        stored.on = false;
+        let stored = stored.clone();
+        self.save(now, stored).context("the port is closed, but a restart would open it again")
     }
 
-    /// Notes that it is on, with a certificate that is good for this machine as it is now.
-    fn store(&self, now: &mut Now, listen: SocketAddr) -> Result<Stored> {
-        let own = [shown(listen).ip().to_string(), "127.0.0.1".into(), "localhost".into()];
-        let (names, time) = ([&own[..], &self.host_names].concat(), system_wall().unix_seconds);
-        let kept = now.stored.as_ref().map(|it| it.certificate.clone());
-        let kept = kept.filter(|it| it.serves(&names, time) && it.acceptor().is_ok());
-        let stored = Stored { on: true, listen, certificate: kept.map_or_else(|| Certificate::new(names, time), Ok)? };
+    /// Notes that it is on, with a certificate that is good now, and for the `needed` names. One that devices know comes first.
+    fn store(&self, now: &mut Now, listen: SocketAddr, needed: &[String]) -> Result<Stored> {
+        let time = system_wall().unix_seconds;
+        let known = now.stored.iter().flat_map(|it| [&it.certificate].into_iter().chain(&it.earlier));
+        let mut earlier = Vec::from_iter(known.filter(|it| it.acceptor().is_ok()).cloned());
+        let certificate = match earlier.iter().position(|it| it.serves(needed, time)) {
+            Some(at) => earlier.remove(at),
+            None => Certificate::new(self.names_at(&addresses(listen)), time)?,
+        };
+        earlier.truncate(MOST_EARLIER);
+        let stored = Stored { on: true, listen, certificate, earlier };
         self.save(now, stored.clone()).map(|()| stored)
+    }
+
+    fn names_at(&self, addresses: &[IpAddr]) -> Vec<String> {
+        let own = addresses.iter().map(IpAddr::to_string).chain(["127.0.0.1".into(), "localhost".into()]);
+        own.chain(self.host_names.iter().cloned()).collect()
     }
 
     fn save(&self, now: &mut Now, stored: Stored) -> Result<()> {
@@ -147,6 +187,7 @@ impl Service {
             on: on.is_some(),
             address: on.map(|it| format!("https://{}/", shown(it.listen))),
             fingerprint: on.and(now.fingerprint()),
+            authority_fingerprint: on.and_then(|it| it.certificate.authority_fingerprint()),
             problem: now.problem.clone(),
         }
     }
@@ -177,14 +218,13 @@ fn bind(address: SocketAddr) -> Result<TcpListener> {
     listen(address).with_context(|| format!("cannot listen on {address}; `driftline lan on --listen` takes another"))
 }
 
+fn addresses(listen: SocketAddr) -> Vec<IpAddr> {
+    if listen.ip().is_unspecified() { addresses_at_the_site(listen) } else { vec![listen.ip()] }
+}
+
 /// What to type on another machine. It is loopback only while this one has no network.
 fn shown(listen: SocketAddr) -> SocketAddr {
-    match listen.ip().is_unspecified() {
-        true => guess_address(listen, None)
-            .and_then(|it| it.parse().ok())
-            .unwrap_or((Ipv4Addr::LOCALHOST, listen.port()).into()),
-        false => listen,
-    }
+    SocketAddr::new(addresses(listen).first().copied().unwrap_or(Ipv4Addr::LOCALHOST.into()), listen.port())
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -194,7 +234,9 @@ pub struct Lan {
     pub address: Option<String>,
     /// The SHA-256 of the certificate, in hex.
     pub fingerprint: Option<String>,
-    /// Why the page is not being served, though it should be.
+    /// The same of `driftline.crt`, which a device shows on installing that.
+    pub authority_fingerprint: Option<String>,
+    /// Why devices may not get the page, though they should.
     pub problem: Option<String>,
 }
 

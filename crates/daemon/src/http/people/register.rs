@@ -1,9 +1,12 @@
 //! Who may sign in at this peer, and with which devices. It is kept in `people.json`, which has only hashes of tokens.
 //!
-//! A change is on disk before it takes effect, so no crash undoes a removal that was confirmed.
+//! A change is on disk before it takes effect, so no crash undoes a removal that was confirmed. A backup that is put back would,
+//! and nothing can say who was removed since it was made. So a device is good only in the era of the disk in which it was paired.
 
 use super::pairing::{Codes, Pairings};
+use crate::cli::words::list;
 use crate::http::roles::{Caller, Role, SignedIn};
+use crate::http::warnings::{Topic, Warning};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{Folder, hex, random};
 use driftline_protocol::naming::composed;
@@ -20,6 +23,9 @@ pub(super) struct Entry {
     pub name: Arc<str>,
     pub read_only: bool,
     pub devices: Vec<Paired>,
+    /// Their devices went with an era, and they have not been added again since.
+    #[serde(default)]
+    was_signed_out: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +34,8 @@ pub(super) struct Paired {
     pub name: String,
     pub since: u64,
     token_hash: String,
+    #[serde(default)]
+    era: u64,
     /// Cancelled when the device loses the rights that it has now. That ends its requests and sockets.
     #[serde(skip)]
     ended: CancellationToken,
@@ -49,6 +57,8 @@ pub(in crate::http) struct Register {
     folder: Option<Folder>,
     entries: Vec<Entry>,
     pairings: Pairings,
+    /// None until the disk has been read.
+    era: Option<u64>,
 }
 
 impl Register {
@@ -58,7 +68,38 @@ impl Register {
             tracing::warn!("people.json cannot be read, so everyone must be added again: {error:#}");
             None
         });
-        Register { folder: Some(folder.clone()), entries: entries.unwrap_or_default(), pairings: Pairings::default() }
+        Register { folder: Some(folder.clone()), entries: entries.unwrap_or_default(), ..Register::default() }
+    }
+
+    /// Signs out the devices of any other era.
+    pub fn enter_era(&mut self, era: Option<u64>) {
+        let is_stale = |it: &Paired| era.is_some_and(|era| it.era != era);
+        if std::mem::replace(&mut self.era, era) == era || !self.entries.iter().flat_map(|it| &it.devices).any(is_stale)
+        {
+            return;
+        }
+        for entry in &mut self.entries {
+            for device in entry.devices.extract_if(.., |it| is_stale(it)) {
+                device.ended.cancel();
+                entry.was_signed_out = true;
+            }
+        }
+        // If this fails, the next start finds the same devices stale.
+        let _ = self.change(|_| Ok(()));
+    }
+
+    fn known_era(&self) -> Result<u64, Problem> {
+        self.era.ok_or_else(|| Code::Busy.because("this peer has yet to read its disk; ask again"))
+    }
+
+    pub fn warning(&self) -> Option<Warning> {
+        let names = Vec::from_iter(self.entries.iter().filter(|it| it.was_signed_out).map(|it| it.name.to_string()));
+        let text = format!(
+            "This peer's folder may be from a backup, which would not know who has been removed since. So the devices of {} \
+             are signed out. Check each person's rights, and then run `driftline people add NAME` or `driftline people remove NAME`.",
+            list(&names)
+        );
+        (!names.is_empty()).then_some(Warning { topic: Topic::People, text })
     }
 
     pub(super) fn entries(&self) -> &[Entry] {
@@ -75,12 +116,16 @@ impl Register {
     }
 
     /// It compares hashes, so its timing says nothing about any token.
-    pub fn identify(&self, token: &str) -> Option<Caller> {
+    pub fn identify(&self, token: &str) -> Option<Result<Caller, Problem>> {
         let hash = hash_of(token);
         self.entries.iter().find_map(|entry| {
             let device = entry.devices.iter().find(|it| it.token_hash == hash)?;
             let person = SignedIn { name: entry.name.clone(), device: device.id.clone() };
-            Some(Caller { role: entry.role(), person: Some(person), ended: device.ended.clone() })
+            Some(self.known_era().map(|_| Caller {
+                role: entry.role(),
+                person: Some(person),
+                ended: device.ended.clone(),
+            }))
         })
     }
 
@@ -89,7 +134,7 @@ impl Register {
         let name = checked(name)?;
         let entry = self.change(|entries| {
             let at = entries.iter().position(|it| it.is_called(&name)).unwrap_or_else(|| {
-                entries.push(Entry { name: name.into(), read_only: false, devices: Vec::new() });
+                entries.push(Entry { name: name.into(), read_only: false, devices: Vec::new(), was_signed_out: false });
                 entries.len() - 1
             });
             if entries.len() > MOST_PEOPLE || entries[at].devices.len() >= MOST_DEVICES {
@@ -97,6 +142,7 @@ impl Register {
                 return Err(Code::TooLarge.because(limits));
             }
             let entry = &mut entries[at];
+            entry.was_signed_out = false;
             if read_only.is_some_and(|it| it != entry.read_only) {
                 entry.read_only = !entry.read_only;
                 entry.devices.iter_mut().for_each(|it| it.ended = CancellationToken::new());
@@ -111,13 +157,14 @@ impl Register {
     pub fn pair(&mut self, code: &str, device: Option<&str>, now: u64) -> Result<(Arc<str>, String), Problem> {
         let name = device.map_or(Ok("a device".into()), checked)?;
         let (person, token) = (self.pairings.whose(code)?, hex(&random::<24>()));
-        let (id, token_hash) = (hex(&random::<4>()), hash_of(&token));
+        let (id, token_hash, era) = (hex(&random::<4>()), hash_of(&token), self.known_era()?);
         self.change(|entries| {
             find(entries, &person)?.devices.push(Paired {
                 id,
                 name,
                 since: now,
                 token_hash,
+                era,
                 ended: Default::default(),
             });
             Ok(())

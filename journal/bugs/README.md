@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-914 mended, 64 partly mended, 52 open, and 10 that no program can mend.
+922 mended, 63 partly mended, 45 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -11,7 +11,6 @@ Tests that are expected to fail have "known issue" in their names.
 |---|---|---|---|
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
-| [A replaced laptop is listed as a protected folder's editor, and is refused](a-replaced-editor-is-listed-and-refused.md) | wrong | open | `operating.py replaced_editor_is_listed_and_refused` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
@@ -35,13 +34,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
-| [Restoring a peer's folder lets removed people in again](a-restored-folder-lets-removed-people-in.md) | security | open | see its file |
-| [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | see its file |
-| [A rename at sea ends a folder's protection, with no warning](a-crossed-rename-ends-a-protection.md) | promise | open | `operating.py crossed_rename_ends_a_protection` |
+| [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
-| [Replacing a laptop can drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
@@ -55,10 +51,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
-| [Four of the operator's commands mislead on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
-| [A tablet can be given the wrong address, or the wrong advice](tablets-are-misdirected.md) | promise | open | `ordinary.py qr_code_names_the_vpn` |
-| [A wrong clock destroys the tablets' certificate, and a running peer lets it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | open | `ordinary.py start_with_a_wrong_clock_destroys_the_certificate` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
@@ -99,7 +92,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | partly mended | `one_host_s_announcements_push_out_no_other_s` |
 | [The erasures and protections of an abandoned side were forgotten in silence](bring-home-forgot-erasures-and-protections.md) | security | partly mended | `the_attachments_of_a_forks_abandoned_side_come_home_once_and_its_orders_are_named` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
-| [An erased secret stayed in a notice of a new order, and in the table of a returning ship](erased-secret-stayed-in-notices-and-spare-texts.md) | security | partly mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | partly mended | `known_issue_a_revocation_alone_does_not_end_a_voter_that_wrecks_every_election` |
@@ -334,6 +326,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
 | [A renamed attachment lost its file's changes, mode or spelling](a-renamed-attachment-left-its-file-behind.md) | wrong | mended | `a_changed_picture_follows_a_rename_but_replaces_no_twin_of_a_deleted_one` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
+| [A replaced laptop was listed as a protected folder's editor, and was refused](a-replaced-editor-is-listed-and-refused.md) | wrong | mended | `the_laptop_that_replaces_an_editor_is_an_editor` |
 | [A replacement brought back text that a colleague had deleted](a-replacement-undid-a-delete.md) | wrong | mended | `a_paste_is_refused_rather_than_type_over_a_delete_that_it_has_not_seen` |
 | [A restore from the trash took the wrong attachment, a document's name, or the author's credit](a-restore-took-the-wrong-attachment-or-name.md) | wrong | mended | `a_restore_takes_the_last_deleted_keeps_its_author_and_takes_nobodys_name` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
@@ -763,6 +756,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [A write-off waited for good for a laptop that had nothing to pass on](write-off-waited-for-a-document-that-nobody-had.md) | hang | mended | `rigs/lab/histories/lost-cut-while-shipmates-join-a-folder.txt` |
 | [A removed person's download went on](a-removed-persons-download-went-on.md) | security | mended | `a_download_ends_when_its_reader_is_removed` |
+| [Restoring a peer's folder let removed people in again](a-restored-folder-lets-removed-people-in.md) | security | mended | `a_removal_outlasts_a_folder_that_is_put_back` |
 | ["Add a person" with a known name made a reader a writer](adding-a-known-name-made-a-reader-a-writer.md) | security | mended | `adding a name that is there already changes nobody's rights` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
@@ -771,6 +765,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [A file that is deleted for good stays on a peer that has dropped its folder](emptied-attachment-stayed-on-a-camp.md) | security | mended | `an_emptied_file_leaves_a_camp_that_has_dropped_its_folder` |
 | [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
+| [An erased secret stayed in a notice of a new order, and in the table of a returning ship](erased-secret-stayed-in-notices-and-spare-texts.md) | security | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [An erased secret stayed in freed pages, conflicts, reports and kept wordings](erased-secret-stayed-in-the-store.md) | security | mended | `an_erased_secret_leaves_the_freed_pages_and_its_authors_wordings` |
 | [An erasure was not carried out on a document that was not there yet, or no longer](erasure-missed-an-absent-document.md) | security | mended | `an_erasure_is_carried_out_on_a_folder_that_is_added_after_it_at_sea` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
@@ -802,6 +797,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
 | [The documented way to change the token left the old one valid](token-could-not-be-changed.md) | security | mended | `a_restart_ends_a_token_that_was_deleted_or_replaced` |
 | [A click away from a document was undone if it was renamed or deleted at that moment](a-click-away-from-a-document-was-undone.md) | promise | mended | `a click that leaves a document is not undone by the news that it is in the trash` |
+| [A rename at sea ended a folder's protection, with no warning](a-crossed-rename-ends-a-protection.md) | promise | mended | `a_protection_follows_a_rename_that_has_crossed_it_and_no_earlier_one` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
 | [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | mended | `a_kill_leaves_no_draft_once_the_file_has_its_new_text` |
 | [On the page, a paste with many changes brought back what a colleague had deleted](a-large-paste-on-the-page-undid-a-delete.md) | promise | mended | `so does one that changes thousands of lines` |
@@ -809,6 +805,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
+| [Replacing a laptop could drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | mended | `the_named_voters_outlast_a_restoration_and_an_heir_takes_the_dead_ones_seat` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A removed ship that returned just after an emptying kept the file for good](a-returned-ship-kept-an-emptied-file.md) | promise | mended | `replacing.py a_returned_crew_keeps_an_emptied_file` |
 | [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | mended | `a_salvage_has_every_kind_of_unsent_attachment_even_without_the_data` |
@@ -1011,6 +1008,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Two waits give no reason, and other small faults of the command line](small-faults-of-the-command-line.md) | promise | mended | `a_fetch_says_why_it_waits` |
 | [Small faults of the editor and the Fleet page](small-faults-of-the-editor-and-fleet-pages.md) | promise | mended | `Ctrl E works with Caps Lock on` |
+| [Four of the operator's commands misled on a full or damaged disk, or in a preview](small-faults-of-the-operators-tools.md) | promise | mended | `crates/daemon/tests/processes/plain_answers.rs` |
 | [The pages for the trash, renames and history leave things out](small-faults-of-the-trash-and-rename-pages.md) | promise | mended | `a restore says what the document is called, if its name has been used again` |
 | [Some photographs get a bad preview, size or ending](some-photographs-are-shrunk-or-measured-badly.md) | promise | mended | `a_photograph_is_measured_as_it_stands_upright` |
 | [`start` gave up on a folder that was busy for a moment, or whose settings were damaged](start-started-nothing.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
@@ -1022,11 +1020,13 @@ Tests that are expected to fail have "known issue" in their names.
 | [A stranded edit passed newer text, though its anchor's marker was still there](stranded-edit-passed-text-before-its-marker.md) | promise | mended | `a_members_edit_beside_stranded_text_keeps_its_place_though_its_anchor_is_deleted` |
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
 | [Commands under `sudo` left root's files in the folder](sudo-locked-the-owner-out.md) | promise | mended | `whoever_runs_a_command_leaves_the_folder_its_owners` |
+| [A tablet could be given the wrong address, or the wrong advice](tablets-are-misdirected.md) | promise | mended | `tablets_are_sent_to_the_sites_network_before_any_tunnel` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
 | [Tests of real peers held each other's files and sockets open](tests-held-each-others-files-open.md) | promise | mended | `a_start_waits_for_whoever_still_has_the_folder` |
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
 | [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | mended | `a_file_that_is_no_longer_asked_for_leaves_the_packs_and_no_mail_passes_8_mib` |
+| [A wrong clock destroyed the tablets' certificate, and a running peer let it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | mended | `the_certificate_outlasts_a_wrong_clock_and_is_renewed_while_the_peer_runs` |
 | [Cleanup cost a thin link 31 B/s, against a limit of 30](thin-link-sat-on-its-limit.md) | promise | mended | `a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work` |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [The tour described a conflict that was not there](tour-told-of-a-missing-conflict.md) | promise | mended | `it tells of no conflict if the visitor has changed the pressure, and follows a restarted demo` |

@@ -9,6 +9,7 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | `few_saves_of_a_careful_person_make_a_conflict` | Its editor and its `grep` are processes of their own. Three limits are now 20%, for what the fix costs: a writer who reopens the file (it was 5%, and measures 15.8%), the same beside `grep` (15%, 16.7%), and where reads cannot be seen (15%, 17.5%). |
 | `without_inotify_a_rewording_stands_…`, `a_line_that_was_saved_twice_in_a_moment_can_be_corrected` | The text must still read as it was saved. The earlier wording must now be a conflict's side. |
 | `either_wording_of_a_conflict_can_be_deleted_in_the_file` | Now `only_ones_own_wording_…`: the colleague's must stay. |
+| `a_value_that_is_read_and_rewritten_again_and_again_…`, `…_one_that_an_open_editor_corrects_after_a_start` | The same for each of their saves that had got only a report. |
 | The judge of the random days | Stricter: a report excuses nothing, and a line that became a side must stay one through every later save. |
 
 ## Old and damaged disks

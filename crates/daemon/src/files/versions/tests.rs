@@ -234,15 +234,21 @@ fn a_stray_read_between_two_editors_saves_hides_no_conflict() {
 }
 
 #[test]
-fn a_value_that_is_read_and_rewritten_again_and_again_makes_no_conflict() {
-    (1..20).fold(Mirrored::of("wind: 0\n"), |it, knots| it.plain_save(&format!("wind: {knots}\n")).load());
+fn a_value_that_is_read_and_rewritten_again_and_again_stands_as_saved_under_a_conflict() {
+    (1..20).fold(Mirrored::of("wind: 0\n"), |it, knots| {
+        let file = format!("wind: {knots}\n");
+        it.save(&file, &file, knots > 2).load()
+    });
 }
 
 #[test]
-fn nor_does_one_that_an_open_editor_corrects_after_a_start() {
+fn so_does_one_that_an_open_editor_corrects_after_a_start() {
     let mut mirrored = Mirrored::of("Log\n");
     mirrored.versions.note(Reads::UNSEEN);
-    (10..20).fold(mirrored, |it, knots| it.plain_save(&format!("Log\nWind {knots} kn\n")));
+    (10..20).fold(mirrored, |it, knots| {
+        let file = format!("Log\nWind {knots} kn\n");
+        it.save(&file, &file, knots > 10)
+    });
 }
 
 #[test]

@@ -136,7 +136,6 @@ export type ReorderingKind = "swapped" | "guessed";
 export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "changed" | "failed";
 
 export type Restored = Saved & {
-  history_at_risk?: boolean;
   unchanged?: boolean;
 };
 

@@ -73,9 +73,6 @@ impl Restore {
         match format.json {
             true => format.print(&saved, |_| String::new()),
             false if saved.unchanged => say(harmless(&format!("{doc} has that text already. Nothing was changed."))),
-            false if saved.history_at_risk => say(harmless(&format!(
-                "{doc} {done}. This peer's history may not keep what it said before; `driftline status` says why."
-            ))),
             false => say(harmless(&format!("{doc} {done}. What it said before is in its history."))),
         }
     }

@@ -94,9 +94,6 @@ pub struct Restored {
     /// The document had that text already, and nothing was changed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unchanged: bool,
-    /// This peer's history is in trouble, and may not keep what the document said before.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub history_at_risk: bool,
 }
 
 fn not_put_back(obstacle: Obstacle) -> Problem {
@@ -123,11 +120,7 @@ pub(super) async fn restore_one(
 ) -> Answer<Restored> {
     // The version may be gone by the time of a retry.
     if let Ok(saved) = save(app.clone(), None, Request::Recall { doc: name.clone(), id: id.clone() }).await {
-        return Ok(Json(Restored {
-            saved: saved.0,
-            unchanged: false,
-            history_at_risk: is_history_at_risk(&app).await,
-        }));
+        return Ok(Json(Restored { saved: saved.0, unchanged: false }));
     }
     let (point, stretch) = match (version, before, deletion) {
         (Some(version), None, None) => (Point::At(version_id(&version)?), None),
@@ -179,14 +172,10 @@ pub(super) async fn restore_one(
             let claim = super::people::Claim::of(&app.engine, caller, name.clone(), &id).await;
             let Json(saved) = apply(app, name, id, base, patches).await?;
             app.credits.note(claim, saved.ids.0);
-            Ok(Json(Restored { saved, unchanged, history_at_risk: is_history_at_risk(app).await }))
+            Ok(Json(Restored { saved, unchanged }))
         }
     };
     on_the_newest_text(attempt).await
-}
-
-async fn is_history_at_risk(app: &App) -> bool {
-    app.engine.glance(|node| Ok(node.chronicle.trouble().is_some())).await.unwrap_or(true)
 }
 
 /// Another reader's restore may arrive between a plan and its edit, and the text would stand twice. So a plan is made again

@@ -1,6 +1,5 @@
 //! The operator's commands work on a full disk, and claim nothing that is not so.
 
-use crate::history::this_moment;
 use crate::people::device;
 use crate::station::{Station, code, fleet, until};
 use driftline_node::problem::Code;
@@ -52,19 +51,6 @@ async fn a_full_disk_keeps_nobody_from_being_shut_out() {
     ada.says("lan off");
     assert!(TcpStream::connect(address).is_err());
     assert!(!fs::read_to_string(inside.join("people.json")).unwrap().contains("cadet"));
-}
-
-#[tokio::test]
-async fn a_restore_does_not_promise_a_history_that_has_no_room() {
-    let [mut ada] = fleet(["ada"], "one").await;
-    let before = this_moment().await;
-    ada.append("second", " two").await.unwrap();
-    ada.says("history log");
-    let Some(_) = move_to_a_small_volume(&mut ada).await else { return eprintln!("skipped: cannot mount") };
-    until("it takes edits", async || ada.append("third", " three").await.ok()).await;
-    until("history has stopped", async || ada.says("status").contains("history cannot be written").then_some(())).await;
-    let said = ada.says(&format!("restore log --before {before}"));
-    assert!(said.contains("is restored") && !said.contains("is in its history"), "{said}");
 }
 
 #[tokio::test]

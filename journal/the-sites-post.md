@@ -31,6 +31,15 @@ A paste of 40 kB takes 20 mails of 2,000 bytes. One is lost, and the other two l
 `parcels_alone_bring_every_laptop_its_folders` draws choices of folders, moves, sleeping laptops, and lost and late parcels on the real core.
 The oracle of attachments draws parcels between any laptops, tight disks, and laptops that are replaced as soon as they warn of nothing.
 
+| Stories | Fresh seeds | Failed |
+|---|--:|---|
+| On the real core | 600 | One: the camp was in step after the fifth exchange, and its acknowledgement needed a sixth. |
+| The oracle with parcels, first run | 3,000 | Ten. In nine its model lacked the core's fetching of shipmates' folders. One is [open](bugs/spared-bytes-can-stay-with-no-line.md). |
+| The same, with that in the model | 3,000 | None |
+| Its three other kinds | 3,000 each | None |
+
+Before a retired laptop ceased to count as a copy, the oracle found a false "safe" in 2 of its first 200 seeds.
+
 ## Not done
 
 - A laptop's motions leave only in its own parcels.

@@ -52,6 +52,12 @@ fn parcels_and_replaced_laptops_lose_no_file_and_bring_what_is_asked_for() {
 }
 
 #[test]
+#[should_panic(expected = "after its emptying")]
+fn known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them() {
+    play::play_by_post(501_984, &mut play::Counts::new());
+}
+
+#[test]
 fn files_follow_the_renames_that_they_have_crossed() {
     play_seeds(crossings::play, 3);
 }

@@ -549,7 +549,11 @@ impl Play<'_> {
             let keeper = &self.fleet.peers[peer].keeper;
             let is_unfinished = |note| matches!(note, Note::Added(id) if !self.saved.contains_key(&id));
             if !keeper.store().notes(blob).any(is_unfinished) {
-                assert!(!has_copy(&self.fleet, peer, blob), "peer {peer} keeps {blob:?} after its emptying");
+                assert!(
+                    !has_copy(&self.fleet, peer, blob),
+                    "peer {peer} keeps {blob:?} after its emptying: {}",
+                    self.story_of(blob)
+                );
             }
         }
         let has_freed = !freed.is_empty();

@@ -1,0 +1,11 @@
+# A laptop with some folders can list a collision that the others do not
+
+- Class: wrong
+- State: open
+- Found by: the fuzzer with folders, in seed 88 of an intermediate build
+- Cases: none
+- Test: none
+
+**How it shows.** At rest it lists "trashed and kept" for a document outside its folders, which someone had meant to move into one. The peer with every folder lists nothing. The seed has another history since, and passes.
+
+**Cause,** by reading. `collisions::list` takes a document that is not held to exist. A full peer leaves out one that its catalog lacks, as after a write-off.

@@ -43,3 +43,10 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 |---|---|
 | `the_site_is_served_by_https_across_restarts_until_that_is_turned_off` | Stricter: the redirection to HTTPS must keep the path. |
 | `the_highest_clock_that_is_taken_stops_typing_only_until_the_next_checkpoint` | It showed the bug. `no_clock_that_is_taken_stops_typing_or_keeps_it_from_a_neighbour` replaces it, and demands that typing go on before the next checkpoint, and after it. |
+
+## Attachments
+
+| Check | Change |
+|---|---|
+| `Fleet::add` in the oracle | It takes a failed addition back, as the driver does. Without that, a tight disk left an addition pending for good, which no real peer does. Its demands are unchanged. |
+| `Fleet::read_tables` there, and `a_new_file_has_no_other_looked_at_again` | The model now works out which rows were appended, since [the core does](../bugs/each-new-attachment-cost-more.md). Each short reading is still held against the long one. |

@@ -100,6 +100,10 @@ pub struct Fuzz {
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "fences", "logs", "loads", "parcels", "readers", "folders", "bad_disks", "deletions", "shrink"])]
     // Off, since each seed takes seconds. Run it after a change to chains or supply links. See journal/using-every-uplink.md.
     surges: bool,
+    /// Crosses habits of editing, in contact and at sea, and fails any whose work or memory grows faster than its size.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "fences", "logs", "loads", "surges", "parcels", "readers", "folders", "bad_disks", "deletions", "shrink"])]
+    // Off, since it has no faults but an absence. Run it after a change to `seals` or `clients`. See journal/habits-at-two-sizes.md.
+    habits: bool,
     /// Has camps with no link sync by parcels, which are lost, repeated, reordered and spoilt.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "logs", "readers", "folders", "bad_disks", "shrink"])]
     // The only seeds with parcels. Off, since it takes the place of the usual faults. Run it after a change to `replication/parcels` or
@@ -194,6 +198,7 @@ impl Fuzz {
             _ if self.deletions => fuzz::run_deletions,
             _ if self.crossings => fuzz::run_crossings,
             _ if self.fences => fuzz::run_fences,
+            _ if self.habits => fuzz::run_habits,
             _ if self.surges => fuzz::run_surges,
             _ if self.loads => fuzz::run_loads,
             _ if self.logs => fuzz::run_logs,

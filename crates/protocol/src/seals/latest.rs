@@ -76,7 +76,9 @@ fn slice(runs: &[Run], range: Range<u64>) -> Vec<Run> {
     let (mut parts, mut at) = (Vec::new(), 0);
     for run in runs {
         let [start, end] = [range.start, range.end].map(|edge| edge.saturating_sub(at).min(run.ids.len));
-        if start < end {
+        if start < end && end - start == run.ids.len {
+            parts.push(run.clone());
+        } else if start < end {
             let [_, part] = run.split(end)[0].split(start);
             parts.push(part);
         }

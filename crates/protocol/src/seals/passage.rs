@@ -100,9 +100,17 @@ impl Run {
 
     /// Its first `len` characters, and the rest.
     pub fn split(&self, len: u64) -> [Run; 2] {
-        let mut characters = self.text.as_ref().map(|text| text.chars());
-        let parts = [Span { len, ..self.ids }, Span { start: self.ids.start.plus(len), len: self.ids.len - len }];
-        parts.map(|ids| Run { ids, text: characters.as_mut().map(|it| it.take(ids.len as usize).collect()), ..*self })
+        let texts = self.text.as_deref().map(|text| {
+            let in_bytes = || text.char_indices().nth(len as usize).map_or(text.len(), |it| it.0);
+            text.split_at(if text.is_ascii() { text.len().min(len as usize) } else { in_bytes() })
+        });
+        let (first, rest) =
+            (Span { len, ..self.ids }, Span { start: self.ids.start.plus(len), len: self.ids.len - len });
+        [(first, texts.map(|it| it.0)), (rest, texts.map(|it| it.1))].map(|(ids, text)| Run {
+            ids,
+            text: text.map(Into::into),
+            ..*self
+        })
     }
 
     /// Its parts that still stand in a row, and those between that have been deleted, in order. A short one stays whole.

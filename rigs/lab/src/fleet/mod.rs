@@ -6,6 +6,7 @@
 mod after_poll;
 mod client;
 mod conflicts;
+mod costs;
 mod damage;
 mod edits;
 mod faults;
@@ -25,6 +26,7 @@ mod verdict;
 mod waits;
 
 pub use client::Reading;
+pub use costs::Cost;
 pub use faults::{Crash, Weather};
 pub use modems::Crowding;
 pub use names::Shelves;

@@ -4,6 +4,7 @@ mod backups;
 mod corrections;
 mod crossings;
 pub mod deletions;
+mod habits;
 mod history;
 mod loads;
 mod logs;
@@ -128,6 +129,11 @@ pub fn run_loads(seed: u64, trace: bool) -> Tally {
 /// Like [`run_loads`], for fleets with no hub whose links are full.
 pub fn run_surges(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || surges::run(seed, trace))
+}
+
+/// Like [`run_seed`], for habits of editing at two sizes. Its trace is what each part of the story costs.
+pub fn run_habits(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || habits::run(seed, trace))
 }
 
 /// Like [`run_seed`], for entries that are added to one log.

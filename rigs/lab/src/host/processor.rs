@@ -64,7 +64,7 @@ impl Processor {
 
     /// Call it after each poll.
     pub fn end_turn(&mut self) {
-        if self.in_turn > self.longest_turn.0 {
+        if self.takes_time() && self.turn_work.time() > self.longest_turn.2.time() {
             self.longest_turn = (self.in_turn, self.free_at, self.turn_work);
         }
         if self.takes_time() {

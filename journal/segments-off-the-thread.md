@@ -34,5 +34,5 @@ The stages `stale`, `late` and `stalls` had no save over 0.6 s. None of this was
 
 ## What stands in the way
 
-- **A late edit widens the view on the thread,** on every peer that has it open. It decodes the segments around its author's checkpoint.
+- **A late edit widened the view on the thread,** on every peer that had it open. That now goes [in steps](widening-in-steps.md).
 - **The release of an old copy** is one turn of about 0.4 s of processor: the fleet's copy, the reissue, the view, history and the first look each read the document.

@@ -11,4 +11,4 @@
 **Cause,** by reading. That work runs on the peer's one thread.
 
 **Mended.** Hearing, sending and compacting go by [one allowance](../one-allowance-for-a-turn.md), and most work on segments is [done in jobs](../segments-off-the-thread.md). Both entries list what is left.
-The longest is a view that is widened for a late edit, among ten million markers: 5 s on a crowded machine. The three cases above were not run again.
+So are [late edits among many markers](../widening-in-steps.md). The three cases above were not run again.

@@ -5,8 +5,8 @@ use super::segments::{self, Checked};
 use crate::change::{DocId, Index, highest_clock};
 use crate::chronicle::{Gauge, Work};
 use crate::documents::{
-    Documents, Fetch, Staged, ThinCopy, do_without_base, drop_written_off, erase_if_unwritten, lend_segments, preview,
-    put_base, put_preview, put_segments,
+    Documents, Fetch, Staged, ThinCopy, Ticket, begin_widening, do_without_base, drop_written_off, erase_if_unwritten,
+    lend_segments, preview, put_base, put_preview, put_segments,
 };
 use crate::env::Env;
 use crate::job::Pending;
@@ -39,6 +39,8 @@ pub struct Installing {
     contents: Contents,
     /// History gets both copies, and must not fall far behind.
     history: Option<Gauge>,
+    /// For the markers of older segments that a step names.
+    widening: Option<Ticket>,
 }
 
 enum Contents {
@@ -87,7 +89,7 @@ impl Installing {
                     Pending::done(segments::check(&step, most_bytes, None))
                 };
                 let contents = Contents::Segments(bytes, summaries);
-                return Ok(Some(Installing { doc, since, at, purged, form, contents, history }));
+                return Ok(Some(Installing { doc, since, at, purged, form, contents, history, widening: None }));
             }
             Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant | Form::Absent => None,
             _ if since.index > Index(0) && purged_here.index > since.index.max(purged.index) => return Err(Unfit),
@@ -116,14 +118,37 @@ impl Installing {
         } else {
             Pending::done(decode())
         };
-        Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Snapshot(decoded), history }))
+        Ok(Some(Installing {
+            doc,
+            since,
+            at,
+            purged,
+            form,
+            contents: Contents::Snapshot(decoded),
+            history,
+            widening: None,
+        }))
+    }
+
+    /// Call it before each [`Installing::is_decoded`] that [`Installing::finish`] may follow.
+    pub fn ask_for_markers(&mut self, documents: &mut Documents) {
+        if let Contents::Segments(_, job) = &mut self.contents
+            && job.is_done()
+        {
+            let mut checked = std::mem::replace(job, Pending::done(None)).result();
+            let lacked = checked.as_mut().map(|it| std::mem::take(&mut it.lacked)).filter(|it| !it.is_empty());
+            lacked.into_iter().for_each(|it| self.widening = Some(begin_widening(documents, self.doc, None, it)));
+            *job = Pending::done(checked);
+        }
     }
 
     /// Whether [`Installing::finish`] would not have to wait, and history has room for it.
     pub fn is_decoded(&self) -> bool {
         let is_done = match &self.contents {
             Contents::Snapshot(decoded) => decoded.is_done(),
-            Contents::Segments(_, summaries) => summaries.is_done(),
+            Contents::Segments(_, summaries) => {
+                summaries.is_done() && self.widening.as_ref().is_none_or(Ticket::is_done)
+            }
         };
         is_done && !self.history.as_ref().is_some_and(|gauge| gauge().holds_up_installs())
     }

@@ -152,6 +152,8 @@ pub(super) struct Checked {
     each: Vec<Summary>,
     /// For the base that the step makes.
     of_all: Option<Summaries>,
+    /// What the step and the journal are anchored at, if the summaries of the base that it extends lack some of that.
+    pub lacked: Version,
 }
 
 struct Summary {
@@ -165,6 +167,7 @@ struct Summary {
 /// With a `loan` that is nearly all the work of taking a step, and it needs nothing of the peer.
 pub(super) fn check(bytes: &[u8], most_bytes: u64, mut loan: Option<Loan>) -> Option<Checked> {
     let ((_, mut rest), mut each) = (postcard::take_from_bytes::<Head>(bytes).ok()?, Vec::new());
+    let mut anchors = Version::default();
     while !rest.is_empty() {
         let bytes;
         ((_, _, bytes), rest) = postcard::take_from_bytes::<Item>(rest).ok()?;
@@ -172,9 +175,15 @@ pub(super) fn check(bytes: &[u8], most_bytes: u64, mut loan: Option<Loan>) -> Op
         let thin = Segment::from_bytes(bytes).ok().filter(|it| !it.is_thin())?.thinned(&Version::default());
         let summary = Summary { bytes: thin.to_bytes_fast(), ids: thin.ids().clone(), clock: thin.clock() };
         loan.iter_mut().for_each(|loan| loan.push(bytes, Some(&summary.bytes)));
+        anchors.merge(&thin.anchors());
         each.push(summary);
     }
-    Some(Checked { each, of_all: loan.map(Loan::summarise) })
+    let mut of_all = loan.map(Loan::summarise);
+    let lacked = of_all.as_mut().and_then(|it| it.unfinished.take()).map(|of_journal| {
+        anchors.merge(&of_journal);
+        anchors
+    });
+    Some(Checked { each, of_all, lacked: lacked.unwrap_or_default() })
 }
 
 /// Checks a step that brings the document from checkpoint `since` to `at`, and puts its segments on the disk. Returns them
@@ -184,7 +193,7 @@ pub(super) fn stage(
     documents: &mut Documents,
     doc: DocId,
     (since, at): (&Checkpoint, Index),
-    (bytes, Checked { each, mut of_all }): (&[u8], Checked),
+    (bytes, Checked { each, mut of_all, .. }): (&[u8], Checked),
 ) -> Option<(Staged, u32)> {
     let (most_bytes, most_clock) =
         (env.thresholds.limits.unpacked_delta_bytes, highest_clock(documents.progress.read()));

@@ -91,13 +91,18 @@ pub fn prefetch(env: &Env, documents: &Documents, docs: impl Iterator<Item = Doc
     env.store.prefetch(docs.map(|doc| Kind::Journal.slot(doc.0)));
 }
 
+/// See [`Arrival::Dead`].
+pub(super) fn is_dead(documents: &Documents, change: &Change) -> bool {
+    change.basis < documents.stability.stable() && !documents.progress.newest().cut.covers(change.span())
+}
+
 impl Documents {
     /// Takes a change from a neighbour, who has sent everything that it depends on.
     pub fn receive(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Arrival {
         let span = change.span();
         if self.holds(doc, span) {
             Arrival::Duplicate
-        } else if change.basis < self.parts.stability.stable() && !self.parts.progress.newest().cut.covers(span) {
+        } else if is_dead(self, change) {
             env.counts.bump("dead on arrival");
             Arrival::Dead
         } else if change.clock() > highest_clock(self.parts.progress.read()) && !self.is_typed_on(env, doc, change) {

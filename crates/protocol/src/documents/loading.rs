@@ -52,6 +52,7 @@ impl Loading {
         Loading(Documents {
             parts,
             preparations: Default::default(),
+            widenings: Default::default(),
             buffers: Default::default(),
             own_changes: Default::default(),
         })

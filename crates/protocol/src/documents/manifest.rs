@@ -1,6 +1,6 @@
 //! Where a base's segments and their [summaries](super::summaries) lie, each in a slot of its own.
 
-use super::summaries::{Keep, Lent, Loan, Numbers, Row, Shelf, Summaries};
+use super::summaries::{Keep, Lent, Loan, Numbers, Row, Shelf, Summaries, Walk};
 use crate::change::{DocId, Index};
 use crate::store::{self, Damaged, Kind, Slot, Store};
 use driftline_text::{Segment, Version};
@@ -150,6 +150,16 @@ impl Manifest {
         keep: Keep,
     ) -> Result<Segment, Damaged> {
         self.row().net_change(&mut Stored { manifest: self, store }, places, named, keep)
+    }
+
+    /// One step of that, for a `walk` that began when it had the same [`Manifest::layout`].
+    pub(super) fn step(&mut self, store: &mut Store, walk: &mut Walk) -> Result<Option<Segment>, Damaged> {
+        walk.step(&self.row(), &mut Stored { manifest: self, store })
+    }
+
+    /// It changes whenever a segment comes or goes.
+    pub(super) fn layout(&self) -> (Row, Vec<u32>) {
+        (self.row(), self.entries.iter().map(|entry| entry.slot).collect())
     }
 
     /// For a job that is to make the summaries that further segments call for, with the markers that are `named`.

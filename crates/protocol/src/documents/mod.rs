@@ -81,6 +81,8 @@ mod transition;
 mod upkeep;
 mod view;
 mod visible;
+mod widening;
+mod widenings;
 
 pub use base::may_compact;
 pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
@@ -117,3 +119,5 @@ pub use transition::Transition;
 pub use upkeep::{purge_view, review_views};
 pub use view::VIEW_IDLE_AFTER;
 pub use visible::Visible;
+pub use widening::{advance_widenings, anchors_in_doubt, begin_widening, is_widening, widen_view_for};
+pub use widenings::Ticket;

@@ -30,6 +30,8 @@ pub struct Documents {
     pub(super) own_changes: super::OwnChanges,
     pub(super) parts: Parts,
     pub(super) preparations: BTreeMap<DocId, Preparation>,
+    /// Only the first is under way.
+    pub(super) widenings: std::collections::VecDeque<super::widenings::Widening>,
     /// Spares two allocations for each change journalled.
     pub(super) buffers: [Vec<u8>; 2],
 }

@@ -3,8 +3,8 @@
 //! A summary is the thin [`Segment`] of one segment, or of 4, 16, 64 … in a row, or of them all. So the text of any number of
 //! segments comes from a few summaries, each about as large as that text, and usually from one.
 //!
-//! A segment itself is read only when something names a marker that its summaries have dropped. They keep that marker from
-//! then on. Summaries are only a cache: one that is missing or damaged is made again.
+//! A segment itself is read only when something names a marker that its summaries have dropped. They then keep that
+//! marker. Summaries are only a cache: one that is missing or damaged is made again.
 
 use crate::store::Damaged;
 use driftline_text::{Segment, Version};
@@ -13,6 +13,8 @@ use std::ops::Range;
 
 /// A summary stands for two to this power of those below it.
 const FAN_OUT_BITS: u32 = 2;
+/// A summary that is made again keeps the markers that it had, unless they are more stretches than this. Each absence adds some.
+const MOST_CARRIED: usize = 50_000;
 
 /// Those of a summary's first and last segment.
 pub(super) type Numbers = (u32, u32);
@@ -54,46 +56,16 @@ impl Row {
         named: &Version,
         keep: Keep,
     ) -> Result<Segment, Damaged> {
-        if places.is_empty() {
-            return Ok(Segment::default());
-        }
-        let numbers = (self.numbers[places.start], self.numbers[places.end - 1]);
-        let mut kept = named.clone();
-        if let Keep::Also(more) = keep {
-            kept.merge(more);
-        }
-        let (is_whole, is_usual) = (matches!(keep, Keep::All), matches!(keep, Keep::Named));
-        match (!is_whole).then(|| shelf.summary(numbers)).flatten() {
-            Some(summary) if summary.has_all(&kept) => return Ok(summary),
-            Some(summary) if is_usual => kept.merge(&summary.markers()),
-            _ => {}
-        }
-        let thinned = |net: Segment| if is_whole { net } else { net.thinned(&kept) };
-
-        let Some(shift) = bits_within_a_part(numbers) else {
-            let net = thinned(shelf.segment(places.start)?);
-            if is_usual {
-                shelf.save(numbers, net.to_bytes_fast());
+        let mut walk = Walk::new(places, named, keep);
+        loop {
+            if let Some(net) = walk.step(self, shelf)? {
+                return Ok(net);
             }
-            return Ok(net);
-        };
-        // From the newest back, since only the later segments say which markers the earlier ones must keep.
-        let (mut net, mut rest) = (Segment::default(), places.clone());
-        while let Some(group) = self.numbers[rest.clone()].last().map(|number| number >> shift) {
-            let start = rest.start + self.numbers[rest.clone()].partition_point(|number| number >> shift < group);
-            let mut named = net.anchors();
-            named.merge(&kept);
-            net = thinned(self.net_change(shelf, start..rest.end, &named, keep)?.then(net));
-            rest.end = start;
         }
-        let is_complete = numbers.1 >> shift >> FAN_OUT_BITS < self.next_number >> shift >> FAN_OUT_BITS;
-        if is_usual && is_complete {
-            shelf.forget_singles(numbers);
-        }
-        if is_usual && (is_complete || places.len() == self.numbers.len()) {
-            shelf.save(numbers, net.to_bytes_fast());
-        }
-        Ok(net)
+    }
+
+    fn numbers_of(&self, places: &Range<usize>) -> Numbers {
+        (self.numbers[places.start], self.numbers[places.end - 1])
     }
 
     /// Whether this is the summary of all the segments that there once were, and of no group.
@@ -109,6 +81,113 @@ impl Row {
     pub fn last_group(&self) -> Range<usize> {
         let last = self.numbers.last().map_or(0, |number| number >> FAN_OUT_BITS);
         self.numbers.partition_point(|number| number >> FAN_OUT_BITS < last)..self.numbers.len()
+    }
+}
+
+/// A [`Row::net_change`] under way. Each step reads one summary or segment, or joins two.
+pub(super) struct Walk {
+    is_whole: bool,
+    is_usual: bool,
+    /// Whose summaries lack a marker, the widest first.
+    groups: Vec<Group>,
+    next: Next,
+}
+
+struct Group {
+    places: Range<usize>,
+    kept: Version,
+    /// See [`bits_within_a_part`].
+    shift: u32,
+    /// Of its parts from the place `done` on. The newest come first, since only they say which markers the earlier must keep.
+    net: Segment,
+    done: usize,
+}
+
+enum Next {
+    /// Find the net change of these places, with these markers.
+    Find(Range<usize>, Version),
+    /// This is one. It is the next part of the last group, or else the answer.
+    Join(Segment),
+}
+
+impl Walk {
+    pub fn new(places: Range<usize>, named: &Version, keep: Keep) -> Walk {
+        let mut kept = named.clone();
+        if let Keep::Also(more) = keep {
+            kept.merge(more);
+        }
+        let next = if places.is_empty() { Next::Join(Segment::default()) } else { Next::Find(places, kept) };
+        Walk { is_whole: matches!(keep, Keep::All), is_usual: matches!(keep, Keep::Named), groups: Vec::new(), next }
+    }
+
+    /// The last gives the answer. The `row` must be the same for all.
+    pub fn step(&mut self, row: &Row, shelf: &mut impl Shelf) -> Result<Option<Segment>, Damaged> {
+        let next = match std::mem::replace(&mut self.next, Next::Find(0..0, Version::default())) {
+            Next::Find(places, kept) => self.find(row, shelf, places, kept)?,
+            Next::Join(part) => self.join(row, shelf, part),
+        };
+        match next {
+            Next::Join(net) if self.groups.is_empty() => return Ok(Some(net)),
+            next => self.next = next,
+        }
+        Ok(None)
+    }
+
+    fn find(
+        &mut self,
+        row: &Row,
+        shelf: &mut impl Shelf,
+        places: Range<usize>,
+        mut kept: Version,
+    ) -> Result<Next, Damaged> {
+        let numbers = row.numbers_of(&places);
+        match (!self.is_whole).then(|| shelf.summary(numbers)).flatten() {
+            Some(summary) if summary.has_all(&kept) => return Ok(Next::Join(summary)),
+            Some(summary) if self.is_usual => {
+                Some(summary.markers()).iter().filter(|it| it.holes() <= MOST_CARRIED).for_each(|it| kept.merge(it));
+            }
+            _ => {}
+        }
+        if let Some(shift) = bits_within_a_part(numbers) {
+            let group = Group { done: places.end, places, kept, shift, net: Segment::default() };
+            return Ok(self.groups.push_mut(group).next_part(row));
+        }
+        let net = self.thinned(shelf.segment(places.start)?, &kept);
+        if self.is_usual {
+            shelf.save(numbers, net.to_bytes_fast());
+        }
+        Ok(Next::Join(net))
+    }
+
+    fn join(&mut self, row: &Row, shelf: &mut impl Shelf, part: Segment) -> Next {
+        let Some(mut group) = self.groups.pop() else { return Next::Join(part) };
+        group.net = self.thinned(part.then(group.net), &group.kept);
+        if group.done > group.places.start {
+            return self.groups.push_mut(group).next_part(row);
+        }
+        let (numbers, shift) = (row.numbers_of(&group.places), group.shift);
+        let is_complete = numbers.1 >> shift >> FAN_OUT_BITS < row.next_number >> shift >> FAN_OUT_BITS;
+        if self.is_usual && is_complete {
+            shelf.forget_singles(numbers);
+        }
+        if self.is_usual && (is_complete || group.places.len() == row.numbers.len()) {
+            shelf.save(numbers, group.net.to_bytes_fast());
+        }
+        Next::Join(group.net)
+    }
+
+    fn thinned(&self, net: Segment, kept: &Version) -> Segment {
+        if self.is_whole { net } else { net.thinned(kept) }
+    }
+}
+
+impl Group {
+    fn next_part(&mut self, row: &Row) -> Next {
+        let (rest, shift) = (&row.numbers[self.places.start..self.done], self.shift);
+        let start = self.places.start + rest.partition_point(|number| number >> shift < rest[rest.len() - 1] >> shift);
+        let mut named = self.net.anchors();
+        named.merge(&self.kept);
+        Next::Find(start..std::mem::replace(&mut self.done, start), named)
     }
 }
 
@@ -143,6 +222,8 @@ pub struct Summaries {
     pub(super) saved: BTreeMap<Numbers, Vec<u8>>,
     /// The groups whose single summaries can go.
     pub(super) complete: Vec<Numbers>,
+    /// If it needed a segment that was not lent, the markers that the journal names.
+    pub unfinished: Option<Version>,
 }
 
 impl Loan {
@@ -158,9 +239,10 @@ impl Loan {
     /// That takes long. If it needs a segment which was not lent, it leaves the rest to whoever reads the base next.
     pub fn summarise(self) -> Summaries {
         let Loan { row, slots, named, mut shelf } = self;
-        let _not_lent = row.net_change(&mut shelf, 0..row.numbers.len(), &named, Keep::Named);
+        let unfinished =
+            row.net_change(&mut shelf, 0..row.numbers.len(), &named, Keep::Named).is_err().then_some(named);
         shelf.summaries.retain(|numbers, _| shelf.saved.contains(numbers));
-        Summaries { row, slots, saved: shelf.summaries, complete: shelf.complete }
+        Summaries { row, slots, saved: shelf.summaries, complete: shelf.complete, unfinished }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
-use crate::documents::{Arrival, Documents, folders, prefetch};
+use crate::documents::{Arrival, Documents, Ticket, begin_widening, folders, prefetch, widen_view_for};
 use crate::env::{DocEvent, Env};
 use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
@@ -128,6 +128,14 @@ impl DocAccess<'_> {
     /// Call it before a batch is received.
     pub(super) fn prefetch(&self, batch: &[(DocId, Change)]) {
         prefetch(self.env, self.documents, batch.iter().map(|&(doc, _)| doc));
+    }
+
+    pub(super) fn begin_widening(&mut self, doc: DocId, basis: Index, anchors: Version) -> Ticket {
+        begin_widening(self.documents, doc, Some(basis), anchors)
+    }
+
+    pub(super) fn widen_view_for(&mut self, doc: DocId, anchors: &Version) {
+        widen_view_for(self.env, self.documents, doc, anchors);
     }
 
     /// A change that is new here is offered to the other links.

@@ -6,6 +6,7 @@
 use super::access::DocAccess;
 use super::arriving::Arriving;
 use super::freshness::Freshness;
+use super::late::Late;
 use super::message::{Garbage, Message};
 use super::old_streams::Fetch;
 use super::placement::Placement;
@@ -83,6 +84,10 @@ pub struct Intake {
     part_of_installing: Option<PartId>,
     /// The next message has a cut that rests on these streams, and is not heard until they have come.
     pub(super) fetch: Option<Box<Fetch>>,
+    /// The end of the last message. What follows may rest on it.
+    pub(super) late: Option<Late>,
+    /// The link is down, and what has come is being heard to its end.
+    pub is_ending: bool,
     unheard: VecDeque<(Channel, Vec<u8>)>,
     unheard_bytes: usize,
     unheard_long_bytes: usize,
@@ -95,7 +100,7 @@ impl Intake {
 
     pub fn reset(&mut self) {
         (self.stage, self.bases, self.changes, self.installing, self.part_of_installing) = Default::default();
-        self.decoders = Default::default();
+        (self.decoders, self.late) = Default::default();
         self.freshness.forget();
     }
 
@@ -131,6 +136,7 @@ impl Intake {
             && !self.refusals.has_paused()
             && self.installing.is_none()
             && self.fetch.is_none()
+            && self.late.is_none()
             && self.unheard.is_empty()
             && self.receiving_since().is_none()
     }
@@ -152,7 +158,22 @@ impl Intake {
     }
 
     pub fn can_resume(&self) -> bool {
+        if self.late.is_some() {
+            return self.can_go_on_with_late_changes();
+        }
         self.installing.as_ref().map_or(self.fetch.is_none() && !self.unheard.is_empty(), Installing::is_decoded)
+    }
+
+    pub fn can_go_on_with_late_changes(&self) -> bool {
+        self.late.as_ref().is_some_and(|late| self.is_pressed() || !late.is_waiting())
+    }
+
+    pub(super) fn is_pressed(&self) -> bool {
+        self.is_ending || self.unheard_bytes() > MAX_UNHEARD_BYTES
+    }
+
+    pub fn installing(&mut self) -> Option<&mut Installing> {
+        self.installing.as_mut()
     }
 
     /// A base for the peer to put in place: once it is decoded, or sooner if too much has gathered behind it.
@@ -171,9 +192,10 @@ impl Intake {
         }
     }
 
-    /// None while a base is being decoded, or old streams are being fetched.
+    /// None while a base is being decoded, old streams are being fetched, or changes wait for markers.
     pub fn next_message(&mut self) -> Option<(Channel, Vec<u8>)> {
-        let (channel, bytes) = self.unheard.pop_front_if(|_| self.installing.is_none() && self.fetch.is_none())?;
+        let is_free = self.installing.is_none() && self.fetch.is_none() && self.late.is_none();
+        let (channel, bytes) = self.unheard.pop_front_if(|_| is_free)?;
         *self.count_of(&bytes) -= bytes.len();
         Some((channel, bytes))
     }

@@ -5,6 +5,9 @@ use driftline_lab::host::Order;
 use driftline_protocol::api::Lost;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_text::Splice;
+use driftline_text::work::{Step, Work};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 pub const SHORE: [usize; 3] = [0, 1, 2];
@@ -69,6 +72,56 @@ fn a_late_edit_lands_beside_a_marker_that_is_only_on_disk_and_nobody_loads_them_
     assert!(count(&mut fleet, "segments sent as one step of several") > 1);
     assert_eq!(count(&mut fleet, "segments joined") + count(&mut fleet, "segments did not fit"), 0);
     assert_all_is_cleaned(fleet);
+}
+
+/// The markers that the ship's keys name lie in many segments.
+#[test]
+fn a_bystander_finds_the_markers_for_late_keys_over_many_turns() {
+    let (segment_markers, segment_bytes, turn) = (1000, 10_000, Duration::from_millis(1));
+    let thresholds =
+        Thresholds { segment_markers, segment_bytes, turn, view_bytes: 0, many_markers: 1000, ..Thresholds::USUAL };
+    let mut fleet =
+        Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3], &"calm ".repeat(600)) });
+    let (hub, station, away, mut rng) = (0, 1, 2, SmallRng::seed_from_u64(1));
+    fleet.seat(hub, &[hub]);
+    fleet.stop(away);
+    fleet.toggle_watch(station, Fleet::LOG, true);
+    let mut retype = |fleet: &mut Fleet| {
+        for _ in 0..24 {
+            let key = |_| Splice {
+                position: rng.random_range(0..3000),
+                deleted: 1,
+                inserted: ["a", " "][rng.random_range(0..2)].into(),
+            };
+            let now = fleet.read(hub, Fleet::LOG).unwrap();
+            assert!(fleet.edit(hub, &now, (0..500).map(key).collect()));
+            fleet.settle();
+        }
+    };
+    retype(&mut fleet);
+    fleet.isolate(&[SHIP]);
+    (0..10).for_each(|at| fleet.splice(SHIP, 300 * at + 9..300 * at + 9, "Z"));
+    retype(&mut fleet);
+
+    let cost = fleet.costs(|fleet| {
+        fleet.heal();
+        fleet.settle();
+    })[station];
+    assert_eq!(fleet.watched_text(station, Fleet::LOG), Some(fleet.text(SHIP)));
+    assert_eq!(fleet.text(station).matches('Z').count(), 10);
+    let decoding = |work: Work| work.times().find(|it| it.0 == Step::CodedByte).unwrap().1;
+    let [longest, all] = [cost.longest_turn, cost.work].map(decoding);
+    assert!(5 * longest < all, "{longest:?} of {all:?}");
+
+    // Those keys come to this one in a segment.
+    retype(&mut fleet);
+    let cost = fleet.costs(|fleet| {
+        fleet.start(away);
+        fleet.settle();
+    })[away];
+    assert_eq!(fleet.text(away), fleet.text(hub));
+    let longest = decoding(cost.longest_turn);
+    assert!(5 * longest < all, "{longest:?} of {all:?} while it caught up");
 }
 
 #[test]

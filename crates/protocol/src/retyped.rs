@@ -20,7 +20,7 @@ mod typist;
 pub use planner::{Part, Passage, passages, split};
 pub use typist::{Made, Typist, slice};
 
-use crate::api::{AbandonedCopy, Rejection};
+use crate::api::{AbandonedCopy, Rejection, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
@@ -39,6 +39,8 @@ const MOST_ROUNDS: usize = 16;
 /// The notes, as they bear on one document.
 pub struct Retyped {
     notes: DocId,
+    /// Of the notes. None if this has more than they and the `unsaved` lines say.
+    revision: Option<Revision>,
     doc_hash: u64,
     /// By the first of the old ids, the new ones.
     arrivals: BTreeMap<Id, Span>,
@@ -46,8 +48,9 @@ pub struct Retyped {
     spares: Vec<(Span, Span)>,
     marked: Vec<u64>,
     sets: BTreeMap<u64, Vec<Span>>,
-    done: Vec<u64>,
-    held: Vec<u64>,
+    /// These two are by the hash of a document.
+    done: BTreeMap<u64, Vec<u64>>,
+    held: BTreeMap<u64, Vec<u64>>,
     /// Of all documents, each with a set.
     void: Vec<(u64, u64)>,
     awaited: BTreeSet<StreamId>,
@@ -63,11 +66,40 @@ impl Retyped {
     /// `notes` is the hidden document.
     pub fn read(env: &mut Env, documents: &mut Documents, notes: DocId, identity: &str) -> Result<Retyped, Rejection> {
         let (arrivals, spares, marked, sets, done, held, void, awaited, ended, unsaved) = Default::default();
-        let doc_hash = hash_of(identity.as_bytes());
-        let mut retyped =
-            Retyped { notes, doc_hash, arrivals, spares, marked, sets, done, held, void, awaited, ended, unsaved };
+        let (revision, doc_hash) = (Some(documents.catalog[notes].revision), hash_of(identity.as_bytes()));
+        let mut retyped = Retyped {
+            notes,
+            revision,
+            doc_hash,
+            arrivals,
+            spares,
+            marked,
+            sets,
+            done,
+            held,
+            void,
+            awaited,
+            ended,
+            unsaved,
+        };
         hidden::lines(env, documents, notes)?.iter().for_each(|line| _ = retyped.take_in(&line.text));
         Ok(retyped)
+    }
+
+    /// The same, for a pass through many documents. It uses the `last` reading again, if that is still true.
+    pub fn read_again<'a>(
+        last: &'a mut Option<Retyped>,
+        env: &mut Env,
+        documents: &mut Documents,
+        notes: DocId,
+        identity: &str,
+    ) -> Result<&'a mut Retyped, Rejection> {
+        let now = (notes, Some(documents.catalog[notes].revision));
+        let retyped = match last.take().filter(|it| (it.notes, it.revision) == now && it.unsaved.is_empty()) {
+            Some(earlier) => Retyped { doc_hash: hash_of(identity.as_bytes()), ..earlier },
+            None => Retyped::read(env, documents, notes, identity)?,
+        };
+        Ok(last.insert(retyped))
     }
 
     fn take_in(&mut self, line: &str) -> Option<()> {
@@ -79,8 +111,8 @@ impl Retyped {
             ("set ", &[set, stream, counter, len]) => {
                 self.sets.entry(set).or_default().push(span(stream, counter, len)?)
             }
-            ("done ", &[doc, set]) if doc == self.doc_hash => self.done.push(set),
-            ("held ", &[doc, set]) if doc == self.doc_hash => self.held.push(set),
+            ("done ", &[doc, set]) => self.done.entry(doc).or_default().push(set),
+            ("held ", &[doc, set]) => self.held.entry(doc).or_default().push(set),
             ("void ", &[doc, set]) => self.void.push((doc, set)),
             ("marked ", &[set]) => self.marked.push(set),
             ("awaited ", &[stream]) => _ = self.awaited.insert(StreamId(stream)),
@@ -137,7 +169,8 @@ impl Retyped {
     /// The old ids that nobody is to type: each has come already, or was deleted by a peer that came first.
     pub fn settled(&self) -> Version {
         let arrived = self.arrivals.iter().map(|(&start, new)| Span { start, len: new.len });
-        Vec::from_iter(arrived.chain(self.done.iter().filter_map(|set| self.sets.get(set)).flatten().copied())).into()
+        let done = self.done.get(&self.doc_hash).into_iter().flatten();
+        Vec::from_iter(arrived.chain(done.filter_map(|set| self.sets.get(set)).flatten().copied())).into()
     }
 
     /// The characters that had the `old` ids have been typed as one passage, from `next` on.
@@ -150,6 +183,7 @@ impl Retyped {
 
     /// Translates as if [`Retyped::note_arrival`] had been called, but tells the fleet nothing.
     pub fn assume(&mut self, old: &[Span], mut next: Id) {
+        self.revision = None;
         for &Span { start, len } in old {
             self.arrivals.insert(start, Span { start: next, len });
             next = next.plus(len);
@@ -167,7 +201,7 @@ impl Retyped {
 
     /// The old ids that were not typed because of a doubt. Some may have come since.
     pub fn held(&self) -> Version {
-        self.union_of(&self.held)
+        self.held.get(&self.doc_hash).map(|sets| self.union_of(sets)).unwrap_or_default()
     }
 
     pub fn note_held(&mut self, ids: &Version) {
@@ -240,14 +274,16 @@ impl Retyped {
     /// It belongs in the same commit as the changes that it tells of.
     pub fn save(&mut self, env: &mut Env, documents: &mut Documents, recovery: &mut Recovery) -> Result<(), Rejection> {
         let (lines, mut most) = (std::mem::take(&mut self.unsaved), MOST_LINES);
-        let mut rest = &lines[..];
+        let (mut rest, was_current) =
+            (&lines[..], self.revision.take() == Some(documents.catalog[self.notes].revision));
         while !rest.is_empty() {
             let (next, later) = rest.split_at(most.min(rest.len()));
-            match hidden::rewrite(env, documents, recovery, self.notes, |_| false, next) {
+            match hidden::replace(env, documents, recovery, self.notes, &BTreeSet::new(), next) {
                 Err(Rejection::TooLarge) if next.len() > 1 => most = next.len() / 2,
                 result => rest = result.map(|_| later)?,
             }
         }
+        self.revision = was_current.then(|| documents.catalog[self.notes].revision);
         Ok(())
     }
 }

@@ -45,6 +45,9 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// A reader hands its text over again after this long, and then after twice as long each time, until it is claimed.
 const HAND_OVER_AGAIN_AFTER: Duration = Duration::from_secs(300);
 const MOST_DOUBLINGS: u32 = 8;
+/// A claim takes in further documents while it has less than these. All that it wins is typed in one turn.
+const MOST_CLAIMED_SPANS: usize = 100;
+const MOST_CLAIMED_CHARACTERS: u64 = 1 << 20;
 
 /// A survivor, and how far it has got since this start.
 struct Waiting {
@@ -73,6 +76,9 @@ pub struct Homecoming {
     marks: LostMarks,
     /// The revoked peers' text that an operator wants back, as far as it has been taken on since this start.
     asked_for: Version,
+    /// That of the first survivor since this start. The first of each other document gets it too, so that one claim can be for many.
+    shared_nonce: Option<u64>,
+    sharing: BTreeSet<String>,
 }
 
 impl Homecoming {
@@ -88,10 +94,16 @@ impl Homecoming {
             claims_at: Time::default(),
             marks: LostMarks::open(store),
             asked_for: Version::default(),
+            shared_nonce: None,
+            sharing: BTreeSet::new(),
         }
     }
 
-    fn add(&mut self, store: &mut Store, survivor: Survivor) {
+    fn add(&mut self, store: &mut Store, mut survivor: Survivor) {
+        // Two of one document may have the same characters, and only one may win those.
+        if self.sharing.insert(survivor.doc.clone()) {
+            survivor.nonce = *self.shared_nonce.get_or_insert(survivor.nonce);
+        }
         let number = self.waiting.last().map_or(FIRST_SLOT, |it| it.slot.number + 1);
         self.waiting.push_mut(Waiting::new(survivor, Kind::Losses.slot(number), true)).save(store);
     }
@@ -293,7 +305,7 @@ impl Homecoming {
         let Some(me) = documents.me().filter(|&me| !self.waiting.is_empty() && may_type(me)) else {
             return;
         };
-        let notes = names.closings().current(FORKS);
+        let (notes, last) = (names.closings().current(FORKS), &mut None);
         self.waiting.retain_mut(|it| {
             // The life that followed this backup may have typed the text already.
             if !it.is_new && env.disk_age.may_be_old() {
@@ -309,7 +321,7 @@ impl Homecoming {
                 let docs = [doc, notes].map(|it| documents.intern(env, &Identity::recorded(it)));
                 it.is_asked_for = it.survivor.missing.first().is_some_and(|&(ids, _)| self.asked_for.covers(ids));
                 let marks = self.marks.of(&it.survivor.doc);
-                it.advance(Editor { env, documents, recovery }, ledger, me, docs, marks) == Ok(true)
+                it.advance(Editor { env, documents, recovery }, ledger, me, docs, marks, last) == Ok(true)
             };
             if is_done {
                 env.store.delete(it.slot);
@@ -320,16 +332,20 @@ impl Homecoming {
         });
     }
 
-    /// A claim for the next document's text, if one is due. No other may be undecided.
+    /// A claim for the next documents' text, if one is due. No other may be undecided.
     pub fn claim(&mut self, now: Time, documents: &Documents, ledger: &Ledger) -> Option<Claim> {
         let me = documents.me().filter(|&me| now >= self.claims_at && ledger.roster().is_member(me))?;
         let is_current = |it: &Waiting| it.next_look.is_some_and(|(_, (read, _))| read == ledger.index());
-        let next = self.waiting.iter().find(|it| !it.open.is_empty() && is_current(it))?;
+        let mut due = self.waiting.iter().filter(|it| !it.open.is_empty() && is_current(it)).peekable();
+        let (nonce, mut ids) = (due.peek()?.survivor.nonce, Vec::new());
+        for next in due.filter(|it| it.survivor.nonce == nonce) {
+            ids.extend(next.open.spans().map(|ids| tokens(ids, is_revoked(ledger, ids).then_some(me))));
+            if ids.len() >= MOST_CLAIMED_SPANS || ids.iter().map(|it| it.len).sum::<u64>() >= MOST_CLAIMED_CHARACTERS {
+                break;
+            }
+        }
         self.claims_at = now + CLAIM_AGAIN_AFTER;
-        Some(Claim {
-            ids: next.open.spans().map(|ids| tokens(ids, is_revoked(ledger, ids).then_some(me))).collect(),
-            ..Claim::of_nothing(me, next.survivor.nonce, documents.progress.read())
-        })
+        Some(Claim { ids: ids.into(), ..Claim::of_nothing(me, nonce, documents.progress.read()) })
     }
 
     /// The council has granted the last claim, so the next need not wait.
@@ -442,6 +458,7 @@ impl Waiting {
         me: PeerId,
         [doc, notes]: [DocId; 2],
         marks: &[Mark],
+        last: &mut Option<Retyped>,
     ) -> Result<bool, Rejection> {
         let grounds = (ledger.index(), [doc, notes].map(|it| documents.catalog[it].revision));
         if self.next_look.is_some_and(|(at, earlier)| env.now < at && earlier == grounds) {
@@ -454,7 +471,7 @@ impl Waiting {
         if !self.open.is_empty() {
             return Ok(false);
         }
-        let retyped = Retyped::read(env, documents, notes, &survivor.doc)?;
+        let retyped = &*Retyped::read_again(last, env, documents, notes, &survivor.doc)?;
         let (settled, deleted) = (retyped.settled(), Version::from(survivor.work.deleted.clone()));
         let awaited = Version::from(survivor.work.awaited.clone());
         let is_yet_to_come = Version::from(retyped.translate(awaited.spans())) == awaited;
@@ -472,7 +489,7 @@ impl Waiting {
             return Ok(false);
         }
         if documents.catalog[doc].exists() && !survivor.work.added.is_empty() {
-            let misplaced = look_at(env, documents, doc, |now| survivor.misplaced(now, &retyped))?;
+            let misplaced = look_at(env, documents, doc, |now| survivor.misplaced(now, retyped))?;
             if !misplaced.is_empty() {
                 survivor.missing.extend(misplaced);
                 self.open = Shares::of(survivor, ledger, me, self.is_asked_for).open;
@@ -484,7 +501,7 @@ impl Waiting {
         lost_ids.merge(&settled);
         let since = Rivalled::targets_in(&mut env.store, &survivor.doc).intersection(&lost_ids);
         survivor.work.deleted.extend(since.without(&deleted).spans());
-        let mut typist = Typist::new(env, documents, recovery, [doc, notes])?;
+        let mut typist = Typist::after(last, env, documents, recovery, [doc, notes])?;
         let before = if typist.documents.catalog[doc].exists() { Some(typist.text()?.clone()) } else { None };
         let mut applied = survivor.apply(&mut typist, &won);
         if self.is_asked_for && is_complete && before.is_some() {
@@ -494,6 +511,7 @@ impl Waiting {
         }
         typist.finish()?;
         let Typist { made, retyped, .. } = typist;
+        let retyped = &*last.insert(retyped);
         let editor = &mut Editor { env, documents, recovery };
         if let Some((before, edit)) = before.zip(made.last) {
             let author = survivor.missing.first().map(|(ids, _)| PeerId::author_of(ids.start.stream));
@@ -501,7 +519,7 @@ impl Waiting {
             let original = Original { runs, deleted, author };
             applied = applied.and(mark_crossings(editor, doc, &before, &original, edit));
         }
-        mark_again(editor, doc, marks, &retyped, &made).and(applied)?;
+        mark_again(editor, doc, marks, retyped, &made).and(applied)?;
         // A winner that has acknowledged a later checkpoint, and typed nothing for so long, has lost its copy.
         let may_yet_type = |&(claimed, by, _): &(Index, PeerId, Version)| {
             ledger.roster().get(by).is_some_and(|it| !it.standing.is_final()) && ledger.row(by) <= claimed

@@ -148,16 +148,16 @@ impl Revoked {
             return;
         }
         let (notes, mut unlisted) = (documents.intern(env, &Identity::recorded(notes)), BTreeSet::new());
-        let mut needed = Vec::new();
+        let (mut needed, last) = (Vec::new(), &mut None);
         for edits in &held {
             let key = key_of(edits, me);
             let is_over = if self.lines.wanted.contains(&key) {
                 self.next_look = env.now + LOOK_AGAIN_AFTER;
-                let is_back = bring_back(env, documents, recovery, homecoming, notes, edits) == Ok(true);
+                let is_back = bring_back(env, documents, recovery, homecoming, notes, last, edits) == Ok(true);
                 needed.extend((!is_back).then_some(&*edits.doc));
                 is_back
             } else {
-                self.lines.unwanted.contains(&key) || are_back(env, documents, notes, edits)
+                self.lines.unwanted.contains(&key) || are_back(env, documents, notes, last, edits)
             };
             if is_over {
                 ended.insert(key);
@@ -182,6 +182,7 @@ fn bring_back(
     recovery: &mut Recovery,
     homecoming: &mut Homecoming,
     notes: DocId,
+    last: &mut Option<Retyped>,
     edits: &DroppedEdits,
 ) -> Result<bool, Rejection> {
     if documents.presence_of(&edits.doc).require_come().is_err() {
@@ -193,8 +194,9 @@ fn bring_back(
         return Ok(false);
     }
     let doc = documents.intern(env, &Identity::recorded(&*edits.doc));
-    let mut typist = Typist::new(env, documents, recovery, [doc, notes])?;
+    let mut typist = Typist::after(last, env, documents, recovery, [doc, notes])?;
     if !typist.retyped.settled().includes(&edits.inserted.iter().map(|&(ids, _)| ids).collect::<Version>()) {
+        *last = Some(typist.retyped);
         return Ok(false);
     }
     let [runs, deleted] = [&edits.runs, &edits.deleted].map(|it| typist.retyped.translate(it.iter().copied()));
@@ -212,6 +214,7 @@ fn bring_back(
     }
     typist.retyped.note_done(&edits.ids.clone().into());
     typist.finish()?;
+    *last = Some(typist.retyped);
     if let Some((before, edit)) = before.zip(typist.made.last) {
         let original = Original { runs, deleted, author: Some(edits.author) };
         mark_crossings(&mut Editor { env, documents, recovery }, doc, &before, &original, edit)?;
@@ -220,9 +223,15 @@ fn bring_back(
 }
 
 /// Whether they have been made again: by another holder, or in the life that followed the backup which this disk is.
-fn are_back(env: &mut Env, documents: &mut Documents, notes: DocId, edits: &DroppedEdits) -> bool {
+fn are_back(
+    env: &mut Env,
+    documents: &mut Documents,
+    notes: DocId,
+    last: &mut Option<Retyped>,
+    edits: &DroppedEdits,
+) -> bool {
     documents.catalog[notes].exists()
-        && Retyped::read(env, documents, notes, &edits.doc)
+        && Retyped::read_again(last, env, documents, notes, &edits.doc)
             .is_ok_and(|it| it.settled().includes(&edits.ids.clone().into()))
 }
 

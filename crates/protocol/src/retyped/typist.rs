@@ -47,9 +47,21 @@ impl<'a> Typist<'a> {
         env: &'a mut Env,
         documents: &'a mut Documents,
         recovery: &'a mut Recovery,
+        docs: [DocId; 2],
+    ) -> Result<Typist<'a>, Rejection> {
+        Typist::after(&mut None, env, documents, recovery, docs)
+    }
+
+    /// The same, with the `last` reading of the notes [if that will do](Retyped::read_again).
+    pub fn after(
+        last: &mut Option<Retyped>,
+        env: &'a mut Env,
+        documents: &'a mut Documents,
+        recovery: &'a mut Recovery,
         [doc, notes]: [DocId; 2],
     ) -> Result<Typist<'a>, Rejection> {
-        let retyped = Retyped::read(env, documents, notes, &documents.identity(doc).clone())?;
+        Retyped::read_again(last, env, documents, notes, &documents.identity(doc).clone())?;
+        let retyped = last.take().expect("it was just read");
         Ok(Typist { env, documents, recovery, doc, retyped, made: Made::default(), void: Version::default() })
     }
 

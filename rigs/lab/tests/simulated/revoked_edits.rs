@@ -1,7 +1,7 @@
 //! An operator brings back the edits that a revocation took out.
 
 use crate::names::write;
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Request, RevokedEdits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -183,4 +183,24 @@ fn holders_that_have_dropped_the_folder_fetch_the_document_to_bring_its_edits_ba
     fleet.run_for(A_WHILE);
     assert_eq!((fleet.read(BASE, "crew/log").unwrap().text, listed(&mut fleet)), ("Day 1. Day 2.".into(), vec![]));
     assert!(!fleet.holds(MATE, "crew/log") && !fleet.holds(COOK, "crew/log"));
+}
+
+/// Of the two holders, one wins each text and the other waits for it.
+#[test]
+fn to_bring_many_documents_back_costs_the_same_for_each() {
+    let [few, many] = [20, 200].map(|count| {
+        let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 1, 1], TEXT) });
+        fleet.seat(BASE, &[BASE]);
+        fleet.isolate(&[LOST, MATE, COOK]);
+        (0..count).for_each(|day| write(&mut fleet, LOST, &format!("day-{day}"), "Calm.\n"));
+        let costs = fleet.costs(|fleet| {
+            revoke(fleet);
+            decide(fleet, true);
+            fleet.run_for(A_WHILE);
+        });
+        assert!((0..count).all(|day| fleet.read(BASE, &format!("day-{day}")).unwrap().text == "Calm.\n"));
+        assert_eq!(listed(&mut fleet), []);
+        costs[MATE].allocations + costs[COOK].allocations
+    });
+    assert!(many < 15 * few, "from {few} to {many}");
 }

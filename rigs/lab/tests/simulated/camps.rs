@@ -280,8 +280,19 @@ fn a_document_that_was_moved_in_stays_in_use_when_it_is_moved_out_until_a_folder
 
 #[test]
 fn a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again() {
+    assert_a_move_takes_few_packets((0..600).map(|number| format!("drafts/{number:x>120}")));
+}
+
+#[test]
+fn nor_does_it_if_they_compress_badly() {
+    use rand::{SeedableRng, distr::Alphanumeric, distr::SampleString, rngs::SmallRng};
+    let mut rng = SmallRng::seed_from_u64(1);
+    assert_a_move_takes_few_packets((0..1500).map(|_| format!("drafts/{}", Alphanumeric.sample_string(&mut rng, 120))));
+}
+
+fn assert_a_move_takes_few_packets(names: impl Iterator<Item = String>) {
     let mut plan = Plan::new(&[0, 1], "Day 1.");
-    plan.documents.extend((0..600).map(|number| (format!("drafts/{number:x>120}"), "x".into())));
+    plan.documents.extend(names.map(|name| (name, "x".into())));
     let (mut fleet, camp) = (Fleet::new(Plan { audit_chance: 0.0, metered_sites: vec![1], ..plan }), 1);
     fleet.seat(BASE, &[BASE]);
     fleet.file(BASE, Filing::MoveFolder { folder: "drafts".into(), to: "ice".into() }).unwrap().unwrap();
@@ -293,7 +304,7 @@ fn a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_a
     let before = packets(&fleet);
     rename(&mut fleet, BASE, Fleet::LOG, "ice/log");
     assert!(fleet.run_until(|fleet| fleet.holds(camp, Fleet::LOG)));
-    // The names alone would fill 65.
+    // The names alone would fill at least 65.
     assert!(packets(&fleet) - before < 65, "it took {} packets", packets(&fleet) - before);
 }
 

@@ -3,6 +3,7 @@
 - Class: hang
 - State: mended
 - Found by: an independent test of the clients
+- Cases: `large_texts.py paste_over_a_column_of_readings_kills_the_peer`, `large_texts.py select_all_and_a_key_kills_the_peer`
 - Tests: `millions_of_lines_are_compared_in_little_memory`
 
 **How it shows.** A column of 1.4 million readings is replaced by a corrected copy, or all of a log of 20 MB by one key. The peer aborts, and again at each retry.

@@ -3,6 +3,7 @@
 - Class: hang
 - State: mended
 - Found by: an independent test of the clients
+- Cases: `large_texts.py two_replacements_of_a_large_text_kill_the_peer`, `large_texts.py deleting_a_wide_conflict_kills_the_peer`
 - Tests: `a_wide_conflict_is_reviewed_and_deleted_in_a_few_times_its_text`
 
 **How it shows.** Apart, two peers each replace a text of 7.5 MB. When they meet, one aborts, and again seconds after each start. Deleting a conflict of 14 MB does the same once.

@@ -3,7 +3,7 @@
 - Class: promise
 - State: mended
 - Found by: an independent test of the clients
-- Cases: none
+- Cases: `large_texts.py two_equal_restores_double_a_large_text`
 - Test: `two_equal_restores_leave_one_copy_though_each_takes_several_edits`
 
 **How it showed.** Two peers restored one text of 4.3 MB while apart. Both copies stayed, under a conflict.

@@ -75,6 +75,32 @@ pub fn common_within<T: Hash + Eq>(old: &[T], new: &[T], steps: &mut u64) -> Vec
     pairs
 }
 
+/// In how long blocks texts of so many `bytes` are compared, for [`blocks_and_spaces`]. A list of words takes ten times the text.
+pub fn block_bytes(bytes: usize) -> usize {
+    const MOST_BY_WORDS: usize = 1 << 20;
+    const MOST_BLOCKS: usize = 100_000;
+    if bytes <= MOST_BY_WORDS { 0 } else { (bytes / MOST_BLOCKS).next_power_of_two() }
+}
+
+/// All of a text, as words and single spaces. With `least_bytes`, words are joined into blocks that have so many. The few characters
+/// before a space decide whether a block ends there, so that two texts which share a passage soon divide it alike.
+pub fn blocks_and_spaces(text: &str, is_space: fn(char) -> bool, least_bytes: usize) -> Vec<&str> {
+    let (mut all, mut start, mut recent, mut is_in_a_word) = (Vec::new(), 0, 0u64, false);
+    // With a word in every few bytes, a block is then about twice the least.
+    let rarity = least_bytes as u64 / 4 + 1;
+    for (at, c) in text.char_indices() {
+        recent = (recent << 4).wrapping_add(u64::from(c));
+        let ends_a_word = std::mem::replace(&mut is_in_a_word, !is_space(c));
+        let is_chosen = || (recent.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(rarity);
+        if !is_in_a_word && (least_bytes == 0 || ends_a_word && at - start >= least_bytes && is_chosen()) {
+            all.extend([&text[start..at], &text[at..at + c.len_utf8()]].into_iter().filter(|it| !it.is_empty()));
+            start = at + c.len_utf8();
+        }
+    }
+    all.extend(Some(&text[start..]).filter(|it| !it.is_empty()));
+    all
+}
+
 /// Pairs of places whose key each side has just once, by their old places.
 fn unique<T: Hash + Eq>(old: impl Iterator<Item = T>, new: impl Iterator<Item = T>) -> Vec<Pair> {
     let mut seen: HashMap<T, [(usize, usize); 2]> = HashMap::new();
@@ -198,6 +224,18 @@ mod tests {
             let old = Vec::from_iter((0..1_000_000).map(|_| rng.random_range(0..values)));
             assert_eq!(common(&old, &[&[98], &old[..], &[99]].concat()).len(), old.len());
         }
+    }
+
+    #[test]
+    fn blocks_are_few_and_an_edit_changes_only_those_near_it() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let old = String::from_iter((0..100_000).map(|_| format!("{}°\n", rng.random_range(0..30))));
+        let new = format!("One more line.\n{old}");
+        let [before, after] = [&old, &new].map(|text| blocks_and_spaces(text, char::is_whitespace, 64));
+        assert_eq!([before.concat(), after.concat()], [&*old, &*new]);
+        assert!((old.len() / 128..old.len() / 32).contains(&before.len()), "{}", before.len());
+        assert!(common(&before, &after).len() + 20 > before.len());
+        assert_eq!(blocks_and_spaces(" a  bc\n", char::is_whitespace, 0), [" ", "a", " ", " ", "bc", "\n"]);
     }
 
     #[test]

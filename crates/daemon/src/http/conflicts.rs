@@ -1,14 +1,22 @@
 //! Passages that people changed while they were apart, and settling them.
 
 use super::conflict_preview::{Rewording, rewordings};
-use super::{Answer, App, Body};
+use super::{Answer, App, Body, long_json};
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
 use driftline_node::ids::Ids;
-use driftline_protocol::Conflicts;
+use driftline_node::problem::Problem;
 use driftline_protocol::api::{self, ConflictId, Rejection, Request};
+use driftline_protocol::{Conflicts, Listing};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::mem::take;
+use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
+
+/// In bytes of all passages. The answer has each about three times.
+const LONGEST_AT_ONCE: usize = 2 << 20;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Conflict {
@@ -54,10 +62,24 @@ pub(super) struct Which {
 
 /// The conflicts that nobody has settled, by document and position
 #[utoipa::path(get, path = "/v1/conflicts", params(Which), responses((status = OK, body = [Conflict])))]
-pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Query<Which>) -> Answer<Vec<Conflict>> {
-    let credits = app.credits.clone();
+pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Query<Which>) -> Result<Response, Problem> {
+    let (credits, mut listing) = (app.credits.clone(), Listing::of(doc.as_deref()));
+    let mut turn = None;
+    let mut all = loop {
+        let step = app.engine.inspect(move |node| Ok((Conflicts(&mut node.peer).go_on(&mut listing)?, listing)));
+        let found;
+        (found, listing) = step.await?;
+        match found {
+            Some(all) => break all,
+            // Each has a copy of a document, and the next may find the work done.
+            None if turn.is_none() => turn = Some(Arc::new(app.long_listing.clone().lock_owned().await)),
+            None => {
+                let turn = turn.clone();
+                (listing, _) = off_the_thread(move || (listing.worked_on(), turn)).await;
+            }
+        }
+    };
     let conflicts = app.engine.inspect(move |node| {
-        let mut all = Conflicts(&mut node.peer).list(doc.as_deref())?;
         all.sort_by(|a, b| a.0.cmp(&b.0));
         let mut authors = Vec::new();
         for same_doc in all.chunk_by(|a, b| a.0 == b.0) {
@@ -84,7 +106,26 @@ pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Quer
         });
         Ok(all.collect())
     });
-    conflicts.await.map(Json)
+    let all: Vec<Conflict> = conflicts.await?;
+    let is_short = all.iter().map(|it| it.text.len()).sum::<usize>() <= LONGEST_AT_ONCE;
+    Ok(if is_short {
+        Json(all).into_response()
+    } else {
+        long_json::response(all.into_iter().map(into_value).collect())
+    })
+}
+
+/// It copies no long text.
+fn into_value(mut conflict: Conflict) -> Value {
+    let sides = Vec::from_iter(conflict.sides.iter_mut().map(|it| [take(&mut it.had), take(&mut it.text)]));
+    let text = take(&mut conflict.text);
+    let mut value = serde_json::to_value(conflict).expect("a conflict is plain data");
+    value["text"] = text.into();
+    for (at, [had, text]) in sides.into_iter().enumerate() {
+        value["sides"][at]["had"] = had.into();
+        value["sides"][at]["text"] = text.into();
+    }
+    value
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -130,11 +171,12 @@ pub(super) async fn preview(
     Body(Settle { text }): Body<Settle>,
 ) -> Answer<Vec<Rewording>> {
     let id = parse(&id)?;
-    let passage = app.engine.inspect(move |node| {
-        let mut all = Conflicts(&mut node.peer).list(None)?.into_iter().map(|(_, conflict)| conflict);
-        Ok(all.find(|it| it.id.is_of_same_passage(id)).ok_or(Rejection::NoSuchConflict)?.text)
-    });
-    passage.await.map(|old| Json(rewordings(&old, text.as_ref().unwrap_or(&old))))
+    let old = app.engine.inspect(move |node| Ok(Conflicts(&mut node.peer).passage(id)?)).await?;
+    Ok(Json(off_the_thread(move || rewordings(&old, text.as_ref().unwrap_or(&old))).await))
+}
+
+async fn off_the_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 /// Undo a settlement that this peer has made since it started. The passage reads as before, and is a conflict again

@@ -17,6 +17,7 @@ mod guard;
 pub mod history;
 pub mod holdings;
 pub mod lan;
+mod long_json;
 pub mod losses;
 mod metrics;
 pub mod names;
@@ -86,6 +87,8 @@ struct App {
     orders: Arc<orders::Orders>,
     shown_trash: Arc<emptying::Shown>,
     previews: previews::Previews,
+    /// Held while a listing of conflicts takes more than one step.
+    long_listing: Arc<tokio::sync::Mutex<()>>,
 }
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -126,6 +129,7 @@ pub(crate) fn router(
         guard: Arc::new(guard),
         shown_trash: Arc::new(emptying::Shown::load(folder.clone())),
         previews: previews::Previews::new(folder),
+        long_listing: Arc::default(),
     };
     tokio::spawn(app.guard.clone().follow_the_disk());
     tokio::spawn(bequests::keep(app.clone()));

@@ -10,7 +10,7 @@ use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::FORKS;
 use crate::replication::{Link, Replication, is_awaited, is_through, takes_changes};
-use crate::seals::{self, Audience, Contact, Editor, Intent, Issuer, Settlement};
+use crate::seals::{self, Audience, Contact, Editor, Intent, Issuer, Settlement, Survey};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -166,24 +166,90 @@ pub(super) fn reopen(peer: &mut Peer, conflict: ConflictId) -> Result<Reply, Rej
     made.mark_again(&mut Editor { env, documents, recovery }, place, ids.start.plus(ids.len - 1)).map(|()| Reply::Done)
 }
 
+/// With its document's name.
+type Named = (Arc<str>, Conflict);
+
+/// A list of conflicts in the making. [`Conflicts::go_on`] and [`Listing::worked_on`] take turns on it.
+pub struct Listing {
+    /// None for all that are listed.
+    doc: Option<String>,
+    /// The documents up to this one are done, or being surveyed.
+    last: Option<DocId>,
+    survey: Option<(Arc<str>, Survey)>,
+    is_begun: bool,
+    found: Vec<Named>,
+}
+
+impl Listing {
+    /// Of one document's conflicts, or of all.
+    pub fn of(doc: Option<&str>) -> Listing {
+        Listing { doc: doc.map(String::from), last: None, survey: None, is_begun: false, found: Vec::new() }
+    }
+
+    /// This may take seconds, and needs nothing of the peer.
+    pub fn worked_on(mut self) -> Listing {
+        self.survey.iter_mut().for_each(|(_, survey)| survey.run());
+        self
+    }
+}
+
 /// What an [`Inspector`] can say of conflicts.
 pub struct Conflicts<'a, 'peer>(pub &'a mut Inspector<'peer>);
 
 impl Conflicts<'_, '_> {
     /// The conflicts that nobody has settled, in one document or in all that are listed, each with its document's name. It
     /// loads those documents that have seals, and have changed since the last call.
-    pub fn list(&mut self, doc: Option<&str>) -> Result<Vec<(Arc<str>, Conflict)>, Rejection> {
-        let docs = match doc {
-            Some(name) => vec![self.0.1.readable(self.0.0, name)?],
+    pub fn list(&mut self, doc: Option<&str>) -> Result<Vec<Named>, Rejection> {
+        let mut listing = Listing::of(doc);
+        loop {
+            match self.go_on(&mut listing)? {
+                Some(all) => return Ok(all),
+                None => listing = listing.worked_on(),
+            }
+        }
+    }
+
+    /// A short step of [`Conflicts::list`], which gives its answer once that is complete. Each document is listed as it was at
+    /// one moment since the first step. That step copies no document, so a caller may then wait for other listings to end.
+    pub fn go_on(&mut self, listing: &mut Listing) -> Result<Option<Vec<Named>>, Rejection> {
+        let docs = match &listing.doc {
+            Some(name) if listing.last.is_none() => vec![self.0.1.readable(self.0.0, name)?],
+            Some(_) => Vec::new(),
             None => self.0.may_list().map(|()| self.sealed_docs())?,
         };
-        let Inspector(peer, lookup) = self.0;
-        let mut all = Vec::new();
-        for doc in docs {
-            let (name, Replica { documents, seals, .. }) = (lookup.label(peer, doc), &mut peer.replica);
-            all.extend(seals.reader.conflicts(&mut peer.env, documents, doc).map(|it| (name.clone(), it.clone())));
+        let (Inspector(peer, lookup), is_begun) = (&mut *self.0, std::mem::replace(&mut listing.is_begun, true));
+        if let Some((name, survey)) = listing.survey.take() {
+            let found = peer.replica.seals.reader.take_survey(&mut peer.env, survey);
+            listing.found.extend(found.into_iter().map(|it| (name.clone(), it)));
         }
-        Ok(all)
+        let (done, mut room) = (docs.partition_point(|&doc| Some(doc) <= listing.last), Survey::WORTHWHILE);
+        for &doc in &docs[done..] {
+            let (name, Replica { documents, seals, .. }) = (lookup.label(peer, doc), &mut peer.replica);
+            if room == 0 {
+                return Ok(None);
+            }
+            match seals.reader.conflicts(&mut peer.env, documents, doc, &mut room, is_begun) {
+                Ok(found) => listing.found.extend(found.map(|it| (name.clone(), it.clone()))),
+                Err(None) => return Ok(None),
+                Err(Some(survey)) => {
+                    (listing.last, listing.survey) = (Some(doc), Some((name, *survey)));
+                    return Ok(None);
+                }
+            }
+            listing.last = Some(doc);
+        }
+        Ok(Some(std::mem::take(&mut listing.found)))
+    }
+
+    /// How a conflict of a listed document reads. It works out the sides of no other.
+    pub fn passage(&mut self, id: ConflictId) -> Result<String, Rejection> {
+        let docs = self.0.may_list().map(|()| self.sealed_docs())?;
+        let Peer { env, replica: Replica { documents, seals, .. }, .. } = &mut *self.0.0;
+        seals
+            .reader
+            .find(env, documents, docs, id, false)
+            .map(|(_, conflict, _)| conflict.text)
+            .ok_or(Rejection::NoSuchConflict)
     }
 
     /// How many each listed document has that has any seals, by its name. This is much cheaper than to list them.

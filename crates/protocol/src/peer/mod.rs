@@ -55,7 +55,7 @@ mod vouching;
 mod waits;
 
 pub use background::Background;
-pub use conflicts::Conflicts;
+pub use conflicts::{Conflicts, Listing};
 pub use examination::{Examination, OldLine, OldLines, Salvaged};
 pub use folders::Folders;
 pub use founding::{Founding, Past, found, narrow};
@@ -185,6 +185,9 @@ impl Peer {
             return deadline;
         }
         if self.own_changes.are_due(&self.env.store.syncs) || self.links.iter().any(|link| link.intake.can_resume()) {
+            return self.env.now;
+        }
+        if crate::documents::is_widening(&self.replica.documents) {
             return self.env.now;
         }
         let seals = self

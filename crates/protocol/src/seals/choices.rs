@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// No side of a longer passage can be chosen. Each character takes 40 bytes here, for each side.
-const LONGEST_PASSAGE: usize = 200_000;
+pub const LONGEST_PASSAGE: usize = 200_000;
 /// Enough of the text around a passage to see whether a sentence ends there.
 const MARGIN: usize = 16;
 

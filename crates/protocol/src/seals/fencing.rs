@@ -2,6 +2,7 @@
 //! leaves their seals as they are. So it works out no sides there, and what it publishes is short.
 
 use super::changed::{Changed, Stretch};
+use super::choices::LONGEST_PASSAGE;
 use super::conflicts::{self, Clash};
 use super::disputes::{MOST_NOTED_CUTS, SHORTEST_NOTED_CUT, bare_note};
 use super::fences::{self, SLACK};
@@ -99,8 +100,11 @@ impl Fencing {
             is_long && !matches!(aim, Aim::Settles(_))
         };
         let may_be_dear = |it: &Clash| !changed.types_a_key() && (paid..=longest).contains(&it.extent.len());
-        let crowded =
-            touched.into_iter().filter(|it| are_many || it.is_crowded(text, &near) || may_be_dear(it) && is_dear(it));
+        // Its note could offer no side, so a settlement need not work them out again.
+        let is_settled_and_wide = |it: &Clash| matches!(aim, Aim::Settles(_)) && it.extent.len() > LONGEST_PASSAGE;
+        let crowded = touched.into_iter().filter(|it| {
+            are_many || it.is_crowded(text, &near) || may_be_dear(it) && is_dear(it) || is_settled_and_wide(it)
+        });
         let met = standing.iter().map(|(_, extent)| extent).filter(|it| is_met(it)).cloned();
         let Some(edit) = near.first().map(|it| it.edit) else { return Fencing::default() };
         let marked = Stretches::from_iter(crowded.map(|it| it.extent.clone()).chain(met));

@@ -20,6 +20,7 @@ mod conflicts;
 mod copies;
 mod crossing;
 mod delivered;
+mod describing;
 mod disputes;
 mod dormant;
 mod early;
@@ -75,6 +76,7 @@ mod wording;
 
 pub use author::{Intent, Issuer};
 pub use brought::{Original, mark_crossings};
+pub use describing::Survey;
 pub use erasing::forget_deleted_text;
 pub use holding::Audience;
 pub use kept::UNCUT;

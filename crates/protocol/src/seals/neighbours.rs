@@ -10,7 +10,7 @@ use super::entries::{self, is_among};
 use super::kept::UNCUT;
 use super::passage::{Origins, Passage, Run};
 use super::seal::{Bounds, Demand, Seal, Verdict, share_a_line};
-use super::text::{Text, covers, hull, touch};
+use super::text::{IdSet, Text, covers, hull, touch};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,7 +66,7 @@ pub fn mend(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal
 /// Whether either author has also deleted from a line that the other has typed anew, in an edit that was no swap. The new line
 /// undoes that, and to mend the seal of `theirs` would hide it.
 fn have_changed_one_line(text: Text, theirs: &Seal, seals: &[&Seal], kept: &[(Index, Seal)]) -> bool {
-    let named = Version::from_iter(theirs.passage.all_runs().map(|run| run.ids));
+    let named = IdSet::of(theirs.passage.all_runs().map(|run| run.ids));
     let by_them =
         seals.iter().filter(|it| it.author() == theirs.author() && !it.is_answer && it.demand == Demand::Words);
     let their_lines = hull(theirs.passage.added().flat_map(|ids| text.stretches(ids)))
@@ -109,7 +109,7 @@ fn has_deleted_at(text: Text, Seal { passage, bounds, .. }: &Seal, lines: &Range
 /// `seal` as its author would have made it after seeing the `swaps`, if the text is just what that would give.
 fn moved_over(text: Text, seal: &Seal, swaps: &[&(Index, Seal)]) -> Option<Seal> {
     let Seal { demand, passage, edit, seen, .. } = seal;
-    let named = Version::from_iter(passage.all_runs().map(|run| run.ids));
+    let named = IdSet::of(passage.all_runs().map(|run| run.ids));
     let is_unseen = |swap: &&Seal| {
         swap.passage.all_runs().any(|run| named.touches(run.ids)) && !swap.passage.added().any(|it| named.touches(it))
     };

@@ -25,7 +25,7 @@ use std::time::Duration;
 const FEW_PUBLISHED: usize = 16;
 const REST_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
 const BYTES_FOR_A_SECONDS_REST: u64 = 20_000;
-const STEPS: &str = "steps for seals";
+pub const STEPS: &str = "steps for seals";
 pub const LONGEST_REST: Duration = Duration::from_secs(60);
 
 /// What it takes to make a change.

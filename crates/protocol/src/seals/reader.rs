@@ -1,29 +1,29 @@
 //! Conflicts as clients see them: listing them, and finding what it takes to settle one.
 
 use super::budget::Budget;
-use super::choices::Choices;
 use super::conflicts;
-use super::nearby::choices_of_each;
-use super::published::{Published, companion, look_at, rest_after};
+use super::describing::{Described, Grounds, Survey, describe, id_of, is_meant, weight};
+use super::published::{Published, STEPS, companion, look_at, rest_after};
 use super::reopening::Settlements;
-use super::seal::Seal;
 use super::settling;
-use super::text::Text;
-use crate::api::{Conflict, ConflictId, Rejection, Revision, Side};
+use super::text::{Meter, Text, touch};
+use crate::api::{Conflict, ConflictId, Rejection, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::naming::sealed_by;
-use crate::store::encode;
 use crate::time::Time;
 use driftline_text::{Id, Splice};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::ops::Range;
 
 /// How many conflicts are remembered after they have gone.
 const MOST_REMEMBERED: usize = 256;
-/// Of a conflict's id.
-const SIDE_BITS: u32 = 16;
+/// To load so many takes about as long as to work out the sides of one.
+const CHARACTERS_TO_A_WEIGHT: usize = 500;
+/// Of one document's conflicts. With more, only their ids and neighbours are kept once they are listed.
+const MOST_KEPT_BYTES: usize = 2 << 20;
 const MOST_LOADED_TO_COUNT: usize = 32;
 /// So many can be counted at every call.
 const FEW_SEALS: usize = 20;
@@ -43,9 +43,9 @@ pub struct Settlement {
 }
 
 struct Found {
-    /// Of the document and its companion. None if a seal is waiting for its edit.
+    /// Of the document and its companion. None if a seal is waiting for its edit, or the texts were not kept.
     revisions: Option<[Revision; 2]>,
-    conflicts: Vec<(Conflict, BTreeSet<Id>)>,
+    conflicts: Vec<Described>,
 }
 
 /// Like [`Found`], without working out the sides.
@@ -74,7 +74,7 @@ impl Counted {
 pub struct Reader {
     pub settlements: Settlements,
     found: BTreeMap<DocId, Found>,
-    /// Conflicts that were listed and are no longer, each with its neighbours.
+    /// Conflicts that were listed and are no longer, or were settled here, each with its neighbours.
     gone: VecDeque<(ConflictId, DocId, [Option<Id>; 2])>,
     counted: BTreeMap<DocId, Counted>,
     last_counted: Option<DocId>,
@@ -93,14 +93,85 @@ pub fn sealed_docs(documents: &Documents) -> Vec<DocId> {
 }
 
 impl Reader {
-    /// From left to right. A damaged document has none.
+    /// From left to right. A damaged document has none. What it has to work out is taken from the `room`. If that alone is worth
+    /// a survey it fails, with one if it `may_copy`.
     pub fn conflicts(
         &mut self,
         env: &mut Env,
         documents: &mut Documents,
         doc: DocId,
-    ) -> impl Iterator<Item = &Conflict> {
-        self.look(env, documents, doc).iter().map(|(conflict, _)| conflict)
+        room: &mut usize,
+        may_copy: bool,
+    ) -> Result<impl Iterator<Item = &Conflict>, Option<Box<Survey>>> {
+        if !self.is_current(documents, doc) {
+            let (published, identity) = (Published::read(env, documents, doc), documents.identity(doc).clone());
+            let (lines, seals) = published.counting(documents, doc);
+            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
+            let renumberings = may_copy.then(|| documents.renumberings.clone());
+            let look = |text: Text| {
+                let clashes = conflicts::find(text, &seals);
+                *room = room.saturating_sub(weight(&clashes) + seals.len() + text.len() / CHARACTERS_TO_A_WEIGHT);
+                if weight(&clashes) <= Survey::WORTHWHILE {
+                    return Ok(describe(text, &identity, &lines, &seals, &clashes));
+                }
+                Err(renumberings.map(|renumberings| {
+                    let (document, seals) = (text.document.clone(), seals.iter().copied().cloned().collect());
+                    let grounds = Some(Grounds { identity, document, renumberings, lines, seals, clashes });
+                    let meter = Meter { steps: Default::default(), crowd: text.crowd() };
+                    Box::new(Survey { doc, revisions, meter, grounds, found: Vec::new() })
+                }))
+            };
+            let found = (!seals.is_empty()).then(|| look_at(env, documents, doc, look).ok()).flatten();
+            self.remember(doc, Found { revisions, conflicts: found.transpose()?.unwrap_or_default() });
+        }
+        Ok(self.last_listed(doc).map(|(conflict, _)| conflict))
+    }
+
+    /// The conflicts as they were when the `survey` was made.
+    pub fn take_survey(&mut self, env: &mut Env, mut survey: Survey) -> Vec<Conflict> {
+        survey.run();
+        env.counts.bump("conflicts listed from a copy");
+        env.counts.add(STEPS, survey.meter.steps.get() as u64);
+        let Survey { doc, revisions, found: mut conflicts, .. } = survey;
+        let is_kept = conflicts.iter().map(|(it, _)| it.text.len()).sum::<usize>() <= MOST_KEPT_BYTES;
+        let hand_out = |(it, _): &mut Described| {
+            if is_kept {
+                return it.clone();
+            }
+            let (text, sides, choices) = (take(&mut it.text), take(&mut it.sides), take(&mut it.choices));
+            Conflict { text, sides, choices, ..it.clone() }
+        };
+        let all = conflicts.iter_mut().map(hand_out).collect();
+        self.remember(doc, Found { revisions, conflicts });
+        self.found.entry(doc).and_modify(|it| it.revisions = revisions.filter(|_| is_kept));
+        all
+    }
+
+    /// The conflict of this passage, among those of some `docs`. It works out the sides of no other, and its own only if it `needs_sides`.
+    pub fn find(
+        &self,
+        env: &mut Env,
+        documents: &mut Documents,
+        docs: Vec<DocId>,
+        id: ConflictId,
+        needs_sides: bool,
+    ) -> Option<(DocId, Conflict, BTreeSet<Id>)> {
+        let listed = |doc| self.last_listed(doc).find(|(it, _)| it.id.is_of_same_passage(id));
+        let (likely, others): (Vec<_>, Vec<_>) = docs.into_iter().partition(|&doc| listed(doc).is_some());
+        likely.into_iter().chain(others).find_map(|doc| {
+            if self.is_current(documents, doc) {
+                return listed(doc).cloned().map(|(conflict, lines)| (doc, conflict, lines));
+            }
+            let (published, identity) = (Published::read(env, documents, doc), documents.identity(doc).clone());
+            let (lines, seals) = Some(published.counting(documents, doc)).filter(|it| !it.1.is_empty())?;
+            let look = |text: Text| {
+                let mut clash =
+                    conflicts::find(text, &seals).into_iter().find(|it| is_meant(text, &identity, it, id))?;
+                clash.seals.retain(|_| needs_sides);
+                describe(text, &identity, &lines, &seals, &[clash]).pop()
+            };
+            look_at(env, documents, doc, look).ok()?.map(|(conflict, lines)| (doc, conflict, lines))
+        })
     }
 
     /// With no `wording`, the passage stays as it reads. One that has just been settled alike needs nothing more.
@@ -111,36 +182,32 @@ impl Reader {
         id: ConflictId,
         wording: Option<&str>,
     ) -> Result<Settlement, Rejection> {
-        for doc in BTreeSet::from_iter(sealed_docs(documents).into_iter().chain(self.found.keys().copied())) {
-            if let Some((conflict, lines)) =
-                self.look(env, documents, doc).iter().find(|(it, _)| it.id.is_of_same_passage(id))
-            {
-                let new = wording.filter(|&wording| wording != conflict.text);
-                let splices = new.map(|wording| settling::splices(conflict, wording)).unwrap_or_default();
-                let place =
-                    Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
-                let (conflict, lines) = (conflict.clone(), lines.clone());
-                self.settlements.note(doc, conflict, wording);
-                return Ok(Settlement { doc, splices, place, lines });
-            }
+        let docs = BTreeSet::from_iter(sealed_docs(documents).into_iter().chain(self.found.keys().copied()));
+        if let Some((doc, conflict, lines)) = self.find(env, documents, docs.into_iter().collect(), id, true) {
+            let new = wording.filter(|&wording| wording != conflict.text);
+            let splices = new.map(|wording| settling::splices(&conflict, wording)).unwrap_or_default();
+            let place = Some(conflict.position..conflict.position + wording.unwrap_or(&conflict.text).chars().count());
+            self.note_gone(doc, [&conflict].into_iter());
+            self.settlements.note(doc, conflict, wording);
+            return Ok(Settlement { doc, splices, place, lines });
         }
-        let &(_, doc, [after, before]) =
-            self.gone.iter().find(|it| it.0.is_of_same_passage(id)).ok_or(Rejection::NoSuchConflict)?;
+        let listed = self.found.keys().flat_map(|&doc| self.last_listed(doc).map(move |(it, _)| trace_of(doc, it)));
+        let mut known = self.gone.iter().copied().chain(listed);
+        let (_, doc, [after, before]) =
+            known.find(|it| it.0.is_of_same_passage(id)).ok_or(Rejection::NoSuchConflict)?;
+        let published = Published::read(env, documents, doc);
+        let (_, seals) = published.counting(documents, doc);
         let identity = documents.identity(doc).clone();
         let passage = look_at(env, documents, doc, |text| {
             let start = after.map_or(Some(0), |after| Some(text.position(after)? + 1))?;
             let end = before.map_or(Some(text.len()), |before| text.position(before))?;
             let now = text.slice(start..end);
             let is_as_it_was = || id_of(&identity, [after, before], &now, &[], &[]).is_of_same_passage(id);
-            wording.map_or_else(is_as_it_was, |wording| wording == now).then_some(start..end)
+            let is_disputed = || conflicts::find(text, &seals).iter().any(|it| touch(&it.extent, &(start..end)));
+            (wording.map_or_else(is_as_it_was, |wording| wording == now) && !is_disputed()).then_some(())
         })?;
-        let passage = passage.ok_or(Rejection::NoSuchConflict)?;
-        let is_there =
-            |it: &Conflict| it.position <= passage.end && passage.start <= it.position + it.text.chars().count();
-        match self.conflicts(env, documents, doc).any(is_there) {
-            true => Err(Rejection::NoSuchConflict),
-            false => Ok(Settlement { doc, splices: Vec::new(), place: None, lines: BTreeSet::new() }),
-        }
+        passage.ok_or(Rejection::NoSuchConflict)?;
+        Ok(Settlement { doc, splices: Vec::new(), place: None, lines: BTreeSet::new() })
     }
 
     /// How many conflicts `docs` have. Each call looks anew at only a few, and goes on where the last one stopped.
@@ -186,81 +253,31 @@ impl Reader {
         self.found.get(&doc).and_then(|found| found.revisions) == revisions(documents, doc)
     }
 
-    fn look(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> &[(Conflict, BTreeSet<Id>)] {
-        if !self.is_current(documents, doc) {
-            let (published, identity) = (Published::read(env, documents, doc), documents.identity(doc).clone());
-            let (lines, seals) = published.counting(documents, doc);
-            let conflicts = match seals.is_empty() {
-                true => Vec::new(),
-                false => {
-                    look_at(env, documents, doc, |text| describe(text, &identity, &lines, &seals)).unwrap_or_default()
-                }
-            };
-            let ids = BTreeSet::from_iter(conflicts.iter().map(|(conflict, _)| conflict.id));
-            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
-            self.counted.entry(doc).and_modify(|it| (it.revisions, it.count) = (revisions, conflicts.len()));
-            let earlier =
-                self.found.insert(doc, Found { revisions, conflicts }).into_iter().flat_map(|it| it.conflicts);
-            let gone = earlier.filter(|(it, _)| !ids.contains(&it.id));
-            self.gone.extend(gone.map(|(it, _)| (it.id, doc, [it.after, it.before])));
+    fn last_listed(&self, doc: DocId) -> impl Iterator<Item = &Described> {
+        self.found.get(&doc).into_iter().flat_map(|found| &found.conflicts)
+    }
+
+    fn remember(&mut self, doc: DocId, found: Found) {
+        let ids = BTreeSet::from_iter(found.conflicts.iter().map(|(conflict, _)| conflict.id));
+        self.counted.entry(doc).and_modify(|it| (it.revisions, it.count) = (found.revisions, found.conflicts.len()));
+        let earlier = self.found.insert(doc, found).map(|it| it.conflicts).unwrap_or_default();
+        self.note_gone(doc, earlier.iter().map(|(it, _)| it).filter(|it| !ids.contains(&it.id)));
+    }
+
+    fn note_gone<'a>(&mut self, doc: DocId, gone: impl Iterator<Item = &'a Conflict>) {
+        for trace in gone.map(|it| trace_of(doc, it)) {
+            self.gone.retain(|it| *it != trace);
+            self.gone.push_back(trace);
             self.gone.drain(..self.gone.len().saturating_sub(MOST_REMEMBERED));
         }
-        self.found.get(&doc).map_or(&[], |found| &found.conflicts)
     }
+}
+
+fn trace_of(doc: DocId, conflict: &Conflict) -> (ConflictId, DocId, [Option<Id>; 2]) {
+    (conflict.id, doc, [conflict.after, conflict.before])
 }
 
 /// Of a document and its companion, if it has one.
 fn revisions(documents: &Documents, doc: DocId) -> Option<[Revision; 2]> {
     Some([doc, companion(documents, doc)?].map(|doc| documents.catalog[doc].revision))
-}
-
-/// Each conflict, with the `lines` of its seals.
-fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(Conflict, BTreeSet<Id>)> {
-    let id_at = |at: usize| text.ids(at..at + 1).pop().map(|ids| ids.start);
-    let (mut all, mut counted, mut line) = (Vec::new(), 0, 1);
-    let clashes = conflicts::find(text, seals);
-    for (clash, Choices { sides, results: choices, later }) in
-        clashes.iter().zip(choices_of_each(text, seals, &clashes))
-    {
-        let (position, words) = (clash.extent.start, text.slice(clash.extent.clone()));
-        line += text.slice(std::mem::replace(&mut counted, position)..position).matches('\n').count();
-        let (after, before) = (position.checked_sub(1).and_then(id_at), id_at(clash.extent.end));
-        let id = id_of(identity, [after, before], &words, &sides, &choices);
-        let lines = clash.seals.iter().map(|&at| lines[at]).collect();
-        let around = text.line_around(clash.extent.clone());
-        let context = [around.start..position, clash.extent.end..around.end].map(|side| text.slice(side));
-        // A dispute's edit only carries sides that others may have written.
-        let is_party = |seal: &&Seal| !seal.only_marks() && !matches!(seal.demand, super::seal::Demand::Disputed(_));
-        let edits = clash.seals.iter().map(|&at| seals[at]).filter(is_party).map(|seal| seal.edit).collect();
-        all.push((
-            Conflict { id, position, line, text: words, context, after, before, sides, choices, later, edits },
-            lines,
-        ));
-    }
-    all
-}
-
-/// It changes with the passage, so that nobody replaces text that they have not seen. Its last bits change with the sides, so that
-/// nobody takes another wording than the one that was listed.
-fn id_of(
-    identity: &str,
-    neighbours: [Option<Id>; 2],
-    text: &str,
-    sides: &[Side],
-    choices: &[Option<String>],
-) -> ConflictId {
-    let hash =
-        |bytes: &[u8]| u64::from_be_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-    let sides = Vec::from_iter(sides.iter().map(|side| (&side.text, side.is_partial)));
-    ConflictId(
-        hash(&encode(&(identity, neighbours, text))) << SIDE_BITS
-            | hash(&encode(&(sides, choices))) >> (u64::BITS - SIDE_BITS),
-    )
-}
-
-impl ConflictId {
-    /// Whether the two differ at most in the sides that were listed.
-    pub fn is_of_same_passage(self, other: ConflictId) -> bool {
-        self.0 >> SIDE_BITS == other.0 >> SIDE_BITS
-    }
 }

@@ -2,10 +2,11 @@
 //!
 //! Two people may settle one conflict differently while they are apart. If each kept the copy of a line that the other deletes,
 //! neither would be left. So a settlement keeps only what every choice has in the same place, and what was written later.
-//! It types the rest anew.
+//! It types the rest anew. In a passage of megabytes, blocks of words take the place of words.
 
 use super::text::ends_word;
 use crate::api::Conflict;
+use crate::common::{block_bytes, blocks_and_spaces};
 use driftline_text::Splice;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,7 +20,8 @@ const MOST_LATER: usize = 500;
 pub fn splices(conflict: &Conflict, wording: &str) -> Vec<Splice> {
     let sides = conflict.sides.iter().zip(&conflict.choices).map(|(side, it)| it.as_deref().unwrap_or(&side.text));
     let all = [&conflict.text, wording].into_iter().chain(sides);
-    let all = Vec::from_iter(all.map(words_and_spaces));
+    let block_bytes = block_bytes(all.clone().map(str::len).sum());
+    let all = Vec::from_iter(all.map(|text| blocks_and_spaces(text, ends_word, block_bytes)));
     // A side that has yet to come may lack any word.
     let mut kept = if conflict.sides.len() > 1 { shared_stretches(&all) } else { Vec::new() };
     conflict.later.iter().take(MOST_LATER).for_each(|later| keep_also(&mut kept, [&all[0], &all[1]], later));
@@ -50,11 +52,6 @@ fn keep_also(kept: &mut Vec<[Range<usize>; 2]>, [old, new]: [&[&str]; 2], later:
     if let Some(at) = new[gap.clone()].windows(end - start).rposition(|it| it == &old[start..end]) {
         kept.insert(next, [start..end, gap.start + at..gap.start + at + end - start]);
     }
-}
-
-fn words_and_spaces(text: &str) -> Vec<&str> {
-    let pairs = text.split_inclusive(ends_word).map(|it| it.split_at(it.trim_end_matches(ends_word).len()));
-    pairs.flat_map(<[&str; 2]>::from).filter(|it| !it.is_empty()).collect()
 }
 
 /// The stretches of words that `all` texts have, in one order, each around a word that every text has just once. Gives their

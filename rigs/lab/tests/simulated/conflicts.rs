@@ -9,6 +9,7 @@ mod erasures;
 mod fences;
 mod holding;
 mod just_typed;
+mod large;
 mod logs;
 mod marks;
 mod neighbours;

@@ -8,3 +8,6 @@
 **How it would show.** On NTFS or exFAT, a commit fails for lack of room although the peer's own checks have found enough. Cleanup then cannot free any. It has not been tried.
 
 **Cause.** redb doubles its file when it grows: one was 108 MiB long, with 54 used. `disk/room.rs` keeps back 16 MiB, which is enough only where the unused half takes no room.
+
+**Two cures were considered, and neither was built,** for lack of time. To keep the table's length free would refuse edits on a volume that is a third full.
+To let the file grow only as pages are written is better. But a table that is shorter than its header says now counts as damaged, so its length would have to be kept with the parity.

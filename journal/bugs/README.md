@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-922 mended, 63 partly mended, 47 open, and 10 that no program can mend.
+924 mended, 65 partly mended, 47 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -27,7 +27,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
-| [Putting many documents back takes the square of their number](putting-many-documents-back-is-slow.md) | hang | open | see its file |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
@@ -51,6 +50,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
+| [Some habits cost seals more than their size](seals-grow-faster-than-some-habits.md) | promise | open | `known_issue_a_review_grows_faster_than_the_habits_that_crossed` |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
@@ -79,6 +79,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [By parcel, a lone voter that restarts often is never confirmed](a-restarting-voter-is-never-confirmed-by-parcel.md) | hang | partly mended | `a_lone_voter_is_confirmed_by_one_exchange_whichever_laptops_make_it` |
 | [A returning ship's old copy stopped a hub](an-old-copy-stopped-a-hub.md) | hang | partly mended | `old_copies_are_refreshed_merged_and_edited_without_all_the_markers` |
 | [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | partly mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
+| [To list thousands of conflicts, or to settle one of them, held up every save for seconds](many-conflicts-held-up-saves.md) | hang | partly mended | `to_settle_one_conflict_works_out_the_sides_of_no_other` |
 | [After eight of nine members returned at once, the fleet did not come to rest](mass-return-does-not-come-to-rest.md) | hang | partly mended | `a_claim_on_what_the_leader_holds_alive_waits_for_the_cut_and_is_denied` |
 | [A peer waits for good when no disk has the newest ledger](no-disk-has-the-newest-ledger.md) | hang | partly mended | `a_peer_joins_again_though_no_disk_has_the_newest_ledger` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | hang | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
@@ -100,6 +101,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
+| [Among ten million markers, a late edit stalled every peer that had its document open](a-late-edit-among-many-markers-stalled-bystanders.md) | promise | partly mended | `a_bystander_finds_the_markers_for_late_keys_over_many_turns` |
 | [A ship that upgrades late has no link](a-ship-that-upgrades-late-is-cut-off.md) | promise | partly mended | `the_parcels_of_an_earlier_version_are_read` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
@@ -658,6 +660,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A colleague's large document killed a small laptop at each start](large-document-killed-each-start.md) | crash | mended | `a_long_text_is_kept_in_slices_and_leads_a_reader_past_a_gap` |
 | [One WebSocket message took a gigabyte](one-message-took-a-gigabyte.md) | crash | mended | `a_message_takes_little_more_memory_than_its_size` |
 | [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
+| [To list, preview or settle a conflict of some megabytes killed a peer of 256 MiB](settling-a-wide-conflict-killed-a-small-peer.md) | crash | mended | `a_wide_conflict_is_settled_in_a_few_times_its_text` |
 | [Clients that never read filled the memory, and kept their places for good](stalled-clients-kept-their-queues.md) | crash | mended | `sockets_that_never_read_share_one_bound_and_one_that_reads_stays` |
 | [A return to an emptied folder, or a large `bring-back`, killed a peer at each start](texts-that-waited-to-go-back-killed-each-start.md) | crash | mended | `many_texts_that_wait_are_each_written_once_and_open_in_order` |
 | [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
@@ -730,6 +733,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A link paused for good, while both ends called it alive](pause-that-pings-kept-going.md) | hang | mended | `the_answers_to_pings_do_not_lengthen_a_pause` |
 | [The policy removes a member that is catching up, again and again](policy-outruns-a-catch-up.md) | hang | mended | `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` |
 | [A power cut made a sound disk count as a copy](power-cut-made-a-copy.md) | hang | mended | `a_power_cut_that_loses_the_logs_change_times_makes_no_copy` |
+| [Putting many documents back took the cube of their number](putting-many-documents-back-is-slow.md) | hang | mended | `to_bring_many_documents_back_costs_the_same_for_each` |
 | [Python could not find a peer that had started on a full disk](python-missed-a-peer-that-started-on-a-full-disk.md) | hang | mended | `test_a_peer_that_could_not_announce_itself_is_found_by_its_settings` |
 | [Python sent a huge append for ever, and waited a minute for a frozen peer](python-waited-past-its-patience.md) | hang | mended | `far_too_much_is_refused_like_a_little_too_much` |
 | [Python's `watch` stalled beside a sound peer](python-watch-stalled-on-a-burst.md) | hang | mended | `test_a_watch_reads_on_while_its_pong_waits_behind_a_burst` |

@@ -70,7 +70,7 @@ test("a link signs a reader in, who keeps none of the rights that the browser ha
   await page.getByRole("button", { name: "cook" }).click();
   await page.getByRole("button", { name: "Sign out", exact: true }).click();
   await page.getByLabel("The eight digits").waitFor();
-  expect(await peer.ask("GET", "/people")).toEqual([{ name: "cook", role: "write", devices: [] }]);
+  expect(await peer.ask("GET", "/people")).toEqual([{ name: "cook", role: "write", devices: [], has_digits: false }]);
 });
 
 test("a tablet whose browser refuses sockets is told to install the certificate", async () => {

@@ -16,8 +16,11 @@ A document takes about three steps, and the changes that are deferred for the do
 | As it was | Over 110, with seed 3. The load ends after 48, and the run failed. |
 | After a review, the next waits until the backlog has had three times its work | 21 with seed 3, where the hub did not do the sending. 66 and 68 with seed 4, so only after the load. Reviews fell to 12% of the hub's time, but saves and hearing still spent each turn. |
 | **A peer that lags by two seconds begins the count again for its links, with twice the marks** | Under 23 with seed 4, all from the hub. That build went by the worst lag of any link. We then made it the peer's own, so that one slow child changes nothing for a sound hub. |
+| The same, as it now stands, while the machine's load was 95 to 130 | **Over 116 with seed 4, and the run failed.** The hub sent about 20 documents a second throughout, and some 1,000 were left. At first it did not answer `status` within 5 s. |
 
-The last needs no state, and a peer that keeps time never meets it. A starved one's turns are longer by up to 10 ms of counted work, or 80 towards its parent and on fast links.
+So the backlog now moves, but one good run and one bad do not show that it is enough, nor that the peer's own lag serves as well as the worst.
+
+The rule needs no state, and a peer that keeps time never meets it. A starved one's turns are longer by up to 10 ms of counted work, or 80 towards its parent and on fast links.
 
 **A wrong guess: that reviews should have a share of real time.** Their budget assumes an ordinary processor, so we paused them for four times as long as each had taken, while edits came.
 Eight simulated peers with a five-hundredth of a core each then had a `delay_p99` of 3.1 minutes, where it had been 27 s, in one run each. Steps on seals rose by three quarters. We think that reviews are what keeps a key's own work on seals small.

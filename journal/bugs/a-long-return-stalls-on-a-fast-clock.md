@@ -19,4 +19,4 @@ The second laptop's count of documents left went back to about 2,000 every few s
 
 **One cause, traced at 29b24160.** Seals and hearing spent all of each of the hub's turns, so the vessel's 4,000 documents came at one or two a real second. [A starved peer's links now have an allowance of their own](../backlogs-on-a-starved-peer.md).
 
-**What is left.** That does not explain the first run, which stalled after its load had ended, on a build with other quotas. `three-days-small.toml` was not run again, and [is likely to fail still](a-fast-clock-and-many-markers-part-the-fleet.md).
+**What is left.** With that, `starved-return.toml` passed once, and failed once on a machine that was twice as crowded. It does not explain the first run, which stalled after its load had ended, on a build with other quotas. `three-days-small.toml` was not run again, and [is likely to fail still](a-fast-clock-and-many-markers-part-the-fleet.md).

@@ -20,4 +20,4 @@ Of 600 fresh voyages from 1428378900, b07357ca failed one in this way (142837919
 Both still fail at 1c7febd1. In each, the turn comes when a peer merges an old copy whose order prevails, after several peers had placed different parts of one crew's text.
 That fits [the swaps among old copies](members-edits-change-sides-in-old-copies.md), where what is typed on a passage follows it past others. Which placement first turned the two was not found.
 
-Both seeds pass at 0.13.0, where they have other histories. Nothing was changed for them.
+Both seeds pass at 0.13.0, where they have other histories. Nothing was changed for them, and one of 200 fresh voyages, 8500018, turned two passages in a merge likewise.

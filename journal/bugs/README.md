@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-924 mended, 65 partly mended, 47 open, and 10 that no program can mend.
+924 mended, 65 partly mended, 49 open, and 10 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,6 +12,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
+| [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
@@ -38,6 +39,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
+| [In one seed, a report gets its verdict back with its folder, and the checker expects none](a-report-returns-with-its-folder-unlooked.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |

@@ -17,7 +17,9 @@ Of its first 80 seeds, 17 failed, and five more met a fault of its own. A seed t
 | Heap at sea, for lines that are added in one place | 5 | 30 kB a line, which is 27 times as much in all | Not traced. |
 
 **Counted work can hide real work.** Seed 130 counted 2 s, and took 80 s of processor. `Run::split` copied a run's text one character at a time, three times for each run of each join.
-It now copies bytes, and a run that is taken whole is not split. That changes no count, so the seed still fails.
+It now copies bytes, and a run that is taken whole is not split. That changes no count.
+
+Other fixes to reviews landed at the same time. With both, seeds 134 and 170 pass, 130 takes 5 s and still fails, and so do 152 and 157. The rest were not run again.
 
 ## Why the rest is not mended
 

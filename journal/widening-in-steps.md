@@ -29,6 +29,11 @@ The first build was a release, and the others had assertions on.
 | `removed`, before | 55 | 1.6 | 1.8 | 1.8 | 0.8 |
 | `day`, changes wait | 100 | 1.0 | 0.6 | 1.4 | 0.5 |
 | `removed`, changes wait | 100 | 0.8 | 1.1 | 2.4 | 4.2 |
+| `day`, segments wait too | 100 | 0.9 | 1.4 | 1.4 | 0.4 |
+| `removed`, segments wait too | 100 | 0.7 | 0.9 | 1.6 | 1.4 |
+
+The last two are from one run of the stages `stale`, `late`, `stalls`, `day` and `removed`, which passed the script's limit of 5 s. The first three stages had no save over 0.34 s, and no peer took over 80 MiB.
+**The must of 1 s was not met at that load,** and none of this was run on an idle machine.
 
 ## Cost
 

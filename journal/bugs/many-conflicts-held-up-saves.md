@@ -11,7 +11,7 @@
 **Cause.** The choices of one conflict take half a millisecond. Each of those requests worked out all of them on the peer's thread, whenever the document or its seals had changed.
 
 **Fix.** A preview or a settlement finds its conflict by the passage, and works out no other's sides. A list goes in steps, and a document with much to work out is copied and done on another thread, one at a time.
-The same waits were then 0.3, 0.01 and 1.1 s, at a load of 100 on 32 cores.
+The same waits were then 0.3 s, 0.01 s, and 1.1 or 0.6 s in two runs, at a load of 100 on 32 cores.
 
 **Cost.** One copy of a document while it is listed. Each document in a list is as it was at one moment during the request, but not all at the same moment.
 

@@ -13,6 +13,9 @@ A list was in memory as a cache, as a copy of that, and as JSON in a buffer that
 
 **Fix.** Over 1 MiB, texts are compared in blocks whose ends go by their content. A preview then compares the words of the blocks that differ, off the peer's thread.
 A settlement treats a conflict of over 200,000 characters as it does a crowded one. A list of over 2 MiB is not cached, and is written as the client reads it.
+With sides of 7.5 MB, a preview now peaks at 134 MiB, a settlement at 189, and a list of three sides at 144.
+
+**Left.** That settlement took 1.5 s on a crowded machine, and to delete a conflict of 14 MB took 3 s. Both run on the thread.
 
 **Cost.** Such a settlement types whole blocks anew, of some hundred bytes. If a restore brings that conflict back, it has no sides; none could be chosen before either.
 A preview shows a stretch of over 1 MiB in which every block differs as replaced whole.

@@ -11,11 +11,11 @@ fn a_few_stories_of_habits_cost_no_more_than_their_size() {
     assert!(tally.failures.is_empty(), "{tally}");
 }
 
-/// A ship pastes another text and makes a replace-all, while the shore adds lines under a heading.
+/// A ship makes a replace-all at sea. Back in contact, it types the text anew and rewrites each row.
 #[test]
 #[should_panic(expected = "microseconds of work went from")]
-fn known_issue_a_review_grows_faster_than_the_habits_that_crossed() {
-    let tally = fuzz::run_habits(170, false);
+fn known_issue_seals_cost_more_than_the_size_of_some_habits() {
+    let tally = fuzz::run_habits(157, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
 

@@ -52,7 +52,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
-| [Some habits cost seals more than their size](seals-grow-faster-than-some-habits.md) | promise | open | `known_issue_a_review_grows_faster_than_the_habits_that_crossed` |
+| [Some habits cost seals more than their size](seals-grow-faster-than-some-habits.md) | promise | open | `known_issue_seals_cost_more_than_the_size_of_some_habits` |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |

@@ -1,10 +1,10 @@
 # After a revert with memory, keystrokes that both lives had in common hid what only one had typed
 
 - Class: lost
-- State: cannot be mended
+- State: partly mended
 - Found by: an independent tester of the old-disk fixes
 - Cases: none
-- Test: `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` in `crates/protocol/src/peer/tests/reverts.rs`
+- Test: `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` and `lives_that_write_the_same_line_in_the_same_place_each_keep_it` in `crates/protocol/src/peer/tests/reverts.rs`
 
 **How it showed.** On real peers, with a process that was put back with its memory. The first life had typed "Torque 140 Nm" key by key, and the second "Torque 120 Nm". Of that, the fleet kept "20 Nm".
 Or the first typed "wind 40" and corrected its first word, and the second "fuel 20". Then "fuel" was in no text, and had no report. Lines with nothing in common were both kept.
@@ -26,3 +26,7 @@ The unfinished line has the test `known_issue_an_unfinished_line_from_just_befor
 So the fleet's copy and its own are alike whether a line was typed once before the snapshot, or once in each life. One history needs the line once, and the other twice.
 Both answers were built. To count such keystrokes once lost "Torque 1", as above. To count them twice doubles an unfinished line, which is what it does.
 Only fresh random bytes with every keystroke would tell them apart, and those do not fit in the four bytes that an edit may cost on a link.
+
+**A tag for each line.** That argued cost, and a line can pay for what a keystroke cannot. An edit that has a line break now leaves a stub even if it names a run. A stub has a hash of the client's id for the edit, so two lives' equal lines differ by it, and both are kept.
+It costs nine bytes for each such edit on each link, and a stub on each peer for a day. The scenarios' typists write no line breaks, so no figure shows that.
+What is left: equal edits with no line break, or under equal ids, still pass for one, and so does all if nothing proves the revert. An unfinished line still stands twice.

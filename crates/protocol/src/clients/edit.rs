@@ -41,6 +41,13 @@ impl Draft {
         attempt.run.is_none() && self.base().is_none()
     }
 
+    fn ends_a_line(&self) -> bool {
+        match self {
+            Draft::Patches(_, patches) => patches.iter().any(|it| it.inserted.contains('\n')),
+            Draft::Append(text) | Draft::Lines(text) => text.contains('\n'),
+        }
+    }
+
     fn base(&self) -> Option<Revision> {
         if let Draft::Patches(base, _) = self { *base } else { None }
     }
@@ -80,7 +87,9 @@ pub fn save<'a>(
     } else if run.is_some_and(|run| run != reports.run.id) {
         return Err(deny(env, reports, doc, &id, Rejection::RunEnded));
     }
-    let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
+    // Two lives of a reverted machine may write the same line under the same ids. Only their requests then differ.
+    let leaves_a_stub = is_bare || draft.ends_a_line();
+    let (request, maybe_saved_before) = (leaves_a_stub.then(hash), is_bare && reports.may_lack_receipts(env));
 
     let (issuer, current) = (issuer.into(), documents.catalog[doc].revision);
     let key_base = draft.base().filter(|_| matches!(&draft, Draft::Patches(_, patches) if is_one_key(patches)));
@@ -101,7 +110,7 @@ pub fn save<'a>(
     reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
-    let request = request.or_else(|| is_resent.then(|| RequestHash::of_resent(&name, &id)));
+    let request = if is_resent && !is_bare { Some(RequestHash::of_resent(&name, &id)) } else { request };
     if let Some(request) = request {
         reports.file_stub(env, documents, Stub::new(&name, request, First(ids)));
     }

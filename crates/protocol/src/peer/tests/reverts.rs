@@ -383,6 +383,28 @@ fn a_paste_with_a_base_does_not_pass_for_the_start_of_the_other_lifes() {
 }
 
 #[test]
+fn lives_that_write_the_same_line_in_the_same_place_each_keep_it() {
+    let write = |site: &mut Site, life: &str, pieces: &[&str]| {
+        for (number, &text) in pieces.iter().enumerate() {
+            let append = Request::Append { doc: "log".into(), id: format!("{life}-{number}"), text: text.into() };
+            let run = site.peers[VM].replica.reports.run.id;
+            site.ask(VM, Request::InRun { run, request: append.into() });
+            site.run_for(Duration::from_millis(20));
+        }
+    };
+    for pieces in [&["40 l\n"][..], &["4", "0", " ", "l", "\n"]] {
+        let first_life = |site: &mut Site| {
+            write(site, "first", pieces);
+            site.run_for(2 * MINUTE);
+        };
+        let mut site = Site::reverted(0, VM, day_two, first_life);
+        site.absent = vec![0, 1];
+        write(&mut site, "second", pieces);
+        assert_eq!(site.agreed("log"), "ice Day 2.40 l\n40 l\n", "a line is lost");
+    }
+}
+
+#[test]
 fn a_line_from_before_the_snapshot_stands_once_with_its_corrections() {
     let before = |site: &mut Site| {
         site.type_at(VM, 3, " Dax");

@@ -1,10 +1,10 @@
 # A backup brings back an unanswered edit that has been retried since
 
 - Class: wrong
-- State: cannot be mended
+- State: open
 - Found by: the fuzzer, in seeds 1509525348, 2880106896 and 483949052
 - Cases: none
-- Test: `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` in `rigs/lab/tests/simulated/retries.rs`
+- Test: `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` in `rigs/lab/tests/simulated/retries.rs`. `known_issue_a_backup_brings_back_an_edit_that_was_sent_again` is expected to fail
 
 **How it showed.** Only in the simulator. A peer crashed as it saved an edit, which was then in the log and not in its copy, and had no answer. The peer was backed up, and the log was damaged at that edit.
 The retry was saved, with no warning. Later the backup was put back, and the text stood twice. In the test that is reported as `doubled`.
@@ -36,3 +36,7 @@ Then the backup is put back. The peer again has an undelivered edit whose namesa
 A first try that is still alive would also have to be held back on every link, which was not built.
 
 **Since then** the double is reported for every kind of request: [see how](../a-known-id-never-runs-again.md#what-no-program-can-mend). An edit that was called "not saved", and that its client did not send again under the same id, comes back with no report of a double.
+
+**Only for edits that name a run?** Worked through, and not built. The stub of a resent edit has only a hash of its id, and a receipt does not say in which run it was made.
+So the `daily` history above returns as soon as the later day's edit meets a restart and is sent again, and the dropped edit would be a saved one. It would be exact if stubs and receipts both named the run, which changes two stored shapes.
+The proof does not cover the test's own history, so this is filed as open.

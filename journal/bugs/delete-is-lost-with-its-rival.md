@@ -42,3 +42,6 @@ An operator can now take that laptop's word, by `bring-home`: `a_destroyed_delet
 
 **Why no program can mend the rest.** The members have only the delete's id, in a cut. A retired laptop that names its targets may be telling the truth, or its new owner may have chosen them, and the members see the same bytes.
 A signature would not help, since that owner has the key, and a hash of each edit would be destroyed with the edit. To believe it would let any retired key delete any text after a write-off. So a person must vouch for the folder.
+
+**A digest in the cut?** A hash need not die with its edit: if each checkpoint had a digest of each stream, members could check a retired laptop's delete against it. So the argument holds only for the present ledger. It was not built.
+It changes what a checkpoint signs, the retired laptop would have to keep every change of that stream since the last digest, and a peer that lacks a folder cannot compute one.

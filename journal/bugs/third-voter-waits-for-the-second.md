@@ -16,3 +16,5 @@ That is worse than the stall, so it was taken out. To confirm a candidate before
 Bring that voter back, or restore the council.
 
 **Looked at again.** [No way was found that is both safe and a gain](../council-stalls.md#the-third-voter). The window is under five seconds, and is among the limits of the council.
+
+**Seen again.** Of three founding voters, one was stopped at once. A removal was then undecided for two minutes, and its operator's laptop said that it could not see why. That looks like the same wait, and was not traced.

@@ -3,7 +3,7 @@
 - Class: hang
 - State: open
 - Found by: a second reading of [the fix for a loss](write-off-takes-what-a-partial-peer-holds.md)
-- Test: `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder`, which demands the wait
+- Test: `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder`, which demands the wait. `known_issue_a_folder_does_not_pass_through_a_shipmate_that_lacks_it` is expected to fail
 
 It breaks F1 and S2: all are in contact, and the fleet needs a person. Nothing is lost while it waits.
 After `restore-council`, the holder [puts its text back](forced-write-off-took-an-absent-peers-text.md).

@@ -252,6 +252,21 @@ fn copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart() {
     fleet.assert_promises_kept();
 }
 
+#[test]
+#[should_panic(expected = "markers are left")]
+fn known_issue_cleanup_waits_for_an_operator_when_all_voters_are_copies() {
+    let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.seat(base, &[base, camp]);
+    let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
+    fleet.append(base, " 40 kn");
+    fleet.settle();
+    backups.iter().for_each(|(voter, backup)| fleet.restore_folder(*voter, backup));
+    [base, camp].into_iter().for_each(|voter| fleet.start(voter));
+    fleet.delete(ship, "40 ");
+    fleet.run_for(DAY / 24);
+    assert_eq!(fleet.markers(ship), 0, "markers are left");
+}
+
 /// The voters are put back to before the ship's ledger, which is from before the newcomer's admission. Returns how far
 /// the ship has read.
 fn copies_and_a_newcomer(seed: u64) -> (Fleet, Option<u64>) {

@@ -630,6 +630,13 @@ fn a_holder_beneath_a_shipmate_without_its_folder_puts_back_what_a_forced_write_
 }
 
 #[test]
+#[should_panic(expected = "it still waits")]
+fn known_issue_a_folder_does_not_pass_through_a_shipmate_that_lacks_it() {
+    let mut fleet = with_a_holder_beneath_a_shipmate_without_its_folder();
+    assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Cy", "it still waits");
+}
+
+#[test]
 fn a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder() {
     let mut fleet = with_a_holder_beneath_a_shipmate_without_its_folder();
     fleet.heal();

@@ -110,23 +110,35 @@ fn an_edit_that_is_sent_again_after_a_traceless_rollback_is_reported_when_its_fi
 }
 
 /// Only the backup has the first try. The disk is as it was just before, which a torn or damaged last commit also leaves.
+fn bring_back_an_unanswered_edit(tie: Tie, text: &str) -> (Fleet, [Span; 2]) {
+    let mut fleet = at_sea("wind");
+    fleet.isolate(&[SHIP]);
+    let (before, first) = (fleet.backup(SHIP), tie.entry(&mut fleet, text));
+    let first_ids = send(&mut fleet, &first).unwrap();
+    let backup = fleet.backup(SHIP);
+    fleet.restore(SHIP, &before);
+    come_home(&mut fleet, SHIP);
+    let ids = tie.send_again(&mut fleet, &first, text);
+    fleet.settle();
+    fleet.restore_copy(SHIP, &backup);
+    come_home(&mut fleet, SHIP);
+    (fleet, [first_ids, ids])
+}
+
 #[test]
 fn a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither() {
     for (tie, text) in [Tie::Run, Tie::Base, Tie::Bare].into_iter().flat_map(|tie| [(tie, FUEL), (tie, "!")]) {
-        let fleet = &mut at_sea("wind");
-        fleet.isolate(&[SHIP]);
-        let (before, first) = (fleet.backup(SHIP), tie.entry(fleet, text));
-        let first_ids = send(fleet, &first).unwrap();
-        let backup = fleet.backup(SHIP);
-        fleet.restore(SHIP, &before);
-        come_home(fleet, SHIP);
-        let ids = tie.send_again(fleet, &first, text);
-        fleet.settle();
-        fleet.restore_copy(SHIP, &backup);
-        come_home(fleet, SHIP);
+        let (mut fleet, both) = bring_back_an_unanswered_edit(tie, text);
         assert_eq!(fleet.text(SHORE[0]), format!("wind{text}{text}"));
-        assert_eq!(losses(fleet), [Lost::Doubled([first_ids, ids])]);
+        assert_eq!(losses(&mut fleet), [Lost::Doubled(both)]);
     }
+}
+
+#[test]
+#[should_panic(expected = "it stands twice")]
+fn known_issue_a_backup_brings_back_an_edit_that_was_sent_again() {
+    let (mut fleet, _) = bring_back_an_unanswered_edit(Tie::Run, FUEL);
+    assert_eq!(fleet.text(SHORE[0]).matches(FUEL).count(), 1, "it stands twice");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-924 mended, 65 partly mended, 49 open, and 10 that no program can mend.
+924 mended, 66 partly mended, 50 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -14,6 +14,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
 | [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
+| [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
@@ -60,6 +61,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
 | [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so` |
+| [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | partly mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [A line that is added under the last entry can land in a colleague's new one](a-line-landed-in-a-colleagues-entry.md) | wrong | partly mended | `a line that %s types under an old entry stays in that entry` |
@@ -124,8 +126,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [The target refuses edits again, and its hubs take 30 MiB more](the-target-refuses-edits-again.md) | promise | partly mended | `scenarios/starved-hub.toml` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | cannot be mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
-| [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | cannot be mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
-| [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | wrong | cannot be mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [The ledger forks if a majority of the voters forgets an entry](forgetful-majority-forks-the-ledger.md) | wrong | cannot be mended | `a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |

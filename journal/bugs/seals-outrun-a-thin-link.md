@@ -24,3 +24,5 @@ What fills the link is long lines. Disputes, which carry every side's wording, w
 |---|--:|---|
 | 771204702 | 29,427 and 2,406 | A returning peer was still fetching segments, one about every 20 s, and said so. The others rightly named it as behind. |
 | 771203383 | 37,395 and 2,666 | Two peers were three entries behind the leader, with 3,168 bytes queued for them. Their stable checkpoint had advanced 25 s before, so no one reason had lasted. One was seen clean 21 s later. |
+
+**Since.** The first seed still fails at 29b24160, and passes on a later build, whose history differs. The other two pass on both. That proves no fix: a crew still publishes a seal for each passage, and only [a peer that nobody hears](../the-bytes-of-seals.md#a-peer-that-nobody-hears) holds them back.

@@ -35,6 +35,7 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | `after_a_month_a_mark_comes_back_without_its_wordings` | It stopped all peers for 31 days, which moves only their clocks. That [may no longer delete](../bugs/wrong-clock-drops-the-sides-of-conflicts.md). A peer now runs for 31 shortened days, and the wordings must be gone as before. They must also outlast a clock that is a year ahead. |
 | `Fleet::patch_from` | Stricter. It gave all patches on one base one id, so `a_typist_who_is_ahead_of_a_slow_peer_…` saved only its first key. |
 | `known_issue_an_author_who_is_cut_off_at_its_last_key_…` | Turned round, and drawn for a shipmate and a laptop that is shut too. |
+| `may_end` in `fuzz/corrections.rs` | An edit may also end a conflict by making it read exactly as a choice that was on offer. That is a side with the later edits applied, and the same as **Use this**. Seed 4400000259 failed for it, also at 29b24160. A word that nobody wrote must still be marked. |
 | The model in `seals/tests/voyages.rs` | Its desks now know which seals have been delivered, as peers do. What it demands is unchanged. |
 
 ## People, and changed programs

@@ -227,6 +227,8 @@ impl Unseen {
 /// All of `extent`, from one author's `wordings`, of which the earlier prevail.
 pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &Unseen) -> Wording {
     let mut chosen = Vec::<Wording>::new();
+    // A long wording gives way to the corrections inside it, and still says where its author's text ended.
+    let own_end = wordings.iter().filter(|it| it.is_bounded[1]).map(|it| it.replaces.end).max();
     for wording in wordings {
         let Range { start, end } = wording.replaces;
         let overlaps = |it: &Wording| it.replaces == (start..end) || it.replaces.start < end && start < it.replaces.end;
@@ -249,7 +251,7 @@ pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &U
         parts.extend([gap, Some((wording.text.clone(), wording.pieces.clone().unwrap_or_default()))]);
         at = wording.replaces.end;
     }
-    parts.push(fill(at..extent.end, is_bounded[1]));
+    parts.push(fill(at..own_end.filter(|&end| at <= end).unwrap_or(extent.end), is_bounded[1]));
     let is_partial = parts.iter().any(Option::is_none) || chosen.iter().any(|wording| wording.is_partial);
     let parts = parts.into_iter().map(|part| part.unwrap_or_else(|| ("…".into(), vec![Piece::Unknown])));
     let (mut joined, pieces): (String, Vec<_>) = parts.unzip();

@@ -2,7 +2,7 @@
 //!
 //! Every word that no author ever had must lie under a conflict, and all peers must list the same conflicts. No two people type
 //! at once, and an outage lasts minutes, so no two edits that cross are both live. A fleet that is never apart must have none.
-//! No correction ends a conflict, unless it deletes all of the passage or makes it read as one side had it.
+//! No correction ends a conflict, unless it deletes all of the passage or makes it read as one side had it, or as its choice would.
 //! The conflicts then end as [`super::settlements`] says, and come back as [`super::versions`] says.
 
 use super::settlements::edit_and_settle;
@@ -86,6 +86,7 @@ fn may_end(conflict: &Conflict, text: &str, old: Range<usize>, typed: &str, left
     let now = &[&text[..old.start], typed, &text[old.end..]].concat()[place.clone()];
     [head, tail].iter().all(|part| part.trim().is_empty())
         || left.iter().any(|it| it.position <= place.end && place.start <= it.position + it.text.len())
+        || conflict.choices.iter().flatten().any(|choice| now == choice)
         || conflict.sides.iter().any(|side| match side.is_partial {
             true => side.text.split('…').all(|part| now.contains(part.trim())),
             false => now.trim() == side.text.trim() || [head, tail].iter().all(|part| side.text.contains(part.trim())),

@@ -601,3 +601,9 @@ fn a_side_of_one_word_is_whole_though_its_author_answered_before_it_had_all_of_t
     let tally = fuzz::run_crossings(778_000_261, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+#[test]
+fn the_side_of_a_restore_that_was_corrected_twice_has_no_lines_that_a_rival_appended() {
+    let tally = fuzz::run_crossings(4_400_000_537, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-924 mended, 66 partly mended, 50 open, and 8 that no program can mend.
+925 mended, 66 partly mended, 50 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -344,6 +344,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The retry of a saved edit was refused as protected](a-saved-edit-was-called-protected.md) | wrong | mended | `a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receipts` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
+| [The side of a corrected restore quoted lines that its rival had appended](a-side-had-a-rivals-appended-lines.md) | wrong | mended | `the_side_of_a_restore_that_was_corrected_twice_has_no_lines_that_a_rival_appended` |
 | [A side lacked a word whose copy had gone as spare, and to choose it deleted that word](a-side-lacked-a-word-that-went-as-a-spare-copy.md) | wrong | mended | `no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_left` |
 | [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | mended | `a woken tab types on in its new entry, %s that is back` |
 | [An edit that a write-off had kept was called absent while its peer caught up with a second one](absent-before-a-second-write-off.md) | wrong | mended | `every_kept_history_passes` |

@@ -21,6 +21,11 @@ pub enum Task {
 /// A peer that runs this late is starved, and not merely in a rush.
 const STARVED_LAG: Duration = Duration::from_secs(2);
 
+/// How long a peer with this `lag` waits between two pieces of work that can be put off, so that those take a small share of its time.
+pub fn pause_if_starved(lag: Duration) -> Duration {
+    if lag >= STARVED_LAG { 4 * lag } else { Duration::ZERO }
+}
+
 /// Outside a poll nothing is rationed.
 #[derive(Default)]
 pub struct Allowance {

@@ -2,6 +2,7 @@
 
 use super::replica::Replica;
 use super::{Inspector, Peer};
+use crate::allowance::pause_if_starved;
 use crate::api::{Conflict, ConflictId, Rejection, Reply};
 use crate::change::DocId;
 use crate::clients::edit::{self, Draft};
@@ -9,10 +10,12 @@ use crate::clients::retry::Attempt;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::FORKS;
+use crate::network::own_lag;
 use crate::replication::{Link, Replication, is_awaited, is_through, takes_changes};
 use crate::seals::{self, Audience, Contact, Editor, Intent, Issuer, Settlement, Survey};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// What is to follow [`advance`].
 #[derive(PartialEq, Eq)]
@@ -82,7 +85,10 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         // A reader cannot write seals, so behind such a gateway the others do.
         let mut gateways = links.iter().filter(|link| link.upward && link.local && link.freshness(network).is_some());
         let is_gateway = !gateways.any(|link| link.neighbour.is_none_or(may_write));
-        seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && is_crew(peer));
+        // Links that a starved peer has lost come back only if it has time for them.
+        let pause = if is_cut_off { pause_if_starved(own_lag(network)) } else { Duration::ZERO };
+        seals.reviews.set_pause(pause);
+        seals.stand_in.advance(&mut editor, is_away && is_gateway, pause, |peer| peer != me && is_crew(peer));
         let notes = editor.documents.catalog.find(names.closings().current(FORKS));
         seals.reviews.note_retyped(editor.documents, notes, editor.env.now);
         let is_fresh = |doc| matches!(contact(doc), Contact::Fresh | Contact::Queued);

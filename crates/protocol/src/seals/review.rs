@@ -86,6 +86,9 @@ pub struct Reviews {
     retyped: Option<(DocId, Revision)>,
     /// No review is due before this.
     next: Time,
+    /// Nor may one begin before this, for as long as there is a `pause` after each.
+    goes_on: Time,
+    pause: Duration,
 }
 
 impl Reviews {
@@ -136,7 +139,15 @@ impl Reviews {
     }
 
     pub fn deadline(&self) -> Time {
-        self.next
+        self.next.max(self.goes_on)
+    }
+
+    /// How long to wait after each review. Zero ends a wait at once.
+    pub fn set_pause(&mut self, pause: Duration) {
+        self.pause = pause;
+        if pause.is_zero() {
+            self.goes_on = Time::default();
+        }
     }
 
     /// Does one review if any is due, since each may load a document.
@@ -149,7 +160,7 @@ impl Reviews {
         renamer: impl Fn(&Identity) -> Option<PeerId>,
     ) {
         let now = editor.env.now;
-        if self.next > now {
+        if self.deadline() > now {
             return;
         }
         let busy_until = self.last_edit.map_or(now, |at| at + JUST_NOW);
@@ -162,6 +173,7 @@ impl Reviews {
         if let Some((doc, review)) =
             due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
         {
+            self.goes_on = now + self.pause;
             let mut published = Published::read(editor.env, editor.documents, doc);
             dormant::tidy(editor, &mut author.kept, &author.calendar, doc, &published.notes);
             let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));

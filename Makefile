@@ -256,8 +256,9 @@ chromium firefox:
 real-%: programs
 	$(TIMED) $(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
 
-real-overload: programs
-	DRIFTLINE=$(TARGET)/debug/driftline $(TIMED) $(TARGET)/debug/driftline-lab run scenarios/overload-quick.toml --mode real --program $(CURDIR)/rigs/on-one-core
+# The flood takes twelve minutes, and is not part of `make test`.
+real-overload real-flood: real-%: programs
+	DRIFTLINE=$(TARGET)/debug/driftline $(TIMED) $(TARGET)/debug/driftline-lab run scenarios/$*-quick.toml --mode real --program $(CURDIR)/rigs/on-one-core
 
 real-hosts: programs
 	$(TIMED) cargo test --workspace --locked --test hosts -- --ignored

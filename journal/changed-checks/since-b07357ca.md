@@ -36,4 +36,5 @@ That is a trade which was declined, so the bug is rightly listed as open.
 ## Since then
 
 The crossings of attachments are judged both before and after their rest, and `fuzz --logs` excuses only the first text that has no last line break. Both are as that reader asked.
+So is `make real-flood`, though it is too long for `make test`.
 Nobody has read [kills put off no base](kills-put-off-no-base.md) or [a stall takes time](a-stall-takes-time.md).

@@ -22,6 +22,12 @@ pub type Found = Result<Vec<u8>, BadParcel>;
 
 /// Each whole parcel, and an error for each that is damaged. A mailbox is read one mail at a time.
 pub fn parcels_in(mut file: impl BufRead) -> impl Iterator<Item = io::Result<Found>> {
+    // Editors put a byte order mark or empty lines in front.
+    let blank = |start: &[u8]| {
+        start.len() - start.strip_prefix("\u{feff}".as_bytes()).unwrap_or(start).trim_ascii_start().len()
+    };
+    let blank = file.fill_buf().map_or(0, blank);
+    file.consume(blank);
     let (one, mailbox) = if file.fill_buf().is_ok_and(|start| start.starts_with(b"From ")) {
         (None, Some(MessageIterator::new(file).map(|mail| Ok(mail?.unwrap_contents()))))
     } else {

@@ -76,6 +76,8 @@ fn a_parcel_is_found_once_however_it_was_sent_and_saved() {
                 mail.clone().into(),
                 mail.replace("\r\n", "\n").into(),
                 utf16,
+                format!("\n{mail}").into(),
+                format!("\u{feff}\r\nFrom ada\n{mail}").into(),
                 format!("From ada Mon Jan  4 10:00:00 2027\n{mail}\nFrom bo Mon Jan  4 11:00:00 2027\n\nThanks\n")
                     .into(),
                 multipart("related", &[in_base64("application/octet-stream", mail.as_bytes())]).into(),

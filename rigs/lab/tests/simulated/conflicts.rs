@@ -259,6 +259,19 @@ fn a_shipmate_seals_the_last_key_of_a_laptop_that_was_shut_at_once() {
 }
 
 #[test]
+fn a_gateway_reads_a_documents_seals_once_for_all_its_shipmates() {
+    let mut fleet = Fleet::new(driftline_lab::fleet::Plan::new(&[0, 1, 1, 1, 1], "a\nb\nc\nd\n"));
+    fleet.seat(SHORE, &[SHORE]);
+    fleet.isolate(&[1, 2, 3, 4]);
+    fleet.run_for(HOUR);
+    let reads = costs::counted("seals read for shipmates", &mut fleet, |fleet| {
+        (1..5).rev().for_each(|peer| _ = fleet.splice(peer, 2 * peer - 1..2 * peer - 1, "!"));
+        fleet.run_for(HOUR);
+    });
+    assert_eq!(reads, 1);
+}
+
+#[test]
 fn a_word_that_was_deleted_ashore_does_not_come_back_unseen_with_a_line_that_a_ship_typed_anew() {
     let mut fleet = fleet("Valve\nDo not open it.\nEnd\n");
     fleet.isolate(&[SHIP, MATE]);

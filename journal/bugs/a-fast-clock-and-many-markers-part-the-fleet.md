@@ -20,3 +20,5 @@ Reviews took half of a base's time on the first day and four fifths on the secon
 **Tried.** To hold reviews to a fifth of the time that really passes, while people edit. It was worse: [the journal](../backlogs-on-a-starved-peer.md) has the numbers.
 
 **Left to try.** A review parses all the wordings that its peer has kept since the oldest seal, which took a fifth of that base's time, and asks for the authors of whole passages, which took a sixth.
+
+**Since then** [the full fleet holds for the silent day](../three-days-again.md), at 16 edits a second on a clock of 150, and falls apart at the removal. One cause is mended: `a_gateway_reads_a_documents_seals_once_for_all_its_shipmates`.

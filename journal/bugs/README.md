@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-925 mended, 66 partly mended, 50 open, and 8 that no program can mend.
+925 mended, 67 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -26,6 +26,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | hang | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | hang | open | see its file |
+| [On a FUSE file system, each new mount makes the folder count as a copy](each-mount-of-fuse-makes-a-copy.md) | hang | open | see its file |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
@@ -49,6 +50,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
+| [Some soaks of up to 23 peers showed oddities that were not traced](leads-of-soaks-with-old-disks.md) | promise | open | see its file |
 | [After history's files are damaged, a listed version can become unreadable though its chapter is sound](listed-version-went-after-damage.md) | promise | open | `known_issue_after_damage_a_listed_version_can_go_though_it_is_owed` |
 | [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
 | [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
@@ -124,6 +126,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | see its file |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
 | [The target refuses edits again, and its hubs take 30 MiB more](the-target-refuses-edits-again.md) | promise | partly mended | `scenarios/starved-hub.toml` |
+| [`unpack` does not read every kind of mailbox](unpack-misses-some-mailboxes.md) | promise | partly mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | cannot be mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | wrong | cannot be mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |

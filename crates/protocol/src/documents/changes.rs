@@ -91,6 +91,14 @@ pub fn prefetch(env: &Env, documents: &Documents, docs: impl Iterator<Item = Doc
     env.store.prefetch(docs.map(|doc| Kind::Journal.slot(doc.0)));
 }
 
+/// Whether a change raises the document's clock by no more than a client's typing could.
+#[cold]
+fn is_typed_on(env: &mut Env, documents: &mut Documents, doc: DocId, change: &Change) -> bool {
+    let least = change.clock().saturating_sub(change.span().len.min(MAX_INSERTED_BYTES as u64));
+    documents.view(env, doc).is_ok_and(|view| view.document.clock() >= least)
+        || thin_fleet_copy(env, documents, doc, &Version::default()).is_some_and(|it| it.document.clock() >= least)
+}
+
 /// See [`Arrival::Dead`].
 pub(super) fn is_dead(documents: &Documents, change: &Change) -> bool {
     change.basis < documents.stability.stable() && !documents.progress.newest().cut.covers(change.span())
@@ -105,7 +113,7 @@ impl Documents {
         } else if is_dead(self, change) {
             env.counts.bump("dead on arrival");
             Arrival::Dead
-        } else if change.clock() > highest_clock(self.parts.progress.read()) && !self.is_typed_on(env, doc, change) {
+        } else if change.clock() > highest_clock(self.parts.progress.read()) && !is_typed_on(env, self, doc, change) {
             env.counts.bump("clock leaps too far");
             Arrival::Dead
         } else {
@@ -120,14 +128,6 @@ impl Documents {
             self.parts.previews.tell_if_hiding(&mut env.effects, doc);
             Arrival::New
         }
-    }
-
-    /// Whether a change raises the document's clock by no more than a client's typing could.
-    #[cold]
-    fn is_typed_on(&mut self, env: &mut Env, doc: DocId, change: &Change) -> bool {
-        let least = change.clock().saturating_sub(change.span().len.min(MAX_INSERTED_BYTES as u64));
-        self.view(env, doc).is_ok_and(|view| view.document.clock() >= least)
-            || thin_fleet_copy(env, self, doc, &Version::default()).is_some_and(|it| it.document.clock() >= least)
     }
 
     /// Makes one change. `edit_id` is the client's name for it.

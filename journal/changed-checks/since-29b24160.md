@@ -18,6 +18,7 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 |---|---|
 | `the_first_seeds_pass` | Stricter: seed 578 may no longer fail. |
 | `an_author_whose_receipt_has_expired_…` | Stricter: it demands a report with the edit's text, where a loss used to do. |
+| The checker | Stricter: [no shown text goes in silence](../no-text-leaves-in-silence.md). |
 | Two `known_issue_` tests, of a distant backlog and of a ledger that no disk has | Turned round. The second also demands that the two peers sync again. |
 
 ## Returns

@@ -186,6 +186,9 @@ impl Fleet {
     /// None if the peer is not awake, or does not hold the document.
     pub fn read(&mut self, peer: usize, doc: &str) -> Option<Reading> {
         self.finish_syncs(peer);
+        if self.is_awake(peer) {
+            self.machines[peer].ever_shown.note_sync();
+        }
         // Callers edit what they have read, so the read's own poll must bring nothing new.
         while self.is_awake(peer) && self.machines[peer].host.has_finished_job(self.now) {
             self.poll(peer);

@@ -19,6 +19,7 @@ pub(super) struct Made {
 
 pub(super) struct Insert {
     pub ids: Span,
+    pub text: String,
     pub anchor: Option<Id>,
     pub footing: Option<Id>,
 }
@@ -50,13 +51,17 @@ impl Fleet {
             match output {
                 Output::Observation(Observation::Issued { doc, change, footings, .. }) => {
                     let change = renumberings.under_first_ids(change);
-                    let anchored = change.edits.iter().filter_map(|edit| match *edit {
-                        Edit::Insert { anchor, .. } => Some((edit.span(), anchor)),
+                    let anchored = change.edits.iter().filter_map(|edit| match edit {
+                        Edit::Insert { anchor, text, .. } => Some((edit.span(), text.to_string(), *anchor)),
                         Edit::Delete { .. } => None,
                     });
                     let footings = footings.iter().map(|footing| footing.map(|id| renumberings.first_id(id)));
-                    let inserts =
-                        anchored.zip(footings).map(|((ids, anchor), footing)| Insert { ids, anchor, footing });
+                    let inserts = anchored.zip(footings).map(|((ids, text, anchor), footing)| Insert {
+                        ids,
+                        text,
+                        anchor,
+                        footing,
+                    });
                     let (ids, targets) = (change.span(), [(Index(0), targets(&change))].into());
                     let made = Made { author: peer, ids, inserts: inserts.collect(), targets };
                     self.edits.0.entry(doc.clone()).or_default().insert(ids.start, made);

@@ -139,7 +139,8 @@ impl Fleet {
         if !self.machines[peer].unchecked.is_empty() || !self.machines[peer].host.last_words.is_empty() {
             self.check_what_was_said(peer);
         }
-        let Machine { host, client, frozen, .. } = &mut self.machines[peer];
+        let Machine { host, client, frozen, ever_shown, .. } = &mut self.machines[peer];
+        ever_shown.note_crash();
         client.disconnect();
         *frozen = None;
         match how {
@@ -208,7 +209,7 @@ impl Fleet {
         self.crash(peer, Crash::Kill);
         self.say(format_args!("{peer} gets an old or empty disk"));
         self.machines[peer].host.restore(backup);
-        self.machines[peer].orders = Default::default();
+        (self.machines[peer].orders, self.machines[peer].ever_shown) = Default::default();
         self.machines[peer].told.start_over();
         self.harm_receipts(peer);
     }

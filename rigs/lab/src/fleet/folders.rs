@@ -26,10 +26,11 @@ impl Fleet {
 
     /// A peer that has dropped a folder no longer answers for what other peers wrote in it.
     pub(super) fn note_folders(&mut self, peer: usize) {
-        let Machine { host, lacked, .. } = &mut self.machines[peer];
+        let Machine { host, lacked, ever_shown, .. } = &mut self.machines[peer];
         let lacks =
             |it: &mut Inspector| BTreeSet::from_iter(self.changes.keys().filter(|doc| !Folders(it).has(doc)).cloned());
         let Some(lacks) = host.inspect(lacks) else { return };
+        lacks.difference(lacked).for_each(|doc| ever_shown.let_go(doc));
         let dropped = Version::from_iter(lacks.difference(lacked).flat_map(|doc| &self.changes[doc]).copied());
         if let Some(gone) = host.inspect(|it| dropped.without(it.have())).filter(|gone| !gone.is_empty()) {
             host.record.let_go(&gone);

@@ -22,6 +22,7 @@ mod readers;
 mod settings;
 mod silence;
 mod trace;
+mod vanishing;
 mod verdict;
 mod waits;
 
@@ -141,6 +142,7 @@ struct Machine {
     /// The documents outside its folders, or still arriving, after its last poll.
     lacked: BTreeSet<Arc<str>>,
     orders: orders::Orders,
+    ever_shown: vanishing::EverShown,
     told: outcomes::Told,
     /// What the trace last said of it.
     traced: trace::Traced,
@@ -231,6 +233,7 @@ impl Fleet {
                 calls: 0,
                 lacked: BTreeSet::new(),
                 orders: orders::Orders::default(),
+                ever_shown: Default::default(),
                 told: outcomes::Told::default(),
                 traced: trace::Traced::default(),
             }

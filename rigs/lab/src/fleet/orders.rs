@@ -125,6 +125,7 @@ impl Fleet {
             fault.into_iter().for_each(|fault| machine.host.record.fail(self.now, format!("in {doc} {fault}")));
         }
         heeded.notices.extend(notices);
+        machine.ever_shown.note(doc, &order.ids());
         machine.orders.0.insert(doc.clone(), (order, heeded));
     }
 

@@ -214,6 +214,9 @@ impl Fleet {
             (machine.host.last_look(now, island), std::mem::replace(&mut machine.host.record, Record::new(0, "", "")))
         };
         let (mut looks, mut records): (Vec<_>, Vec<_>) = self.machines.iter_mut().map(look).unzip();
+        let at_rest = members.iter().filter(|_| came_to_rest);
+        let silent = at_rest.filter_map(|&peer| self.vanished_in_silence(peer, looks[peer].as_ref()?));
+        let silent = Vec::from_iter(silent);
         tamper(&setup.fleet_record, &mut records, &mut looks);
 
         let evidence = Evidence {
@@ -231,7 +234,7 @@ impl Fleet {
         if let Some(ids) = flickered.spans().next() {
             report.fail(format!("{ids:?} left a peer's text, and came back without being issued again"));
         }
-        misnamed.into_iter().for_each(|why| report.fail(why));
+        misnamed.into_iter().chain(silent).for_each(|why| report.fail(why));
         if !came_to_rest {
             report.fail("the fleet did not come to rest in an hour of full contact".to_owned());
         }

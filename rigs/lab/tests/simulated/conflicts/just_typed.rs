@@ -134,3 +134,10 @@ fn the_half_word_at_which_the_link_died_stays_marked_if_a_colleague_changes_it()
         assert!(shown(&mut fleet, READER).iter().any(|it| it[0].contains('9')), "{}", fleet.text(READER));
     }
 }
+
+#[test]
+#[should_panic(expected = "whole side")]
+fn known_issue_the_side_of_a_typist_who_has_turned_back_can_have_a_rivals_correction() {
+    let tally = fuzz::run_crossings(4_500_001_323, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -26,6 +26,7 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 | Check | Change |
 |---|---|
 | `an_edit_has_moved_if_it_followed_its_anchor_past_text_that_a_thief_aboard_had_hidden` | It demanded the turned order, with a report. [The order no longer turns](../bugs/a-reissued-insert-changed-sides-unreported.md), so `an_edit_comes_home_on_its_side_of_text_that_a_thief_aboard_has_hidden` demands the right one, and `exact`. |
+| `an_edit_that_precedes_its_anchor_has_moved_though_its_first_character_is_deleted` | Likewise. It is now `an_edit_whose_first_character_is_deleted_stays_behind_an_anchor_that_a_thief_had_hidden`, and demands the right order and `exact`. With these two, no script is left for the rule that an edit before its anchor or footing has moved. |
 | `check_reissue` in `crates/text/tests/text/histories.rs` | For the same reason, the one anchor that it allows may now be a marker that the crew has made. |
 | `refuse_bases_for_an_hour` in `crates/protocol/src/peer/tests/replica.rs` | It waits out [the document's own pause](../bugs/refused-preview-silences-a-shipmate.md) too, with the same limits. It also demands that the link's pause stays under a minute, which was a known issue. |
 

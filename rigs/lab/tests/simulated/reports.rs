@@ -1075,7 +1075,7 @@ fn a_peer_that_is_retired_when_only_one_document_has_caught_up_reports_what_a_sh
 }
 
 #[test]
-fn an_edit_that_precedes_its_anchor_has_moved_though_its_first_character_is_deleted() {
+fn an_edit_whose_first_character_is_deleted_stays_behind_an_anchor_that_a_thief_had_hidden() {
     let (mut fleet, [base, thief, ship]) = Fleet::with_text([0, 1, 1], "Day 1: fog");
     fleet.seat(base, &[base]);
     [thief, ship].into_iter().for_each(|peer| fleet.isolate(&[peer]));
@@ -1089,8 +1089,8 @@ fn an_edit_that_precedes_its_anchor_has_moved_though_its_first_character_is_dele
     fleet.run_to_the_moment(|fleet| fleet.text(base).contains("ice"));
     fleet.agree(base, Order::Revoke(vec![thief]));
     fleet.settle();
-    assert_eq!(fleet.text(base), "Log. Day 1:, ice fog");
+    assert_eq!(fleet.text(base), "Log. Day 1: fog, ice");
     let report = fleet.reports(ship).into_iter().find(|it| it.text == "+, ice").unwrap();
-    assert_eq!((report.outcome, report.moved_by), (Moved, Some(MovedBy::ChangedSides)));
+    assert_eq!((report.outcome, report.moved_by), (Exact, None));
     fleet.assert_promises_kept();
 }

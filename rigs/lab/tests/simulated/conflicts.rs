@@ -265,7 +265,7 @@ fn a_gateway_reads_a_documents_seals_once_for_all_its_shipmates() {
     fleet.isolate(&[1, 2, 3, 4]);
     fleet.run_for(HOUR);
     let reads = costs::counted("seals read for shipmates", &mut fleet, |fleet| {
-        (1..5).rev().for_each(|peer| _ = fleet.splice(peer, 2 * peer - 1..2 * peer - 1, "!"));
+        (1..5).rev().for_each(|peer| fleet.splice(peer, 2 * peer - 1..2 * peer - 1, "!"));
         fleet.run_for(HOUR);
     });
     assert_eq!(reads, 1);

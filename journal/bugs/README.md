@@ -416,7 +416,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that had moved was called `exact` after damage had taken its report](exact-after-a-damaged-report.md) | wrong | mended | `a_report_that_is_damaged_is_made_anew_from_its_receipt` |
 | [After an upgrade, an edit was reported `exact` though its neighbours had changed sides](exact-after-an-upgrade-with-changed-sides.md) | wrong | mended | `a_passage_rests_on_the_next_character_once_its_author_has_deleted_the_one_that_it_began_at` |
 | [After damage, an edit from an earlier absence was called `exact` without a look](exact-after-damage-of-an-edit-from-an-earlier-absence.md) | wrong | mended | `an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at` |
-| [An edit that stood before its anchor was called exact, if its first character had been deleted](exact-before-its-anchor.md) | wrong | mended | `an_edit_that_precedes_its_anchor_has_moved_though_its_first_character_is_deleted` |
+| [An edit that stood before its anchor was called exact, if its first character had been deleted](exact-before-its-anchor.md) | wrong | mended | `an_edit_whose_first_character_is_deleted_stays_behind_an_anchor_that_a_thief_had_hidden` |
 | [An edit that a write-off has taken is still reported as `exact`](exact-beside-a-write-offs-loss.md) | wrong | mended | `an_edit_that_never_died_is_absent_if_it_is_written_off` |
 | [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | mended | `a_members_delete_is_a_rival_though_it_is_removed_soon_after` |
 | [An edit was called `exact` though nothing was left to show that](exact-without-evidence.md) | wrong | mended | `an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence` |

@@ -600,7 +600,9 @@ impl<'c> Candidate<'c> {
     /// Whether it has been brought up to date from its author's published `seal`, and so has another key.
     fn has_taken_in(&self, seal: &Seal) -> bool {
         let has_added = |ids: Span| self.ours.passage.added().any(|it| overlap(it, ids));
-        !seal.is_answer && seal.author() == self.ours.author() && seal.newest().is_some_and(has_added)
+        // A guard has had the keys of its corrections all along.
+        let is_a_guard = self.ours.bounds.may_be_known && !self.ours.was_typed();
+        !is_a_guard && !seal.is_answer && seal.author() == self.ours.author() && seal.newest().is_some_and(has_added)
     }
 
     fn may_have_crossed(&self, seal: &Seal) -> bool {

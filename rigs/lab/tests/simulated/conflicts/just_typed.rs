@@ -141,3 +141,9 @@ fn known_issue_the_side_of_a_typist_who_has_turned_back_can_have_a_rivals_correc
     let tally = fuzz::run_crossings(4_500_001_323, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+#[test]
+fn a_guard_does_not_answer_for_the_correction_inside_it() {
+    let tally = fuzz::run_crossings(4_500_001_310, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-925 mended, 67 partly mended, 53 open, and 8 that no program can mend.
+925 mended, 67 partly mended, 54 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -15,6 +15,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
+| [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
 | [Rarely, a conflict in text that was just typed has a false side, and an entry conflicts](rare-false-sides-in-text-that-was-just-typed.md) | wrong | open | `known_issue_the_side_of_a_typist_who_has_turned_back_can_have_a_rivals_correction` |

@@ -131,3 +131,20 @@ In turns, on 32 idle cores with one disk. The second run of b07357ca waited 295 
 | Processor, s | 6,293, 6,557, 6,145 | 5,837, 5,649, 5,710 | 0.75 times; it is 0.91 |
 
 In the first run of 8bf879bd, the first five peers, which are [all that the checker named](bugs/peak-short-ends-with-markers.md), still had 189 markers at the end. The slowest hundredth is now receivers' returns and the hub's failure.
+
+That was not of base.0 alone: the checker named only the first five peers.
+
+## After the fixes of 0.13.0
+
+In turns, on 32 idle cores. The second run of 29b24160 waited 558 s for the host's cores, and the others under 25. f6bc2699 lacks the later fixes, of access, stalls and reverted machines among others.
+
+| | 29b24160 | f6bc2699 | Must |
+|---|--:|--:|--:|
+| Gates | 3 of 3 | 3 of 3 | 3 of 3 |
+| `delay_p99`, s | 2.9, 3.7, 3.5 | **3.2, 3.4, 3.1** | 2.6 |
+| `save_p99`, s | 0.32, 0.63, 0.30 | 0.32, 0.30, 0.29 | 0.4 |
+| Bytes an edit | 5.00, 5.55, 5.10 | **5.66, 5.46, 5.40** | 4.8 |
+| Largest peer, MiB | 103, 112, 105 | 107, 96, 96 | |
+| Processor, s | 6,093, 6,434, 5,968 | 5,876, 6,117, 5,993 | |
+
+Delay and processor time show no change. Against the two undisturbed runs, bytes rose by about 9%, which is not traced. More edits are sealed now.

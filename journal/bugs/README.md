@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-925 mended, 67 partly mended, 54 open, and 8 that no program can mend.
+925 mended, 67 partly mended, 61 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,7 +12,9 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
+| [A line that is pasted with a bullet, and then deleted, loses its conflict](a-line-copied-with-a-bullet-loses-its-conflict.md) | wrong | open | `leftovers.py a_line_that_is_copied_with_a_bullet_loses_its_conflict` |
 | [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | see its file |
+| [A second key with an old base garbles a word, with no conflict](a-second-key-with-an-old-base-garbles-a-word.md) | wrong | open | `leftovers.py a_second_key_with_an_old_base_garbles_a_word` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
@@ -23,6 +25,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | see its file |
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
+| [Two equal sorts double the last lines of a text, with no conflict](two-equal-sorts-double-the-last-lines.md) | wrong | open | `leftovers.py two_equal_sorts_double_the_last_lines` |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
@@ -39,9 +42,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
+| [A backup that is copied over an idle peer's folder lets removed people in again](a-backup-copied-over-an-idle-peer-lets-the-removed-in.md) | security | open | `leftovers.py a_backup_that_is_copied_over_lets_the_removed_in` |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
+| [A pack leaves out a folder's edits, and says that there is no new text](a-pack-leaves-out-edits-and-says-nothing-is-new.md) | promise | open | `leftovers.py a_pack_leaves_out_edits_and_says_that_nothing_is_new` |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
 | [In one seed, a report gets its verdict back with its folder, and the checker expects none](a-report-returns-with-its-folder-unlooked.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
@@ -61,6 +66,8 @@ Tests that are expected to fail have "known issue" in their names.
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
+| [The tablets' certificate does not always come back after a slow clock](the-certificate-does-not-come-back-after-a-slow-clock.md) | promise | open | see its file |
+| [Two kinds of rename at sea still end a protection](two-renames-at-sea-still-end-a-protection.md) | promise | open | `leftovers.py a_renamed_folder_of_attachments_loses_its_protection` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-925 mended, 67 partly mended, 61 open, and 8 that no program can mend.
+926 mended, 67 partly mended, 61 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -832,6 +832,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | mended | `a_salvage_has_every_kind_of_unsent_attachment_even_without_the_data` |
 | [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | mended | `a_side_of_one_word_is_whole_though_its_author_answered_before_it_had_all_of_the_rivals_keys` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
+| [A test listed an old disk's trash before it had caught up](a-test-listed-an-old-disks-trash-too-soon.md) | promise | mended | `going_back_on_a_backup_guesses_at_no_attachment` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [Markers that every member had acknowledged stayed until an absent ship was back](acknowledged-markers-waited-for-a-ship.md) | promise | mended | `a_checkpoint_that_one_voter_made_alone_becomes_stable_after_others_are_seated` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |

@@ -147,6 +147,8 @@ async fn going_back_on_a_backup_guesses_at_no_attachment() {
     bo.stop();
     fs::remove_dir_all(bo.folder.path()).and_then(|()| fs::rename(backup, bo.folder.path())).unwrap();
     bo.start().await;
+    // Until then an old disk may refuse to list its trash.
+    bo.reaches("it has caught up", |it| it.confirmed && !it.reads_wait).await;
     has_in_the_trash(&bo, 2).await;
     let said = String::from_utf8(bo.output(&format!("restore --all --before {moment} --yes"), "").stdout).unwrap();
     assert_eq!(said.matches("cannot tell whether the attachment").count(), 2, "{said}");

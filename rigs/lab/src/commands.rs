@@ -81,7 +81,7 @@ pub struct Fuzz {
     /// Has two changes of any kind cross, and checks each conflict's sides and its settlement.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers", "folders", "bad_disks", "shrink"])]
     // The only seeds with imports and settlements. Off, since it takes the place of the usual faults. Run it after a change to
-    // `seals`. See journal/proof-in-conflicts.md.
+    // `seals`. See journal/proof-for-conflicts.md.
     crossings: bool,
     /// Runs corrections and crossings in turn, with so low a budget for seals that most conflicts which are edited get a fence.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "crossings", "logs", "readers", "folders", "bad_disks", "shrink"])]

@@ -1,4 +1,4 @@
-//! Real peers on the kernel's networking. `docs/paths.md` has their figures.
+//! Real peers on the kernel's networking. `docs/paths.md` says how to run them.
 //!
 //! Every host is a network namespace, so no packet leaves this machine, and root is needed. The cases mostly wait, so all
 //! run at once. Each knows only the public interface, and its bound follows from the link, not from what the peers do now.

@@ -160,7 +160,7 @@ impl<'a> RemovalRaces<'a> {
         }
     }
 
-    /// It leaves out what `docs/limits.md` does: a crew of which only some are admitted, previews, and damage.
+    /// It leaves out a crew of which only some are admitted, previews, and damage.
     fn check_that_they_sync(&mut self, crew: &[usize]) {
         let doc = self.documents.choose(self.rng).expect("not empty");
         let mut typed = Vec::new();

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-926 mended, 67 partly mended, 61 open, and 8 that no program can mend.
+925 mended, 68 partly mended, 61 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -88,6 +88,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | partly mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
+| [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | partly mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | partly mended | `a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return` |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | partly mended | `only_a_starved_peer_gives_a_backlog_more_than_the_rest_of_its_turn` |
@@ -622,7 +623,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Corrections of text that was typed just before an outage had false sides, or no mark](text-that-was-just-typed-garbled-its-corrections.md) | wrong | mended | `an_author_who_is_cut_off_or_shut_down_at_its_last_key_disputes_no_correction_of_what_had_arrived` |
 | [The page makes false statements about parcels, the link and losses](the-page-misstates-parcels-links-and-losses.md) | wrong | mended | `a lost pack is not called acknowledged, a failed mail stays, and Fleet counts a parcel as news` |
 | [On a busy machine, the tour's typing jumped to the top, and the whole plan became a conflict](the-tour-once-marked-a-whole-plan.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
-| [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
 | ["55 psi" and "45 bar" gave "55 bar", unmarked](two-changes-to-one-sentence-merged-unmarked.md) | wrong | mended | `changes_within_one_sentence_are_a_conflict_after_a_short_outage_too` |

@@ -1,7 +1,7 @@
 # A thief's deletes in a ship's new text come home
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: an independent test of recent fixes
 - Cases: none
 - Test: `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` in `rigs/lab/tests/simulated/leaving_a_thief.rs`, and `edits_come_back_from_a_dropped_folder_and_without_the_thiefs_deletes_in_them` in `crates/daemon/tests/processes/captures.rs`

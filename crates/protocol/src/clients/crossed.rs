@@ -42,14 +42,14 @@ pub(super) fn passages(
     all.into_iter().filter(|it| has_a_rival(&it.places[0])).map(passage).collect()
 }
 
-/// Whether any of the `unseen` shifts has touched what is now this `place`, but for those that `are_own`.
-pub(super) fn has_a_rival(place: &Range<usize>, unseen: &[Shift], are_own: &[bool]) -> bool {
+/// Whether any of the `unseen` shifts has touched what is now this `place`, but for those that are `spared`.
+pub(super) fn has_a_rival(place: &Range<usize>, unseen: &[Shift], spared: &[bool]) -> bool {
     let Range { mut start, mut end } = *place;
-    std::iter::zip(unseen, are_own).rev().any(|(shift, is_own)| {
+    std::iter::zip(unseen, spared).rev().any(|(shift, is_spared)| {
         let [at, deleted, inserted] = [shift.position, shift.deleted, shift.inserted].map(|it| it as usize);
         let touches = at <= end && start <= at + inserted;
         start = if at + inserted < start { start + deleted - inserted } else { start.min(at) };
         end = if at <= end { end.max(at + inserted) + deleted - inserted } else { end };
-        touches && !is_own
+        touches && !is_spared
     })
 }

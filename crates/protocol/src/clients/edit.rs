@@ -106,7 +106,7 @@ pub fn save<'a>(
         Intent::Restoring | Intent::Settling(_) | Intent::Entry => return Err(Rejection::BaseTooOld),
     };
     let (revision, ids) = Issuer { intent, ..issuer }.issue(env, documents, doc, patches, &id)?;
-    key_base.into_iter().for_each(|base| documents.note_key(doc, current, base));
+    key_base.into_iter().for_each(|base| documents.note_key(env.now, doc, current, base));
     reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
@@ -180,11 +180,18 @@ fn place(
         Some(_) if (view.watchers > 0 || is_a_key) && is_recent() => Some(Sight::Live),
         Some(_) => Some(Sight::Blind),
     };
-    let has_a_rival =
-        |place: &Range<usize>| own_keys.as_ref().is_none_or(|it| crossed::has_a_rival(place, &unseen, it));
-    let crossed =
-        sight.map(|it| crossed::passages(&rebased, &view.document, &quotes, it, &documents.renumberings, has_a_rival));
-    let (crossed, Rebased { splices, gone, .. }) = (crossed.transpose()?, rebased);
+    let passages = |sight, spared: Option<&[bool]>| {
+        let has_a_rival = |place: &Range<usize>| spared.is_none_or(|it| crossed::has_a_rival(place, &unseen, it));
+        crossed::passages(&rebased, &view.document, &quotes, sight, &documents.renumberings, has_a_rival)
+    };
+    // Such a typist is no live one beside a colleague's change that has stood for seconds.
+    let old = unseen.len().saturating_sub(view.history.count_recent(now, TYPING_PAUSE));
+    let spared = Vec::from_iter(own_keys.iter().flatten().enumerate().map(|(at, &is_own)| is_own || at >= old));
+    let mut crossed = if spared.contains(&false) { passages(Sight::Blind, Some(&spared))? } else { Vec::new() };
+    if let Some(sight) = sight.filter(|_| crossed.is_empty()) {
+        crossed = passages(sight, own_keys.as_deref())?;
+    }
+    let Rebased { splices, gone, .. } = rebased;
     let gone = ids_at(gone, view.history.removed_since(base.unwrap_or(current)));
-    Ok((Patches { splices, gone }, crossed.unwrap_or_default()))
+    Ok((Patches { splices, gone }, crossed))
 }

@@ -13,6 +13,8 @@ pub(super) const MOST_QUOTED: usize = 1024;
 /// So many revisions are dated, each a second or more after the last.
 const MOST_DATED: usize = 6;
 const DATED_EVERY: Duration = Duration::from_secs(1);
+/// A busy peer may leave this long between two keys that were sent together.
+const LONGEST_STALL: Duration = Duration::from_secs(10);
 
 /// A [`Splice`] without its text. All three numbers count code points.
 #[derive(Clone, Copy)]
@@ -90,7 +92,12 @@ impl History {
     }
 
     /// The change that led away `from` this revision was a single key, whose client had seen the text of `base`.
-    pub(super) fn note_key(&mut self, from: Revision, base: Revision) {
+    pub(super) fn note_key(&mut self, from: Revision, base: Revision, now: Time) {
+        // Keys from before a long pause may be another client's. This one's next key must not take them for its own.
+        if self.keys_ahead_of(base, now, LONGEST_STALL).is_none() {
+            let since = self.shifts.range_mut(self.shifts.partition_point(|(revision, _)| revision.0 < base.0)..);
+            since.filter(|it| is_ahead(it, base)).for_each(|(_, shift)| shift.key_lag = 0);
+        }
         let newest = self.shifts.back_mut().filter(|(revision, _)| *revision == from);
         newest.into_iter().for_each(|(_, shift)| shift.key_lag = (from.0 - base.0 + 1).try_into().unwrap_or(u8::MAX));
     }
@@ -99,10 +106,14 @@ impl History {
     /// had no later one then. None unless the last of those came no longer `ago` than this.
     pub fn keys_ahead_of(&self, base: Revision, now: Time, ago: Duration) -> Option<Vec<bool>> {
         let since = self.shifts.range(self.shifts.partition_point(|(revision, _)| revision.0 < base.0)..);
-        let is_ahead =
-            |(from, shift): &(Revision, Shift)| shift.key_lag == u8::MAX || u64::from(shift.key_lag) > from.0 - base.0;
-        let (last, _) = since.clone().rfind(|it| is_ahead(it))?;
-        self.was_current(*last, now, ago).then(|| since.map(is_ahead).collect())
+        let (last, _) = since.clone().rfind(|it| is_ahead(it, base))?;
+        self.was_current(*last, now, ago).then(|| since.map(|it| is_ahead(it, base)).collect())
+    }
+
+    /// How many of the newest shifts came no longer `ago` than this, give or take a second.
+    pub fn count_recent(&self, now: Time, ago: Duration) -> usize {
+        let first = self.dates.iter().flatten().find(|&&(_, at)| now < at + ago + DATED_EVERY);
+        first.map_or(0, |(first, _)| self.shifts.len() - self.shifts.partition_point(|(it, _)| it.0 < first.0))
     }
 
     /// The text that the `newest` shifts deleted, in their order. Those whose text is no longer kept cease to be quoted.
@@ -169,6 +180,11 @@ impl History {
             + self.removed.capacity() * size_of::<(Revision, Span)>()
             + self.quoted.capacity() * size_of::<char>()
     }
+}
+
+/// Whether a shift since `base` was a key whose client had no later base.
+fn is_ahead((from, shift): &(Revision, Shift), base: Revision) -> bool {
+    shift.key_lag == u8::MAX || u64::from(shift.key_lag) > from.0 - base.0
 }
 
 /// What `edits` are about to delete from `document`, for [`History::quote`]. Nothing if that is too long.

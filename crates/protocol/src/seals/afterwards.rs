@@ -11,6 +11,7 @@ use super::{entries, known};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, journal, stranded};
 use crate::env::Env;
+use crate::identity::PeerId;
 use driftline_text::{Edit, Id, Span, StreamId, Version};
 
 /// For the changes of one `stream` that no checkpoint has, and that follow the last one that is `sealed`.
@@ -42,10 +43,14 @@ fn seals_of(text: Text, changes: &[Change], cut: &Version) -> Vec<Seal> {
             })),
             // No checkpoint has the delete, so its markers are still there.
             Edit::Delete { targets, .. } => targets.iter().for_each(|&ids| {
-                let only_adds = origins.typed.covers(ids);
-                parts.extend(
-                    text.document.position_of(ids.start).map(|at| Part { range: text.words_around(at..at), only_adds }),
-                );
+                let Some(range) = text.document.position_of(ids.start).map(|at| text.words_around(at..at)) else {
+                    return;
+                };
+                // A checkpoint can fall between a wrong key in an entry and its backspace.
+                let takes_back_a_key = ids.len == 1
+                    && ids.end() == edit.span().start
+                    && entries::is_inside_an_own_entry(text, PeerId::author_of(ids.start.stream), &range);
+                parts.push(Part { range, only_adds: origins.typed.covers(ids) || takes_back_a_key });
             }),
         }
     }

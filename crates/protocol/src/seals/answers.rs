@@ -209,7 +209,10 @@ fn due(
         }
         // Few come so far, and to bring one up to date takes a pass through the others.
         let is_corrected = |spare: &mut Range<usize>| {
-            let is_near = |place: Range<usize>| intact.iter().any(|(_, theirs)| pairs::are_near(&place, theirs));
+            // Joined with its corrections, typing that a rival had read would pass for a side of that rival's.
+            let is_near = |place: Range<usize>| {
+                intact.iter().any(|(theirs, at)| pairs::are_near(&place, at) && !known::was_read_by(ours, theirs))
+            };
             spare.start < spare.end
                 && !ours.passage.still_stands(text)
                 && ours.passage.remains(text).is_some_and(is_near)

@@ -4,6 +4,7 @@ use super::afterwards;
 use super::calendar::{Calendar, MONTH};
 use super::changed::Changed;
 use super::crossing::A_WORD;
+use super::cuts::Cut;
 use super::early::{self, Early};
 use super::fencing::{Aim, Fencing};
 use super::holding::{self, Audience, MOST_HELD};
@@ -128,8 +129,11 @@ pub struct Author {
     pub kept: OwnWordings,
     pub calendar: Calendar,
     begun: Begun,
-    /// Its last ones, oldest first. Each may be the copy of a marked line that is about to be deleted.
-    pastes: VecDeque<(DocId, Span)>,
+    /// Its last ones, oldest first. Each may be the copy of a marked line that is about to be deleted. It may be one with other
+    /// words at one end only if the document had seals then.
+    pastes: VecDeque<(DocId, Span, bool)>,
+    /// The last lines that it has deleted, and where. It may be moving them.
+    cut: Option<(DocId, Cut)>,
     /// If its last edit may be part of a long restore: where and when that was, and the ids of all its parts so far.
     restored: Option<((DocId, Time), Span)>,
     /// Only readers are within reach. They would deliver a last key, and cannot seal it, so each key's seal goes with it.
@@ -303,8 +307,12 @@ impl Author {
         let stands_alone = !matches!(intent, Intent::Plain | Intent::Entry);
         let exposure = Exposure { is_heard: self.is_heard, delivered, is_in_a_burst, stands_alone };
         let is_settling = matches!(intent, Intent::Settling(_));
-        let before =
-            |text: Text| Sealing::before(text, Changed(changed.0.clone()), &own, &published, is_settling, &exposure);
+        let before = |text: Text| {
+            if let Some(cut) = Cut::by(text, &changed) {
+                self.cut = Some((doc, cut));
+            }
+            Sealing::before(text, Changed(changed.0.clone()), &own, &published, is_settling, &exposure)
+        };
         let sealing = look_at(env, documents, doc, |text| text.remembering(&verdicts).focus(around.old, before))?;
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain | Intent::Entry) {
             env.now + TYPING_PAUSE
@@ -328,6 +336,8 @@ impl Author {
         // A seal that takes the place of one of these answers for a late edit, though its own may be prompt.
         let is_uncut = |edit: Span| documents.is_ours(edit) && !is_in_a_cut(documents, edit);
         let uncut = Vec::from_iter(published.iter().map(|seal| !seal.bounds.is_early && is_uncut(seal.edit.into())));
+        let may_be_a_move = !matches!(intent, Intent::Entry) && changed.0.iter().any(|it| it.new.len() > 1);
+        let had_seals = !read.seals.is_empty();
         let after = |text: Text| {
             let passages = if let Intent::Late(passages) | Intent::Undoing(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
@@ -372,7 +382,7 @@ impl Author {
                 _ => BTreeSet::new(),
             };
             if !matches!(intent, Intent::Settling(_)) {
-                let pastes = self.pastes.iter().filter(|it| it.0 == doc).map(|it| it.1);
+                let pastes = self.pastes.iter().filter(|it| it.0 == doc).map(|it| (it.1, it.2));
                 let standing = published.iter().enumerate().filter(|(at, _)| removed.binary_search(at).is_err());
                 let standing = standing.map(|(_, seal)| *seal).chain(&new);
                 let left = altered.iter().chain(&parts).chain(&fenced.notes).chain(&dormant);
@@ -382,6 +392,9 @@ impl Author {
             let continued = Vec::from_iter(taken.into_iter().zip(continued.into_iter().map(|(_, place)| place)));
             let earlier = continued.iter().map(|(own, _)| &own.seal).chain(removed.iter().map(|&at| published[at]));
             entering::carry_on(&mut new, earlier, matches!(intent, Intent::Entry).then_some(ids), edit);
+            if let Some((_, cut)) = self.cut.as_ref().filter(|it| it.0 == doc && may_be_a_move) {
+                new.iter_mut().for_each(|seal| cut.follow(text, seal));
+            }
             // Amid typing, each late key would make the next one late, and fill a thin link. But a paste may have undone a delete.
             let is_late = removed.iter().any(|&at| uncut[at] && (due == now || has_pasted_anew(published[at])));
             let count = pending.seals.len();
@@ -412,7 +425,7 @@ impl Author {
             && changed.0.iter().any(|it| it.new.len() > A_WORD as usize)
             && ids.len <= LONGEST_PASTE
         {
-            self.pastes.push_back((doc, ids));
+            self.pastes.push_back((doc, ids, had_seals));
             self.pastes.drain(..self.pastes.len().saturating_sub(MOST_PASTES));
         }
         Ok((revision, ids))
@@ -463,6 +476,7 @@ impl Author {
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
         self.published.remove(&doc);
         self.begun.forget(doc);
+        self.cut.take_if(|it| it.0 == doc);
         self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
     }
 

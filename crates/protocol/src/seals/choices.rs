@@ -129,6 +129,8 @@ struct Merged<'a> {
     sides: Vec<Vec<Letter>>,
     /// Someone has since deleted from what a side wrote.
     is_corrected: bool,
+    /// The same, but for new text that a rival [may have had](super::known), and so may have deleted itself.
+    is_surely_corrected: bool,
     /// Whether it begins in mid-sentence, and whether it ends so.
     is_open: [bool; 2],
     begins_a_line: bool,
@@ -166,9 +168,9 @@ impl<'a> Merged<'a> {
         let sealed_by =
             |it: &Quotation| seals.iter().filter(|seal| Some(seal.author()) == it.author).flat_map(named_by).collect();
         let sealed = quotations.iter().map(sealed_by).collect();
-        let is_corrected = seals.iter().any(|seal| {
+        let corrected = Vec::from_iter(seals.iter().filter(|seal| {
             seal.passage.runs.iter().any(|run| (run.is_added() || is_a_dispute(seal)) && !text.has_all(run.ids))
-        });
+        }));
         // Beyond a dispute, its sides are filled in from the text.
         let inner = is_disputed.iter().position(|&it| it).zip(is_disputed.iter().rposition(|&it| it));
         let is_later = |at: usize| !is_named[at] && inner.is_some_and(|(first, last)| first < at && at < last);
@@ -206,7 +208,8 @@ impl<'a> Merged<'a> {
             sealed,
             quotations,
             sides,
-            is_corrected,
+            is_corrected: !corrected.is_empty(),
+            is_surely_corrected: corrected.iter().any(|seal| !seal.bounds.may_be_known),
             is_open,
             begins_a_line: text.is_line_start(extent.start),
         }
@@ -264,7 +267,7 @@ impl<'a> Merged<'a> {
             added: &self.added,
             named: &self.sealed,
             is_open: self.is_open,
-            is_corrected: self.is_corrected,
+            is_corrected: self.is_surely_corrected,
         };
         let is_later = |it: &Placed| it.source == Source::Later && it.word.places().any(|at| !self.is_named[at]);
         let (words, are_later): (Vec<_>, Vec<_>) = result.iter().map(|it| (it.word, is_later(it))).unzip();

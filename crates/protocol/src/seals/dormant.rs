@@ -9,7 +9,7 @@ use super::conflicts;
 use super::crossing::overlap;
 use super::disputes::dispute;
 use super::kept::{OwnWordings, UNCUT};
-use super::notes::Note;
+use super::notes::{Cause, Note};
 use super::passage::Run;
 use super::published::{Editor, Published, companion};
 use super::seal::Seal;
@@ -69,19 +69,27 @@ pub fn follow_moves<'a>(
     dispute_anew(text, found, standing, ids).1
 }
 
-/// The same for passages of which these `pastes` were copies, before the edit cut or changed the originals.
+/// The same for passages of which these `pastes` were copies, before the edit cut or changed the originals. Each paste
+/// says whether it may have other words at one end of the sentence.
 pub fn follow_copies<'a>(
     text: Text,
-    pastes: impl Iterator<Item = Span>,
+    pastes: impl Iterator<Item = (Span, bool)> + Clone,
     left: impl Iterator<Item = &'a Note>,
     standing: impl Iterator<Item = &'a Seal>,
     ids: Span,
 ) -> Vec<Seal> {
-    let left = Vec::from_iter(left.filter(|it| it.lens[1] > 0).map(|note| (ids.start, note.clone())));
-    let pasted = Stretches::from_iter(pastes.filter(|_| !left.is_empty()).flat_map(|it| text.stretches(it)));
+    // To a copy it is all one whether its original goes at once or key by key.
+    let as_a_cut =
+        |note: &Note| if note.cause == Cause::Key { note.clone().caused_by(Cause::Cut) } else { note.clone() };
+    let left = Vec::from_iter(left.filter(|it| it.lens[1] > 0).map(|note| (ids.start, as_a_cut(note))));
+    let pastes = pastes.filter(|_| !left.is_empty());
+    let pasted = Stretches::from_iter(pastes.clone().flat_map(|it| text.stretches(it.0)));
+    let reworded = Stretches::from_iter(pastes.filter(|it| it.1).flat_map(|it| text.stretches(it.0)));
     let changed = Changed(pasted.0.iter().map(|it| Stretch { old: it.start..it.start, new: it.clone() }).collect());
-    let mut found = find(text, &changed, &left, Search::default());
-    found.retain(|found| pasted.touching(&found.place).iter().any(|it| covers(it, &found.place)));
+    let mut found = find(text, &changed, &left, Search { is_a_move: !reworded.0.is_empty(), ..Search::default() });
+    found.retain(|Found { place, is_whole, .. }| {
+        if *is_whole { &pasted } else { &reworded }.touching(place).iter().any(|it| covers(it, place))
+    });
     if !found.is_empty() {
         // The original may be such a paste itself, and still be marked.
         let standing = Vec::from_iter(standing);

@@ -19,6 +19,7 @@ mod choices;
 mod conflicts;
 mod copies;
 mod crossing;
+mod cuts;
 mod delivered;
 mod describing;
 mod disputes;

@@ -128,3 +128,42 @@ fn a_key_with_an_old_base_is_held_against_a_colleagues_change_whoever_has_just_t
         assert_eq!(shown(&mut fleet, READER), [["148", "145", "48"]], "{colleague}, {is_its_own}");
     }
 }
+
+#[test]
+fn a_second_key_with_an_old_base_is_no_live_typing_beside_an_old_change() {
+    let cases: [(&str, Patch, Patch); 3] = [
+        ("Set valve now.\nEnd\n", (9..9, "s"), (9..9, "d")),
+        ("Set valve now.\nEnd\n", (4..5, ""), (8..9, "")),
+        ("Set 45 psi.\nEnd\n", (4..5, ""), (5..6, "")),
+    ];
+    for (colleague, (text, theirs, ours)) in [SHORE, SHIP].into_iter().flat_map(|by| cases.clone().map(|it| (by, it))) {
+        let mut fleet = fleet(text);
+        fleet.toggle_watch(SHIP, Fleet::LOG, true);
+        fleet.run_for(HOUR);
+        let (base, end) = (fleet.read(SHIP, Fleet::LOG).unwrap(), text.len() - 1);
+        match colleague {
+            SHIP => fleet.patch_from(SHIP, &base, theirs.0, theirs.1).unwrap(),
+            _ => fleet.splice(colleague, theirs.0, theirs.1),
+        }
+        fleet.run_for(20 * SECOND);
+        fleet.patch_from(SHIP, &base, end..end, "s").unwrap();
+        fleet.patch_from(SHIP, &base, ours.0, ours.1).unwrap();
+        meet(&mut fleet);
+        assert_eq!(shown(&mut fleet, READER).len(), 1, "{colleague}: {}", fleet.text(READER));
+    }
+}
+
+#[test]
+fn an_old_change_elsewhere_does_not_make_live_typing_a_conflict() {
+    let mut fleet = fleet("Set valve now.\nEnd\n");
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.run_for(HOUR);
+    let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+    fleet.splice(SHORE, 18..18, "s");
+    fleet.run_for(20 * SECOND);
+    fleet.patch_from(SHIP, &base, 0..0, "x").unwrap();
+    fleet.splice(SHIP, 10..10, "s");
+    fleet.patch_from(SHIP, &base, 9..9, "d").unwrap();
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER).len(), 0);
+}

@@ -136,9 +136,14 @@ fn the_half_word_at_which_the_link_died_stays_marked_if_a_colleague_changes_it()
 }
 
 #[test]
-#[should_panic(expected = "whole side")]
-fn known_issue_the_side_of_a_typist_who_has_turned_back_can_have_a_rivals_correction() {
+fn the_side_of_a_typist_who_has_turned_back_does_not_have_a_rivals_correction() {
     let tally = fuzz::run_crossings(4_500_001_323, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn to_choose_the_delete_of_a_new_line_leaves_no_word_that_was_typed_into_it() {
+    let tally = fuzz::run_crossings(4_500_001_179, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
 

@@ -107,3 +107,9 @@ fn a_first_text_that_another_has_gone_on_with_and_the_middle_of_an_entry_raise_n
         assert!(tally.failures.is_empty(), "{tally}");
     }
 }
+
+#[test]
+fn a_shipmate_seals_no_entry_for_a_backspace_that_came_just_after_a_checkpoint() {
+    let tally = fuzz::run_logs(4_500_001_587, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -416,3 +416,73 @@ fn every_version_of_a_marked_word_comes_back_marked_in_a_text_that_has_no_stop()
         assert!(shown(&mut fleet, 1).iter().any(|it| it[0].contains(passage)), "{version}");
     }
 }
+
+#[test]
+fn a_line_keeps_its_conflict_if_it_is_pasted_with_other_words_before_it_is_deleted() {
+    const LINE: &str = "Set 58 psi.\n";
+    for (copy, is_by_keys) in [("- Set 58 psi.\n", false), ("Set 58 bar.\n", false), ("- Set 58 psi.\n", true)] {
+        let mut fleet = corrected_apart(|fleet| fleet.append(READER, STEPS));
+        put_at_the_end(&mut fleet, SHORE, copy);
+        match is_by_keys {
+            true => (0..LINE.len() - 1).rev().for_each(|at| fleet.splice(SHORE, at..at + 1, "")),
+            false => fleet.splice(SHORE, 0..LINE.len(), ""),
+        }
+        meet(&mut fleet);
+        assert_all_show(&mut fleet, &[["58", "48", "55"]]);
+    }
+}
+
+#[test]
+fn a_line_that_was_pasted_before_there_was_a_conflict_is_no_copy_of_it() {
+    let mut fleet = apart("Set 45 psi.\nGo.\n", |fleet| {
+        put_at_the_end(fleet, SHORE, "The spare pump holds 58 psi.\n");
+        fleet.splice(SHIP, 4..5, "5");
+        fleet.splice(SHORE, 5..6, "8");
+    });
+    fleet.delete(SHORE, "Set 58 psi.\n");
+    meet(&mut fleet);
+    assert_all_show(&mut fleet, &[]);
+}
+
+#[test]
+fn lines_that_two_people_both_move_to_the_end_are_marked() {
+    const LIST: &str = "Winch: 4 litres\nAnchor: 7 litres\nBoiler: 12 litres\nCrane: 30 litres\n";
+    const LOG: &str = "## 14:05 ada\nFog\n## 09:00 bo\nClear sky\n## 11:30 cy\nSome cloud\n";
+    type Way = fn(&mut Fleet, usize, &str, &str);
+    let ways: [Way; 2] = [
+        |fleet, peer, text, first| fleet.paste(peer, 0..text.len(), &[&text[first.len()..], first].concat()),
+        |fleet, peer, _, first| {
+            fleet.delete(peer, first);
+            put_at_the_end(fleet, peer, first);
+        },
+    ];
+    for (number, way) in ways.into_iter().enumerate() {
+        for (text, first) in [(LIST, "Winch: 4 litres\n"), (LOG, "## 14:05 ada\nFog\n")] {
+            let both = |fleet: &mut Fleet| [SHIP, SHORE].into_iter().for_each(|peer| way(fleet, peer, text, first));
+            let mut at_once = fleet(text);
+            at_once.run_for(HOUR);
+            both(&mut at_once);
+            meet(&mut at_once);
+            // A cut and a paste that both cross within a round trip are live typing.
+            for (at, mut fleet) in [apart(text, both), at_once].into_iter().enumerate().take(2 - number) {
+                let marked = String::from_iter(shown(&mut fleet, READER).into_iter().map(|it| it[0].clone()));
+                assert!(marked.contains(first.trim()), "{number}, {at}: {:?}", fleet.text(READER));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_line_that_one_moves_to_the_end_is_no_rival_of_an_entry_nor_is_one_that_recurs() {
+    let mut fleet = apart(STEPS, |fleet| {
+        fleet.delete(SHIP, "Check the oil.\n");
+        put_at_the_end(fleet, SHIP, "Check the oil.\n");
+        fleet.append(SHORE, "All well.\n");
+    });
+    assert_all_show(&mut fleet, &[]);
+    let mut fleet = apart("All well.\nFog.\nAll well.\nSun.\n", |fleet| {
+        fleet.splice(SHIP, 0..10, "");
+        [SHIP, SHORE].into_iter().for_each(|peer| put_at_the_end(fleet, peer, "All well.\n"));
+    });
+    assert_all_show(&mut fleet, &[]);
+}

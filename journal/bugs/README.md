@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-925 mended, 68 partly mended, 61 open, and 8 that no program can mend.
+929 mended, 68 partly mended, 57 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,20 +12,16 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | see its file |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
-| [A line that is pasted with a bullet, and then deleted, loses its conflict](a-line-copied-with-a-bullet-loses-its-conflict.md) | wrong | open | `leftovers.py a_line_that_is_copied_with_a_bullet_loses_its_conflict` |
 | [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | see its file |
-| [A second key with an old base garbles a word, with no conflict](a-second-key-with-an-old-base-garbles-a-word.md) | wrong | open | `leftovers.py a_second_key_with_an_old_base_garbles_a_word` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
-| [Rarely, a conflict in text that was just typed has a false side, and an entry conflicts](rare-false-sides-in-text-that-was-just-typed.md) | wrong | open | `known_issue_the_side_of_a_typist_who_has_turned_back_can_have_a_rivals_correction` |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | see its file |
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
-| [Two equal sorts double the last lines of a text, with no conflict](two-equal-sorts-double-the-last-lines.md) | wrong | open | `leftovers.py two_equal_sorts_double_the_last_lines` |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
@@ -327,6 +323,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit went unsealed if its laptop slept through the absence](a-laptop-slept-through-its-absence.md) | wrong | mended | `an_edit_is_late_though_its_laptop_sleeps_through_the_absence` |
 | [Under `mirror`, a late close counted as a second load](a-late-close-counted-as-a-load.md) | wrong | mended | `a_late_close_is_no_second_load` |
 | [After `revoked-edits leave-out`, a shipmate warned for good of a last copy](a-left-out-file-stayed-unsent.md) | wrong | mended | `a_file_that_a_revocation_has_unlisted_is_not_at_stake` |
+| [A line that is pasted with a bullet, and then deleted, loses its conflict](a-line-copied-with-a-bullet-loses-its-conflict.md) | wrong | mended | `a_line_keeps_its_conflict_if_it_is_pasted_with_other_words_before_it_is_deleted` |
 | [`mirror --put-back` put a line under another heading](a-line-was-put-back-under-another-heading.md) | wrong | mended | `a_line_is_put_back_under_its_own_heading` |
 | [A line that has U+FFFE could not be replaced](a-line-with-fffe-could-not-be-replaced.md) | wrong | mended | `a_text_may_have_any_character` |
 | [A document shows another document's photograph, and settling two versions of a file breaks its links](a-log-showed-another-cameras-photograph.md) | wrong | mended | `two_cameras_that_use_one_name_keep_their_own_links` |
@@ -355,6 +352,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Under `mirror --encoding`, a rotation garbled the whole log](a-rotation-garbled-a-log-under-an-encoding.md) | wrong | mended | `an_archive_or_a_copy_of_a_file_in_utf_8_is_read_so_whatever_the_loggers_encoding` |
 | [A log that was rotated while `mirror` was stopped stood twice](a-rotation-with-no-mirror-doubled-the-log.md) | wrong | mended | `a_log_that_is_rotated_while_no_mirror_runs_is_not_doubled` |
 | [The retry of a saved edit was refused as protected](a-saved-edit-was-called-protected.md) | wrong | mended | `a_saved_edit_is_not_called_protected_after_its_peer_has_lost_its_receipts` |
+| [A second key with an old base garbles a word, with no conflict](a-second-key-with-an-old-base-garbles-a-word.md) | wrong | mended | `a_second_key_with_an_old_base_is_no_live_typing_beside_an_old_change` |
 | [A settlement garbled an edit to words that were in no dispute](a-settlement-garbled-a-crossing-edit.md) | wrong | mended | `a_settlement_leaves_the_words_that_every_side_has_to_a_crossing_edit` |
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [The side of a corrected restore quoted lines that its rival had appended](a-side-had-a-rivals-appended-lines.md) | wrong | mended | `the_side_of_a_restore_that_was_corrected_twice_has_no_lines_that_a_rival_appended` |
@@ -551,6 +549,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A garbled number that is put back has lost its conflict](put-back-unmarks-a-garbled-number.md) | wrong | mended | `a_garbled_number_that_is_put_back_keeps_its_conflict` |
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
 | [A file whose folder was arriving was said not to exist](python-download-denied-a-file-that-was-arriving.md) | wrong | mended | `a_download_keeps_its_target_private_and_waits_for_the_whole_list` |
+| [Rarely, a conflict in text that was just typed has a false side, and an entry conflicts](rare-false-sides-in-text-that-was-just-typed.md) | wrong | mended | `the_side_of_a_typist_who_has_turned_back_does_not_have_a_rivals_correction` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
 | [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |
@@ -627,6 +626,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
 | ["55 psi" and "45 bar" gave "55 bar", unmarked](two-changes-to-one-sentence-merged-unmarked.md) | wrong | mended | `changes_within_one_sentence_are_a_conflict_after_a_short_outage_too` |
 | [Two different choices, made apart, raised no conflict](two-different-choices-raised-no-conflict.md) | wrong | mended | `two_settlements_that_type_one_word_alike_and_differ_in_another_are_a_conflict` |
+| [Two equal sorts double the last lines of a text, with no conflict](two-equal-sorts-double-the-last-lines.md) | wrong | mended | `lines_that_two_people_both_move_to_the_end_are_marked` |
 | [Two first entries of a log ran together](two-first-entries-ran-together.md) | wrong | mended | `web/tests/conflict-sides.test.ts` |
 | [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |

@@ -57,4 +57,4 @@ A mirror takes four of a user's 128 fanotify queues.
 
 From seed 74000000, under the judge that excuses no report: 3,000 days with editors as processes passed, and 1,000 each with weather and with cleanings. Of 3,000 plain days, 74002092 failed.
 There an editor deleted a `---`, the document was renamed, git made a new one under the old name, and the editor saved again. So its one delete reached two documents.
-The judge allows that for a line that is written once, but counts the deletes of a recurring one across all documents. By reading, nothing is gone that this editor had not deleted. The judge is unchanged, so that seed still fails.
+The judge allows that for a line that is written once, but counts the deletes of a recurring one across all documents. By reading, nothing is gone that this editor had not deleted. The judge is unchanged, so that seed still fails: `known_issue_one_delete_of_a_recurring_line_reaches_two_documents`.

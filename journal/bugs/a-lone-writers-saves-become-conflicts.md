@@ -13,3 +13,4 @@
 **Fix.** On Linux `mirror` [asks which process made the save](../who-made-a-save.md), so one open editor makes none beside `grep` or git.
 
 **Left, and worse than it was,** since no line may go to a report alone. It is 16% for a writer who reopens the file, and 18% where reads cannot be seen. [To trust a new process lost lines](a-recovered-editor-deleted-lines.md).
+`known_issue_over_one_save_in_twenty_of_a_writer_who_reopens_the_file_makes_a_conflict` has the earlier limit.

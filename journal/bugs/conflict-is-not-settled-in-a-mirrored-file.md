@@ -17,3 +17,5 @@ That was a guess, and an independent test showed its price. A stale editor ticke
 An idle editor that never had the dropped wording would save the same, so that wording is kept as a side or in a report.
 
 **Since then** that holds only for one's own wording. To let a save delete a colleague's [lost it to a cherry-pick](a-cherry-pick-passes-for-a-choice-of-wording.md).
+
+`known_issue_a_colleagues_wording_comes_back_when_it_is_deleted_in_the_file` shows what is left.

@@ -58,4 +58,4 @@ Each of these demanded that a save stand, with no conflict, where a second edito
 
 `a_parcel_survives_a_mails_transfer_encoding` gave bodies in base64 and quoted-printable with no header that names the encoding. Those inputs are given up, since only a guess could decode them. `a_parcel_is_found_once_however_it_was_sent_and_saved` has both encodings with their headers.
 
-[A second reading](since-29b24160-second-reading.md) found six of these changes weaker. Its other remedies are not applied.
+[A second reading](since-29b24160-second-reading.md) found six of these changes weaker. [Its remedies are applied](remedies-of-two-readings.md).

@@ -100,18 +100,30 @@ async fn a_late_close_is_no_second_load() {
     it.shows("Log\nBoris\n").await;
 }
 
+const BOTH_WORDINGS: &str = "Tank\nFill to 62 l\nFill to 71 l\n";
+
+/// The document and the file, once the file's user has `saved` one wording of a conflict. The 62 is a colleague's.
+async fn after_a_choice_in_the_file(saved: &str) -> [String; 2] {
+    let mut it = Stepped::of("Tank\nFill to 80 l\n").await;
+    it.load();
+    let edit = serde_json::json!({"id": "x", "patches": [[13, 2, "62"]]});
+    it.0.client().post::<serde_json::Value>("/v1/docs/log/edits", &edit).await.unwrap();
+    it.save("Tank\nFill to 71 l\n").await;
+    assert_eq!(it.load(), BOTH_WORDINGS);
+    [it.reopen_and_save(saved).await, it.load()]
+}
+
 #[tokio::test]
 async fn only_ones_own_wording_of_a_conflict_can_be_deleted_in_the_file() {
-    const BOTH: &str = "Tank\nFill to 62 l\nFill to 71 l\n";
-    for (saved, text) in [("Tank\nFill to 62 l\n", "Tank\nFill to 62 l\n"), ("Tank\nFill to 71 l\n", BOTH)] {
-        let mut it = Stepped::of("Tank\nFill to 80 l\n").await;
-        it.load();
-        let edit = serde_json::json!({"id": "x", "patches": [[13, 2, "62"]]});
-        it.0.client().post::<serde_json::Value>("/v1/docs/log/edits", &edit).await.unwrap();
-        it.save("Tank\nFill to 71 l\n").await;
-        assert_eq!(it.load(), BOTH);
-        assert_eq!([it.reopen_and_save(saved).await, it.load()], [text; 2]);
-    }
+    assert_eq!(after_a_choice_in_the_file("Tank\nFill to 62 l\n").await, ["Tank\nFill to 62 l\n"; 2]);
+    assert_eq!(after_a_choice_in_the_file("Tank\nFill to 71 l\n").await, [BOTH_WORDINGS; 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the colleague's wording is back")]
+async fn known_issue_a_colleagues_wording_comes_back_when_it_is_deleted_in_the_file() {
+    let wanted = "Tank\nFill to 71 l\n";
+    assert_eq!(after_a_choice_in_the_file(wanted).await, [wanted; 2], "the colleague's wording is back");
 }
 
 /// As `vim -r` does, or a script that makes a backup and then puts its working copy in place.
@@ -170,6 +182,8 @@ async fn without_inotify_a_rewording_stands_under_a_conflict_and_one_command_put
     it.0.says(&put_back);
     it.0.refuses(&put_back, "no report has the id");
     it.0.shows("Log\nWind 10 kn\nWind 12 kn\n").await;
+    let left = it.0.client().get::<Vec<Conflict>>("/v1/conflicts").await.unwrap();
+    assert_eq!(Vec::from_iter(left.iter().map(|it| it.text.as_str())), ["Wind 12 kn\n"]);
 }
 
 #[tokio::test]

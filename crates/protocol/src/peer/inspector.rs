@@ -330,6 +330,11 @@ impl Inspector<'_> {
         self.1.find(self.0, doc).is_some_and(|doc| self.0.replica.documents.previews.get(doc).is_some())
     }
 
+    /// Whether a read shows a copy with stranded edits, in place of the fleet's.
+    pub fn shows_old_copy(&self, doc: &str) -> bool {
+        self.1.find(self.0, doc).is_some_and(|doc| self.0.replica.documents.shows_old_copy(doc))
+    }
+
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
     /// Shipmates that are cut off together cannot vouch for each other.
     pub fn is_fresh(&self, doc: &str) -> bool {

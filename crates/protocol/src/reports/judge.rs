@@ -94,13 +94,18 @@ impl<'a> Evidence<'a> {
     /// That is its anchor or its footing. No notice tells of it if that character was away meanwhile, under a delete that came to nothing.
     fn has_text_before_what_it_followed(&self, ids: Span, inserts: &[Foothold]) -> bool {
         let place = |ids| Some(self.copy.stretches_of(self.documents.renumberings.current(First(ids))).first()?.start);
-        // The ids up to the next insert's are its own, or those of deletes, which have no place.
-        let ends = inserts.iter().skip(1).map(|next| next.offset).chain([ids.len]);
-        inserts.iter().zip(ends).any(|(insert, end)| {
-            let own = place(Span { start: ids.start.plus(insert.offset), len: end - insert.offset });
-            own.is_some() && [insert.anchor, insert.footing].into_iter().flatten().any(|left| place(left.into()) > own)
-        })
+        any_precedes_what_it_followed(ids, inserts, place)
     }
+}
+
+/// `place` says where the first character of some ids stands, of those that are in the text.
+fn any_precedes_what_it_followed(ids: Span, inserts: &[Foothold], place: impl Fn(Span) -> Option<usize>) -> bool {
+    // The ids up to the next insert's are its own, or those of deletes, which have no place.
+    let ends = inserts.iter().skip(1).map(|next| next.offset).chain([ids.len]);
+    inserts.iter().zip(ends).any(|(insert, end)| {
+        let own = place(Span { start: ids.start.plus(insert.offset), len: end - insert.offset });
+        own.is_some() && [insert.anchor, insert.footing].into_iter().flatten().any(|left| place(left.into()) > own)
+    })
 }
 
 /// Whether a write-off that the document has passed covers the edit that was saved under `ids`. One whose folder is not here
@@ -116,4 +121,27 @@ pub fn is_undone(documents: &Documents, copy: &Document, ids: First<Span>, inser
     let stands = |ids| !copy.stretches_of(ids).is_empty();
     inserts && !stands(documents.renumberings.current(ids))
         || documents.renumberings.all_current(First(targets.to_vec().into())).spans().any(stands)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use driftline_text::{Id, StreamId};
+
+    #[test]
+    fn an_insert_that_stands_before_its_anchor_or_footing_has_moved_though_its_first_character_is_gone() {
+        let id = |counter| Id { stream: StreamId(1), counter };
+        let (footing, anchor, own) = (id(0), id(1), Span { start: id(10), len: 3 });
+        let inserts = [Foothold { offset: 0, anchor: Some(anchor), footing: Some(footing) }];
+        for (text, has_moved) in [
+            (&[footing, anchor, id(11), id(12)][..], false),
+            (&[footing, id(11), id(12), anchor], true),
+            (&[anchor, id(11), footing], true),
+            (&[anchor, footing], false),
+            (&[id(12)], false),
+        ] {
+            let place = |ids: Span| text.iter().position(|&it| Version::from_iter([ids]).contains(it));
+            assert_eq!(any_precedes_what_it_followed(own, &inserts, place), has_moved, "{text:?}");
+        }
+    }
 }

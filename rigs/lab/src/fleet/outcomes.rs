@@ -240,6 +240,7 @@ impl Fleet {
     ) -> Vec<Verdict> {
         let Machine { host, told, .. } = &mut self.machines[peer];
         let text = host.inspect(|it| Some(Order::of(it.peek_ids(&report.doc).ok()?))).flatten();
+        let shows_old_copy = host.inspect(|it| it.shows_old_copy(&report.doc)) == Some(true);
         let (unprovable, forgotten) = (told.unprovable.clone(), host.record.forgotten());
         let mut looks = self.facts(peer, &report.doc, outputs, &|_| true);
         if !unprovable.is_empty() || !forgotten.is_empty() {
@@ -283,7 +284,11 @@ impl Fleet {
             due.push(UNCHECKED);
         }
         // A look has found that a write-off undid its delete. It is `absent` only once no old copy is shown in that one's place.
-        if is_void && made.inserts.is_empty() && looks.iter().any(|it| it.text.ids().overlaps(targets)) {
+        if is_void
+            && shows_old_copy
+            && made.inserts.is_empty()
+            && looks.iter().any(|it| it.text.ids().overlaps(targets))
+        {
             due.push(UNCHECKED);
         }
         // `absent` is checked at every read. It ends if the targets that a write-off brought back are deleted again.

@@ -61,10 +61,19 @@ impl Fleet {
                     }
                 }
                 let open = gone.without(&explained);
-                let inserts = edits().flat_map(|it| &it.inserts).filter(|it| open.touches(it.ids));
-                let mut characters = inserts.flat_map(|it| (0..).map(|at| it.ids.start.plus(at)).zip(it.text.chars()));
-                let (id, it): (Id, char) =
-                    characters.find(|&(id, it)| open.contains(id) && !handed_back.contains(it))?;
+                // Others' text may stand between an insert's characters. One that was handed back stands for one that has gone.
+                let mut spare = BTreeMap::<char, usize>::new();
+                handed_back.chars().for_each(|it| *spare.entry(it).or_default() += 1);
+                let mut inserts = edits().flat_map(|it| &it.inserts).filter(|it| open.touches(it.ids));
+                let (id, it): (Id, char) = inserts.find_map(|insert| {
+                    let mut in_order = handed_back.chars();
+                    let mut is_handed_back = |it: char| {
+                        let left = spare.get_mut(&it).filter(|left| **left > 0);
+                        left.map(|left| *left -= 1).is_some() && in_order.any(|other| other == it)
+                    };
+                    let mut characters = (0..).map(|at| insert.ids.start.plus(at)).zip(insert.text.chars());
+                    characters.find(|&(id, it)| open.contains(id) && !is_handed_back(it))
+                })?;
                 Some(format!(
                     "peer-{peer} showed {it:?} ({id:?}) in {doc}, which has gone with no delete, report or loss"
                 ))

@@ -74,7 +74,15 @@ fn words(text: &str) -> BTreeSet<String> {
 }
 
 /// Whether the `conflict` is among those that are `left`, or has cause not to be, once `typed` has replaced the `old` part of `text`.
-fn may_end(conflict: &Conflict, text: &str, old: Range<usize>, typed: &str, left: &[Conflict]) -> bool {
+/// A choice is such a cause only if each of its words was `written` by somebody, or is what later deletes have left of a side's.
+fn may_end(
+    conflict: &Conflict,
+    text: &str,
+    old: Range<usize>,
+    typed: &str,
+    left: &[Conflict],
+    written: &BTreeSet<String>,
+) -> bool {
     let Range { start, end } = conflict.position..conflict.position + conflict.text.len();
     let [head, tail] = [start..old.start.clamp(start, end), old.end.clamp(start, end)..end].map(|part| &text[part]);
     let moved = |at: usize| at + typed.len() - old.len();
@@ -84,9 +92,11 @@ fn may_end(conflict: &Conflict, text: &str, old: Range<usize>, typed: &str, left
         _ => start.min(old.start)..moved(end.max(old.end)),
     };
     let now = &[&text[..old.start], typed, &text[old.end..]].concat()[place.clone()];
+    let has_author =
+        |word: &String| written.contains(word) || conflict.sides.iter().any(|side| side.text.contains(word));
     [head, tail].iter().all(|part| part.trim().is_empty())
         || left.iter().any(|it| it.position <= place.end && place.start <= it.position + it.text.len())
-        || conflict.choices.iter().flatten().any(|choice| now == choice)
+        || conflict.choices.iter().flatten().any(|choice| now == choice && words(choice).iter().all(has_author))
         || conflict.sides.iter().any(|side| match side.is_partial {
             true => side.text.split('…').all(|part| now.contains(part.trim())),
             false => now.trim() == side.text.trim() || [head, tail].iter().all(|part| side.text.contains(part.trim())),
@@ -153,7 +163,8 @@ impl Voyage {
         if self.fleet.edit(peer, &now, vec![Splice { position, deleted, inserted: typed.into() }]) {
             let after = [&now.text[..position], typed, &now.text[position + deleted..]].concat();
             let left = self.fleet.conflicts(peer).unwrap_or_default();
-            let is_unmarked = |it: &&Conflict| !may_end(it, &now.text, position..position + deleted, typed, &left);
+            let is_unmarked =
+                |it: &&Conflict| !may_end(it, &now.text, position..position + deleted, typed, &left, &self.written);
             let unmarked = conflicts.iter().filter(is_unmarked);
             self.unmarkings
                 .extend(unmarked.map(|it| format!("{position}, {deleted}, {typed:?} ends {it:?}: {after:?}")));

@@ -525,11 +525,14 @@ impl Play<'_> {
                     // A copy of bytes that have been emptied before counts only where they are listed.
                     let catalog = |it: usize| self.fleet.peers[it].keeper.catalog();
                     let counts = |it| catalog(it).orders(blob).is_empty() || catalog(it).uses(blob).next().is_some();
-                    if peers
-                        .clone()
-                        .filter(|&it| self.fleet.peers[it].site != site)
-                        .all(|it| is_elsewhere(it) && counts(it))
-                    {
+                    let others = || peers.clone().filter(|&it| self.fleet.peers[it].site != site);
+                    // The question ends at the first holder beyond the site.
+                    let is_next = |&it: &usize| {
+                        self.fleet.links.iter().any(|link| {
+                            link.ends.contains(&it) && link.ends.iter().any(|&end| self.fleet.peers[end].site == site)
+                        })
+                    };
+                    if others().all(is_elsewhere) && others().filter(is_next).all(counts) {
                         assert!(
                             keeper.reach(blob).is_none_or(|it| it == Reach::AnotherSite),
                             "peer {peer} has not heard of {blob:?}: {}",

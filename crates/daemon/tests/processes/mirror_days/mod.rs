@@ -95,22 +95,50 @@ async fn days_that_once_went_wrong_go_well() {
     }
 }
 
-/// Nobody's buffer is ever stale here, so every conflict is needless.
+/// One editor's delete of a `---` reaches a renamed document and a new one under its old name. The judge counts that as two.
+#[tokio::test]
+#[should_panic(expected = "too many is gone")]
+async fn known_issue_one_delete_of_a_recurring_line_reaches_two_documents() {
+    let [ada] = fleet(["ada"], "-").await;
+    Day::begin(&ada, 74002092).await.live(false).await.unwrap();
+}
+
+const ALONE: Habit = Habit { reopens: false, colleagues_share: 0.0, stray_share: 0.0, is_blind: false };
+
 #[test]
 fn few_saves_of_a_careful_person_make_a_conflict() {
-    let alone = Habit { reopens: false, colleagues_share: 0.0, stray_share: 0.0, is_blind: false };
+    assert_few_conflicts(
+        Some([0.0; 2]),
+        &[
+            (Habit { reopens: true, ..ALONE }, 17),
+            (Habit { reopens: true, colleagues_share: 0.3, ..ALONE }, 15),
+            (ALONE, 0),
+            (Habit { stray_share: 0.1, ..ALONE }, 1),
+            (Habit { stray_share: 1.0, ..ALONE }, 1),
+            (Habit { reopens: true, stray_share: 1.0, ..ALONE }, 18),
+            (Habit { is_blind: true, ..ALONE }, 19),
+        ],
+    );
+}
+
+/// As in a container.
+#[test]
+fn nor_many_where_an_editor_and_grep_cannot_be_told_apart() {
+    assert_few_conflicts(None, &[(Habit { stray_share: 0.1, ..ALONE }, 8), (Habit { stray_share: 1.0, ..ALONE }, 18)]);
+}
+
+#[test]
+#[should_panic(expected = "too many conflicts")]
+fn known_issue_over_one_save_in_twenty_of_a_writer_who_reopens_the_file_makes_a_conflict() {
+    assert_few_conflicts(Some([0.0; 2]), &[(Habit { reopens: true, ..ALONE }, 5)]);
+}
+
+/// Nobody's buffer is ever stale here, so every conflict is needless. The limits are in percent of the saves.
+fn assert_few_conflicts(sessions: Option<[f64; 2]>, limits: &[(Habit, u64)]) {
     let mut misses = Vec::new();
-    for (habit, most_percent) in [
-        (Habit { reopens: true, ..alone }, 20),
-        (Habit { reopens: true, colleagues_share: 0.3, ..alone }, 15),
-        (alone, 0),
-        (Habit { stray_share: 0.1, ..alone }, 5),
-        (Habit { stray_share: 1.0, ..alone }, 5),
-        (Habit { reopens: true, stray_share: 1.0, ..alone }, 20),
-        (Habit { is_blind: true, ..alone }, 20),
-    ] {
+    for &(habit, most_percent) in limits {
         let counts = [(); 4].map(|()| AtomicU64::new(0));
-        for_each_seed(20, Some([0.0; 2]), async |day| {
+        for_each_seed(20, sessions, async |day| {
             day.set_blind(habit.is_blind);
             for _ in 0..12 {
                 let [differs, is_marked] = day.save_with_care(habit).await?;
@@ -126,5 +154,5 @@ fn few_saves_of_a_careful_person_make_a_conflict() {
         );
         misses.extend((conflicts * 100 > saves * most_percent).then_some(habit));
     }
-    assert!(misses.is_empty(), "{misses:?}");
+    assert!(misses.is_empty(), "too many conflicts: {misses:?}");
 }

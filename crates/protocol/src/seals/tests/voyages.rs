@@ -254,7 +254,13 @@ fn a_word_stays_marked_though_its_conflict_had_it_only_by_beginning_at_the_next_
 }
 
 #[test]
-#[should_panic(expected = "seed")]
+#[should_panic(expected = "seed 6004359")]
 fn known_issue_a_word_can_lose_its_mark_when_keys_delete_the_rest_of_its_conflict() {
-    assert_all_are_marked(LONG, &[6004359, 6003638]);
+    assert_all_are_marked(LONG, &[6004359]);
+}
+
+#[test]
+#[should_panic(expected = "seed 6003638")]
+fn known_issue_so_can_a_word_of_another_voyage() {
+    assert_all_are_marked(LONG, &[6003638]);
 }

@@ -128,6 +128,37 @@ fn after_a_month_a_mark_comes_back_without_its_wordings() {
 }
 
 #[test]
+fn a_third_peer_too_keeps_the_wordings_of_a_deleted_conflict_for_only_a_month() {
+    const THIRD: usize = 2;
+    for (days, due) in [(0, &["58", "48", "55"][..]), (31, &["58"])] {
+        let thresholds = Thresholds { day_of_seals: DAY, ..Thresholds::USUAL };
+        let mut fleet = Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1, 0], "Set 45 psi.\n") });
+        fleet.seat(SHORE, &[SHORE]);
+        fleet.isolate(&[costs::SHIP]);
+        fleet.run_for(DAY);
+        fleet.splice(costs::SHIP, 4..5, "5");
+        fleet.splice(SHORE, 5..6, "8");
+        meet(&mut fleet);
+        fleet.delete(SHORE, "Set 58 psi.\n");
+        meet(&mut fleet);
+        fleet.run_for(days * DAY);
+        fleet.create(SHORE, "other");
+        fleet.run_for(DAY / 2);
+        fleet.stop(SHORE);
+        fleet.start(SHORE);
+        fleet.run_for(DAY / 2);
+        fleet.restore_text(THIRD, 0..0, "Set 58 psi.\n");
+        assert_eq!(shown(&mut fleet, THIRD), [due]);
+    }
+}
+
+#[test]
+fn a_correction_that_reads_as_a_choice_may_end_its_conflict() {
+    let tally = fuzz::run_corrections(4_400_000_259, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
 fn an_author_keeps_its_wordings_for_a_month_of_the_fleets_age_whatever_its_clock_says() {
     for (days, off_by_seconds, conflicts) in [(0, A_YEAR, 1), (28, 0, 1), (31, -A_YEAR, 0)] {
         let mut fleet = at_sea_on_short_days();

@@ -84,12 +84,14 @@ def missing_tests(bugs: list[Bug]) -> list[str]:
 def known_issues(bugs: list[Bug]) -> str:
     """Each kind is folded, so that the README stays short on a screen."""
 
-    def line(bug: Bug) -> str:
-        return f"- [{bug.title}](journal/bugs/{bug.file}){'' if bug.state == 'open' else f' ({bug.state})'}\n"
+    def listing(group: list[Bug], state: str) -> str:
+        lines = "".join(f"- [{it.title}](journal/bugs/{it.file})\n" for it in group if it.state == state)
+        return lines and f"{state.capitalize()}:\n\n{lines}\n"
 
     groups = {kind: [it for it in bugs if it.kind == kind and it.state != "mended"] for kind in CLASSES}
     return "".join(
-        f"<details><summary>{KINDS[kind]}: {len(group)}</summary>\n\n{''.join(map(line, group))}\n</details>\n"
+        f"<details><summary>{KINDS[kind]}: {len(group)}</summary>\n\n"
+        f"{''.join(listing(group, state) for state in STATES)}</details>\n"
         for kind, group in groups.items()
         if group
     )

@@ -151,7 +151,7 @@ def return_half_way(stray: Laptop, news: str) -> None:
 
 
 def fleet(it: Fleet) -> None:
-    """ada, bo and cy vote. The others are each left in another state; docs/upgrading.md lists them."""
+    """ada, bo and cy vote. The others are each left in another state; README.md beside this lists them."""
     ada, bo, cy = voters = [it.add("ada", "rothera"), it.add("bo", "halley", "--operator"), it.add("cy", "signy")]
     camp = it.add("camp", "sky-blu")
     ada.cli("voters", "ada", "bo", "cy")

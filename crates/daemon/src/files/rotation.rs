@@ -6,6 +6,7 @@ use super::bases::{Bases, has_a_kept_name};
 use super::import::Walk;
 use super::saved::Save;
 use super::stamp::Stamp;
+use super::versions::Versions;
 use super::writes::{Stage, peek};
 use crate::platform::file_number;
 use std::collections::HashSet;
@@ -80,15 +81,24 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
             && is_the_log_begun_anew()
     };
     let has_the_old_lines = |its: Base| old.is_subset(&its.text.lines().collect());
+    let is_at_rest = |other: &Path| bases.proposed(other).is_ok_and(|it| it.is_none());
     let proof = |other: &PathBuf| {
         let (rotation, is_imported) = match is_its_archive(other) {
             true if is_packed(other) => (Rotation::OutOfSight, true),
-            true => (Rotation::Archived, base_of(other).is_some_and(has_the_old_lines)),
+            true => (Rotation::Archived, base_of(other).is_some_and(has_the_old_lines) && is_at_rest(other)),
             false => has_taken_its_place(other).then_some((Rotation::OutOfSight, true))?,
         };
         Some(Proof { rotation, other: other.clone(), is_imported })
     };
     others.iter().copied().filter_map(proof).max_by_key(|it| (it.rotation, it.is_imported))
+}
+
+/// Lets the archive know which of its lines are colleagues', before they leave the file with these `versions`. Otherwise a later
+/// rotation would take them out of sight.
+pub fn hand_over(bases: &Bases, proof: &Proof, versions: &Versions) -> io::Result<()> {
+    let Some(base) = bases.get(&proof.other)? else { return Ok(()) };
+    let Some(versions) = base.all_versions().and_then(|its| its.inheriting_from(versions)) else { return Ok(()) };
+    bases.accept(&proof.other, &Base { versions: Some(versions), ..base })
 }
 
 /// Gives a log that has been moved to a name of its archives an empty file, or `mirror` would put the old one back. Returns whether

@@ -84,6 +84,34 @@ async fn a_late_word_in_a_line_that_was_typed_anew_is_a_conflict() {
 }
 
 #[tokio::test]
+async fn so_is_one_in_the_last_line() {
+    for (at, word) in [(4, "Old "), (11, " 0"), (14, " 20"), (17, " 40")] {
+        meets_a_late_edit("Ice\nDepths: 10 30\n", "Ice\nDepths: 11 31\n", json!([at, 0, word])).await;
+    }
+}
+
+#[tokio::test]
+async fn a_corrected_last_row_keeps_its_line_end_when_a_colleague_appends_one_and_deletes_it() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "10:00,14\n11:00,81\n").await;
+    ada.says("export work");
+    ada.stop();
+    ada.start_at_sea(["bo"]).await;
+    write(&bo, "log", "12:00,20\n").await;
+    patch(&bo, json!([9, 9, ""])).await;
+    put_file(&ada, "work/log", "10:00,14\n11:00,18\n");
+    ada.says("import work");
+    ada.stop();
+    ada.start().await;
+    conflict(&bo).await;
+    let has_both = async || bo.read("log").await.ok().map(|it| it.text).filter(|it| it.contains("11:00,18"));
+    assert_eq!(
+        until("the correction has come", has_both).await,
+        "10:00,14\n11:00,18\n12:00,20\n",
+        "the rows have run together"
+    );
+}
+
+#[tokio::test]
 async fn so_is_a_late_delete_there() {
     meets_a_late_edit("Valve\nDo not open it\nEnd\n", "Valve\nDo not open it.\nEnd\n", json!([9, 4, ""])).await;
 }

@@ -120,6 +120,23 @@ async fn a_colleagues_note_goes_with_its_log_only_where_they_can_still_read_it()
 }
 
 #[tokio::test]
+async fn nor_does_it_leave_with_an_archive_that_is_packed_or_dropped_later() {
+    for options in ["create", "nocreate", "copytruncate", "create, compress, delaycompress"] {
+        let mut it = Stepped::of("1\n2\n").await;
+        write(&it.0, "log", "Iced\n").await;
+        it.look().await;
+        for day in 1..=5 {
+            rotate(&it, options);
+            it.look().await;
+            logger(&it.0).write_all(format!("{day} noon\n{day} night\n").as_bytes()).unwrap();
+            it.look().await;
+            let all = everything(&it.0).await;
+            assert!(all.iter().any(|it| it.1.contains("Iced")), "{options}, day {day}: {all:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_log_that_a_crash_has_zeroed_is_still_refused() {
     let mut it = Stepped::of("1\n2\n").await;
     fs::write(it.0.path("work/log"), "\0\0\0\u{0}3\n").unwrap();

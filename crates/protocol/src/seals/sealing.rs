@@ -125,9 +125,15 @@ impl Sealing {
             let Verdict::Intact(range) = seal.judge(text) else {
                 return None;
             };
+            let pasted = LazyCell::new(|| {
+                let mut all = Vec::from_iter(pastes(text, seal));
+                all.sort_unstable_by_key(|it| it.start);
+                all
+            });
             let is_inside_a_paste = |old: &Range<usize>| {
                 let words = text.words_around(old.clone());
-                pastes(text, seal).any(|it| it.start < words.start && words.end < it.end)
+                let earlier = &pasted[..pasted.partition_point(|it| it.start < words.start)];
+                earlier.last().is_some_and(|it| words.end < it.end)
             };
             let goes_on = changed.touching(&range).iter().any(|it| !is_inside_a_paste(&it.old));
             goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds(), is_a_guard: false })

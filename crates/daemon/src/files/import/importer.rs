@@ -9,7 +9,7 @@ use crate::files::base::{Base, digest};
 use crate::files::bases::{BASES, Bases, Idle, has_a_kept_name, is_kept};
 use crate::files::names::document_of;
 use crate::files::replaced::Report;
-use crate::files::rotation::{self, AwaitsItsArchive};
+use crate::files::rotation::{self, AwaitsItsArchive, Rotation};
 use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
 use crate::files::versions::{Doubts, Known, Reading, Versions};
 use crate::files::writes::Stage;
@@ -267,6 +267,9 @@ impl Importer<'_> {
             Some(versions) => {
                 if let Some(proof) = &rotation {
                     ensure!(proof.is_imported, AwaitsItsArchive(proof.other.clone()));
+                    if proof.rotation == Rotation::Archived {
+                        self.with_bases(|bases| rotation::hand_over(bases, proof, &versions))?;
+                    }
                     known = Known::Rotated(proof.rotation);
                 } else if known == Known::Nothing
                     && (base.text.is_empty() || may_be_appended)

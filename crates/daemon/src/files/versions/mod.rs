@@ -138,6 +138,17 @@ impl Versions {
         self.entries.iter().any(|it| it.died.is_none() && it.source == Source::Appended)
     }
 
+    /// These are of an archive, which has taken over the lines of a file with the `newer` versions. A colleague's stay theirs.
+    pub fn inheriting_from(mut self, newer: &Versions) -> Option<Versions> {
+        let theirs = newer.entries.iter().filter(|it| it.died.is_none() && it.is_a_colleagues());
+        let (theirs, mut has_any) = (HashSet::<_>::from_iter(theirs.map(|it| it.hash)), false);
+        for entry in self.entries.iter_mut().filter(|it| it.died.is_none() && theirs.contains(&it.hash)) {
+            (entry.source, entry.born, has_any) = (Source::Document, entry.born.max(1), true);
+        }
+        self.last = self.last.max(1);
+        has_any.then_some(self)
+    }
+
     pub fn has_had_lines(&self) -> bool {
         !self.entries.is_empty()
     }

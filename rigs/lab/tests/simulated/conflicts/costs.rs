@@ -142,6 +142,18 @@ fn a_second_replace_all_costs_the_same_for_each_row() {
     }
 }
 
+#[test]
+fn so_does_a_replace_all_in_what_was_just_pasted() {
+    for is_at_sea in [false, true] {
+        let costs = [300, 3000].map(|rows| {
+            let mut fleet = if is_at_sea { at_sea("head\n") } else { shore_and_ship("head\n") };
+            edit(&mut fleet, SHIP, [(5, 0, ("17,".repeat(150) + "x 4\n").repeat(rows))]);
+            steps(&mut fleet, |fleet| replace_all(fleet, SHIP, "x", "y"))
+        });
+        assert_grows_at_most(15, costs);
+    }
+}
+
 /// Each of so many paragraphs has a conflict.
 pub fn manual_with_conflicts(count: usize) -> Fleet {
     let rng = &mut rng();

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-929 mended, 68 partly mended, 57 open, and 8 that no program can mend.
+932 mended, 68 partly mended, 57 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -148,6 +148,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A zeroed, cut or half-written file replaced a sound attachment](a-damaged-file-replaced-a-sound-attachment.md) | lost | mended | `a_zeroed_cut_or_unfinished_file_replaces_no_attachment` |
 | [A stale save of a dated file passed for a rotation, and deleted a logger's lines](a-dated-file-passed-for-the-oldest-archive.md) | lost | mended | `a_stale_save_of_a_dated_file_keeps_a_loggers_lines` |
 | [A dispute that was raised late offered a choice that deleted later text](a-late-dispute-offered-to-delete-later-text.md) | lost | mended | `no_choice_deletes_what_a_third_has_typed_before_a_dispute_was_raised_there` |
+| [Under `mirror`, a later rotation took a colleague's note out of every document](a-later-rotation-took-a-colleagues-note.md) | lost | mended | `nor_does_it_leave_with_an_archive_that_is_packed_or_dropped_later` |
 | [Moving a mirrored file emptied its document](a-moved-file-emptied-its-document.md) | lost | mended | `a_file_that_is_moved_or_packed_by_hand_keeps_its_document` |
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Under `mirror`, a colleague's line that had been moved could go with only a report](a-moved-line-went-to-a-report.md) | lost | mended | `days_that_once_went_wrong_go_well` |
@@ -364,6 +365,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [The advice of `import` erased colleagues' work](advice-to-replace-erased-other-work.md) | wrong | mended | `the_advice_for_a_file_that_no_peer_has_concerns_only_that_file` |
 | [While no checkpoint had any text, an emptied disk passed for a sound one](an-emptied-disk-passed-for-sound-in-a-young-fleet.md) | wrong | mended | `an_emptied_disk_knows_that_it_is_one_though_no_checkpoint_has_any_text` |
+| [A last row that `import` had corrected ran into a colleague's new one](an-imported-last-row-ran-into-the-next.md) | wrong | mended | `a_corrected_last_row_keeps_its_line_end_when_a_colleague_appends_one_and_deletes_it` |
 | [An old copy that was behind imposed a guess on a shipmate's order](an-old-copy-that-was-behind-imposed-a-guess.md) | wrong | mended | `an_old_copy_that_is_behind_takes_a_shipmates_order_among_text_that_it_lacks` |
 | [An edit with an older base made "58 psi" of 48 and 55, with no conflict](an-older-base-garbled-a-number.md) | wrong | mended | `two_changes_to_one_sentence_are_a_conflict_in_which_each_can_be_chosen` |
 | [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |
@@ -689,6 +691,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A long turn passed for a sleep, and began every feed again](a-long-turn-began-every-feed-again.md) | hang | mended | `a_peer_that_stands_still_is_sent_nothing_again_and_is_not_fresh_until_it_is_told_so` |
 | [One patch over a million lines killed a peer of 256 MiB](a-paste-over-many-lines-killed-a-small-peer.md) | hang | mended | `millions_of_lines_are_compared_in_little_memory` |
 | [A renamed folder or a moved document never reaches a camp by parcel](a-renamed-folder-never-comes-by-parcel.md) | hang | mended | `a_renamed_folder_and_a_moved_document_come_with_the_next_pack` |
+| [A replace-all in a large paste, soon after it, stopped the peer for 18 s](a-replace-all-in-a-new-paste-stopped-the-peer.md) | hang | mended | `so_does_a_replace_all_in_what_was_just_pasted` |
 | [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |

@@ -156,6 +156,10 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
     let news = match documents {
         _ if awaits_return => "One of the two sites is removed, so text goes only once this has been answered.".into(),
         0 if has_pieces => "It has what that site still lacks of the things that go in several parcels.".into(),
+        0 if !packed.unasked_folders.is_empty() => {
+            "There is no new text in that site's folders, but send it all the same: it acknowledges what has come."
+                .into()
+        }
         0 if enclosed > 0 => "There is no new text.".into(),
         0 => "There is no new text, but send it all the same: it acknowledges what has come.".into(),
         _ => format!(
@@ -174,6 +178,10 @@ pub(super) async fn pack(State(app): State<App>, Body(order): Body<PackOrder>) -
     if let Some(folders) = packed.only_folders.as_ref().and_then(|it| it.folders()) {
         let held = if folders.is_empty() { "no folder".into() } else { list(&Vec::from_iter(folders.iter().cloned())) };
         summary += &format!(" This laptop holds only {held}, so the pack leaves out every other folder.");
+    }
+    if !packed.unasked_folders.is_empty() {
+        let folders = list(&packed.unasked_folders);
+        summary += &format!(" It leaves out the news of {folders}, which that site's last parcel did not ask for.");
     }
     Ok(Json(Pack { files, documents, left_out, summary }))
 }

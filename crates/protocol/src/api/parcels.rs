@@ -62,6 +62,8 @@ pub struct Packed {
     pub left_out: usize,
     /// The folders that this peer holds, if the site wants more.
     pub only_folders: Option<Selection>,
+    /// The folders with news that stays here, since the site's last word has not asked for them.
+    pub unasked_folders: Vec<String>,
     /// This peer or the site is removed, so no text goes until it has returned.
     pub awaits_return: bool,
 }

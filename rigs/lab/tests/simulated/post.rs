@@ -81,6 +81,40 @@ fn a_laptop_with_fewer_folders_does_the_post_of_the_base() {
     fleet.assert_promises_kept();
 }
 
+/// The camp's last word is of a laptop that holds only `ice`, whose shipmate was shut. Then the base writes in `crew`.
+fn after_a_word_for_one_folder(shipmates_folders: Option<&[&str]>) -> Fleet {
+    let choices = [(CAMP[1], &["ice"][..])].into_iter().chain(shipmates_folders.map(|it| (CAMP[0], it)));
+    let mut fleet = apart(&Vec::from_iter(choices));
+    fleet.stop(CAMP[0]);
+    fleet.run_for(2 * MINUTE);
+    post(&mut fleet, CAMP[1], BASE[0]);
+    append(&mut fleet, BASE[0], "crew/list", " bo");
+    fleet.start(CAMP[0]);
+    fleet.run_for(2 * MINUTE);
+    fleet
+}
+
+#[test]
+fn a_pack_serves_a_laptop_with_every_folder_that_slept_while_its_shipmate_packed() {
+    for reader in CAMP {
+        let mut fleet = after_a_word_for_one_folder(None);
+        post(&mut fleet, BASE[0], reader);
+        // A laptop with fewer folders takes the rest when its shipmate's have come.
+        post(&mut fleet, BASE[0], reader);
+        assert_eq!(text(&mut fleet, CAMP[0], "crew/list").unwrap(), "old bo");
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_pack_names_the_folders_that_the_site_has_not_asked_for() {
+    for (shipmates_folders, named) in [(None, &[][..]), (Some(&["crew"][..]), &["crew"])] {
+        let mut fleet = after_a_word_for_one_folder(shipmates_folders);
+        let packed = fleet.pack(BASE[0], CAMP[0], MAX_PARCEL_BYTES).unwrap().unwrap();
+        assert_eq!(packed.unasked_folders, named);
+    }
+}
+
 #[test]
 fn a_renamed_folder_and_a_moved_document_come_with_the_next_pack() {
     let mut fleet = apart(&CAMP.map(|peer| (peer, &["ice"][..])));

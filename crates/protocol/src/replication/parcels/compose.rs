@@ -18,7 +18,7 @@ use crate::documents::journal;
 use crate::identity::{PeerId, Secret};
 use crate::ledger::{Checkpoint, Ledger, Member, Motion, MotionBatch, SignedRow};
 use crate::naming::is_hidden;
-use crate::selection::Selection;
+use crate::selection::{Selection, folder_holding};
 use crate::store::encode;
 use driftline_text::{Id, Span, Version};
 use std::cell::LazyCell;
@@ -77,7 +77,22 @@ pub fn pack(
     let mut composer = Composer { docs, theirs: &theirs, known: &known, mentioned, carried, is_cut_off, left_out: 0 };
     let awaits_return = !me.is_member() || !readers.iter().any(|it| it.is_member());
     let awaits_holds = told.is_some() || listing.is_some();
-    let news = if awaits_return { Vec::new() } else { composer.news(served, listing, awaits_holds) };
+    let mut news = if awaits_return { Vec::new() } else { composer.news(served, listing, awaits_holds) };
+
+    // The word is one laptop's, whose shipmates may have been asleep. The ledger knows whether one holds all, and its row.
+    let rest = if awaits_return { Vec::new() } else { composer.outside(&theirs.folders) };
+    let members = || readers.iter().filter(|it| it.is_member());
+    let full_row = members().filter(|it| it.holds_all()).map(|it| ledger.row(it.id)).max();
+    let row = full_row.or(members().map(|it| ledger.row(it.id)).min()).unwrap_or_default();
+    let mut by_the_row = Holdings { read: row, held: row, ..Holdings::default() };
+    book.leaving.iter().for_each(|it| by_the_row.add(&Holdings { held: row, ..it.brings.clone() }));
+    // Stranded changes go only to a laptop that is known to be there to claim them.
+    let mut composer = Composer { theirs: &by_the_row, is_cut_off: false, ..composer };
+    let mut unasked_folders = Vec::new();
+    match full_row {
+        Some(_) => news.extend(rest.into_iter().filter_map(|doc| composer.document(doc))),
+        None => unasked_folders = composer.folders_with_news(rest),
+    }
     let Composer { mut mentioned, carried, left_out, .. } = composer;
 
     let (number, read) = (book.begin_pack(docs.wall()), encode(&ledger.trail().bookmark()));
@@ -102,7 +117,17 @@ pub fn pack(
     let only_folders = Some(docs.holding.selection().clone()).filter(|held| !held.includes(&sought));
     let parcels = bundles.iter().zip(1..).map(|(packed, part)| sealer.seal(packed, [part, bundles.len() as u32]));
     let parcels = parcels.collect();
-    Ok(Packed { number, parcels, documents, enclosed, enclosures_left_out, left_out, only_folders, awaits_return })
+    Ok(Packed {
+        number,
+        parcels,
+        documents,
+        enclosed,
+        enclosures_left_out,
+        left_out,
+        only_folders,
+        unasked_folders,
+        awaits_return,
+    })
 }
 
 /// Lists what the site seeks and this peer holds, and takes the site to have joined that, and to lack every base there.
@@ -209,6 +234,21 @@ impl Composer<'_, '_> {
             items.push(Item::bringing(brings, Bundle { holds, ..Bundle::default() }));
         }
         items
+    }
+
+    /// The documents that this peer holds and those `folders` lack, the hidden ones first.
+    fn outside(&self, folders: &Selection) -> Vec<DocId> {
+        let is_outside = |&doc: &DocId| self.docs.is_selected(doc) && !folders.covers(self.docs.identity(doc));
+        let mut docs = Vec::from_iter(self.docs.catalog.docs().filter(is_outside));
+        docs.sort_by_key(|&doc| !is_hidden(self.docs.identity(doc)));
+        docs
+    }
+
+    fn folders_with_news(&self, docs: Vec<DocId>) -> Vec<String> {
+        let floor = self.known.within(self.theirs.held);
+        let changed = docs.into_iter().filter(|&doc| self.goes_beyond(doc, self.theirs.held, &floor));
+        let folders = changed.filter_map(|doc| Some(folder_holding(self.docs.identity(doc))?.into_owned()));
+        BTreeSet::from_iter(folders).into_iter().collect()
     }
 
     /// Whether the document may have anything that checkpoint `level` lacks, of which `floor` is the known part.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 const SLOT: Slot = Kind::EarlierLives.slot(0);
 /// Exists from a loss of writes until the peer is confirmed.
 const LOST_WRITES: Slot = Kind::EarlierLives.slot(12);
-/// See [`DiskAge::era`]. Absent until the first sign.
+/// See [`DiskAge::era`]. Absent means zero.
 const ERA: Slot = Kind::EarlierLives.slot(20);
 /// Signs come in floods, and are written down no more often than this.
 const SLACK_SECONDS: u64 = 600;
@@ -63,6 +63,11 @@ impl DiskAge {
 
     fn begin_era(&mut self, store: &mut Store) {
         self.era = self.era.wrapping_add(self.storage_id.unwrap_or_default() | 1);
+        store.save(ERA, &self.era);
+    }
+
+    /// Writes the era again, so that there is a commit which any earlier copy of the disk lacks.
+    pub fn outdate_copies(&self, store: &mut Store) {
         store.save(ERA, &self.era);
     }
 

@@ -1,7 +1,7 @@
 //! People sign in from their own devices, and can do no more than they were allowed.
 
 use crate::api::Socket;
-use crate::files::{keep_a_copy, put_the_copy_back};
+use crate::files::{copy, keep_a_copy, put_the_copy_back};
 use crate::fleet::join;
 use crate::station::{Station, code, fleet, until};
 use driftline::Client;
@@ -338,6 +338,25 @@ async fn a_removal_outlasts_a_folder_that_is_put_back() {
         assert_eq!(code(read(&cadet).await), Code::Unauthorized);
         ada.says("people remove cadet");
         assert!(!ada.says("status").contains("signed out"));
+    }
+}
+
+#[tokio::test]
+async fn a_loss_of_rights_outlasts_a_backup_that_is_copied_over_an_idle_peer() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    let mut bo = join("bo", &ada.says("invite"), "").await;
+    bo.reaches("it has caught up", |status| status.confirmed).await;
+    ada.stop();
+    for order in ["people remove cadet", "people add cadet --read-only"] {
+        let cadet = device(&bo, "cadet").await;
+        keep_a_copy(&mut bo).await;
+        bo.says(order);
+        bo.stop();
+        copy(&bo, "old/.", "peer");
+        std::fs::remove_dir_all(bo.path("old")).unwrap();
+        bo.start().await;
+        let cadet = Client::new(cadet.address, cadet.token.clone());
+        assert_eq!(code(cadet.get::<Value>("/v1/docs/log").await), Code::Unauthorized, "{order}");
     }
 }
 

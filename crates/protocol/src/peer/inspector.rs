@@ -120,6 +120,11 @@ impl Inspector<'_> {
         self.0.env.disk_age.era()
     }
 
+    /// Call it after a change to a file beside the disk. An earlier backup that is put back then begins another era.
+    pub fn outdate_backups(&mut self) {
+        self.0.env.disk_age.outdate_copies(&mut self.0.env.store);
+    }
+
     /// Whether its disk may be old, and it is in contact with nobody. It then answers with what it has.
     pub fn is_an_old_disk_alone(&self) -> bool {
         self.0.env.disk_age.may_be_old() && self.0.network.contact().len() <= 1 && !self.0.is_alone()

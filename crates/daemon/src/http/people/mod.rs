@@ -92,6 +92,7 @@ pub(super) async fn add_person(State(app): State<App>, Body(it): Body<AddPerson>
     let is_shared = shared.is_some();
     let address = format!("{}/", shared.as_ref().unwrap_or(&app.own_address).trim_end_matches('/'));
     let (entry, codes) = app.guard.people().add(&it.name, it.read_only)?;
+    outdate_backups(&app).await;
     let link = format!("{address}#code={}", codes.long);
     let qr = QrCode::encode_text(&link, QrCodeEcc::Low).expect("a QR code holds 2,900 bytes");
     let row = |y| String::from_iter((0..qr.size()).map(|x| if qr.get_module(x, y) { '#' } else { ' ' }));
@@ -129,7 +130,9 @@ pub struct SignedOut {}
 /// Remove a person, and sign all their devices out at once
 #[utoipa::path(delete, path = "/v1/people/{name}", params(WhichPerson), responses((status = OK, body = SignedOut)))]
 pub(super) async fn remove_person(State(app): State<App>, Path(it): Path<WhichPerson>) -> Answer<SignedOut> {
-    app.guard.people().remove(&it.name).map(|()| Json(SignedOut {}))
+    app.guard.people().remove(&it.name)?;
+    outdate_backups(&app).await;
+    Ok(Json(SignedOut {}))
 }
 
 /// Sign one device out at once
@@ -137,12 +140,28 @@ pub(super) async fn remove_person(State(app): State<App>, Path(it): Path<WhichPe
     delete, path = "/v1/people/{name}/devices/{id}", params(WhichDevice), responses((status = OK, body = SignedOut))
 )]
 pub(super) async fn remove_device(State(app): State<App>, Path(it): Path<WhichDevice>) -> Answer<SignedOut> {
-    app.guard.people().remove_device(&it.name, &it.id).map(|()| Json(SignedOut {}))
+    app.guard.people().remove_device(&it.name, &it.id)?;
+    outdate_backups(&app).await;
+    Ok(Json(SignedOut {}))
 }
 
 /// Sign out the device that asks
 #[utoipa::path(post, path = "/v1/sign-out", responses((status = OK, body = SignedOut)))]
 pub(super) async fn sign_out(State(app): State<App>, Extension(caller): Extension<Caller>) -> Answer<SignedOut> {
     let person = caller.person.ok_or_else(|| Code::NoSuchPerson.because("this token is the peer's own"))?;
+    // This comes first, since the removal ends the device's own requests too.
+    outdate_backups(&app).await;
     app.guard.people().remove_device(&person.name, &person.device).map(|()| Json(SignedOut {}))
+}
+
+/// A backup is known for one by the commits that it lacks, and an idle peer makes none. Rights are taken away even if the disk
+/// can take no commit.
+async fn outdate_backups(app: &App) {
+    let written = app.engine.inspect(|node| {
+        node.peer.outdate_backups();
+        Ok(())
+    });
+    if let Err(problem) = written.await {
+        tracing::warn!("a backup that is put back may undo this change of people: {problem}");
+    }
 }

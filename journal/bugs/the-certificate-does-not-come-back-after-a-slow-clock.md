@@ -1,10 +1,10 @@
 # The tablets' certificate does not always come back after a slow clock
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent test of the fixes
 - Cases: none
-- Test: none
+- Test: `a_slow_clock_brings_no_old_address_back`, `one_that_a_wrong_clock_has_made_goes_with_the_right_time`
 
 **How it shows.** The manual says that if a wrong clock was the reason for a new certificate, the old one comes back with the right time. In two cases a client that had installed it is refused after the clock is right, and `lan` names no problem.
 
@@ -15,3 +15,8 @@
 
 **Cause.** `look` in `http/lan/mod.rs` keeps any certificate whose dates fit, and goes back to an earlier one whatever its names. Both of these fit the right time too.
 A clock that was years ahead or behind, with no other certificate to fit it, did no harm. See [the fix](the-certificate-is-renewed-at-the-wrong-times.md).
+
+**Fix.** A certificate that makes way for its dates alone is marked in `lan.json`, and comes back as soon as the clock fits it, even if its stand-in fits too. A clock that is behind goes back to no certificate that lacks the present address.
+
+**Limit.** The laptop cannot tell which of two clocks was wrong. A first certificate from the future must not take over when its day comes, so the mark goes once the stand-in has been served for a week.
+A clock that stays behind for longer, with `lan on` run under it, keeps its certificate.

@@ -25,6 +25,9 @@ pub(super) struct Certificate {
     /// The addresses and host names that it is for.
     names: Vec<String>,
     made: u64,
+    /// What the clock said when this one made way for its dates alone. That clock may have been wrong.
+    #[serde(default)]
+    pub put_aside: Option<u64>,
     /// In PEM, as the next two are.
     pub authority: String,
     certificate: String,
@@ -49,11 +52,27 @@ impl Certificate {
         own.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         own.use_authority_key_identifier_extension = true;
         let certificate = own.signed_by(&key, &authority)?.pem();
-        Ok(Certificate { names, made: now, authority: authority.pem(), certificate, key: key.serialize_pem() })
+        Ok(Certificate {
+            names,
+            made: now,
+            put_aside: None,
+            authority: authority.pem(),
+            certificate,
+            key: key.serialize_pem(),
+        })
     }
 
     pub fn serves(&self, names: &[String], now: u64) -> bool {
-        !self.is_early(now) && now < self.made + AFTER && names.iter().all(|it| self.names.contains(it))
+        !self.is_early(now) && now < self.made + AFTER && self.is_for(names)
+    }
+
+    pub fn is_for(&self, names: &[String]) -> bool {
+        names.iter().all(|it| self.names.contains(it))
+    }
+
+    /// Whether it was put aside by a clock that has since been put right.
+    pub fn is_due_back(&self, now: u64) -> bool {
+        self.put_aside.is_some() && self.made <= now && self.serves(&[], now)
     }
 
     pub fn is_early(&self, now: u64) -> bool {

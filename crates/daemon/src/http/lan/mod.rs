@@ -4,6 +4,7 @@
 //! its user's trust under the other.
 
 mod certificate;
+mod choice;
 
 use super::server::{Door, Limits, listen, serve_through};
 use super::{Answer, App, Body};
@@ -14,6 +15,7 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use certificate::Certificate;
+use choice::Certificates;
 use driftline_node::Folder;
 use driftline_node::engine::system_wall;
 use driftline_node::folder::addresses_at_the_site;
@@ -32,7 +34,6 @@ use utoipa::ToSchema;
 /// Not IPv6, where a satellite terminal gives each laptop an address that the world can dial.
 const USUAL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7743);
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
-const MOST_EARLIER: usize = 8;
 /// By this the page knows that no proxy stands between it and the peer.
 const DIRECT: &str = "driftline-direct";
 const TOO_EARLY: &str =
@@ -42,10 +43,14 @@ const TOO_EARLY: &str =
 struct Stored {
     on: bool,
     listen: SocketAddr,
-    certificate: Certificate,
-    /// The clock or the address that ended one of these may have been wrong, and devices still trust it. Last served first.
-    #[serde(default)]
-    earlier: Vec<Certificate>,
+    #[serde(flatten)]
+    certificates: Certificates,
+}
+
+impl Stored {
+    fn served(&self) -> &Certificate {
+        &self.certificates.certificate
+    }
 }
 
 #[derive(Default)]
@@ -91,18 +96,18 @@ impl Service {
     async fn look(&self, now: &mut Now) -> bool {
         let Some(stored) = now.stored.as_ref().filter(|it| it.on) else { return false };
         let (listen, time) = (stored.listen, system_wall().unix_seconds);
-        // A new certificate makes every device ask again. So a change of address alone brings none, and nor does a clock that
-        // has gone back, since the devices have clocks of their own.
-        let is_good = stored.certificate.serves(&[], time);
-        let must_change =
-            !is_good && (!stored.certificate.is_early(time) || stored.earlier.iter().any(|it| it.serves(&[], time)));
+        let names = || self.names_at(&[shown(listen).ip()]);
+        let reviewed = stored.certificates.reviewed(time, names, || self.make(listen, time));
         let outcome = async {
-            if must_change {
-                self.store(now, listen, &[])?;
-                now.close().await;
+            if let Some(certificates) = reviewed? {
+                let before = now.fingerprint();
+                self.save(now, Stored { on: true, listen, certificates })?;
+                if now.fingerprint() != before {
+                    now.close().await;
+                }
             }
             if let (Some(stored), None) = (&now.stored, &now.server) {
-                let tls = stored.certificate.acceptor()?;
+                let tls = stored.served().acceptor()?;
                 self.open(now, bind(listen)?, tls);
             }
             anyhow::Ok(())
@@ -110,7 +115,7 @@ impl Service {
         match outcome.await {
             Err(error) if now.server.is_some() => now.complain(format!("the certificate cannot be renewed: {error:#}")),
             Err(error) => now.complain(format!("the page is not served to the site: {error:#}")),
-            Ok(()) if is_good || must_change => now.problem = None,
+            Ok(()) if now.stored.as_ref().is_some_and(|it| it.served().serves(&[], time)) => now.problem = None,
             Ok(()) => now.complain(TOO_EARLY.into()),
         }
         true
@@ -129,7 +134,7 @@ impl Service {
         };
         let address = listener.as_ref().map(TcpListener::local_addr).transpose()?.or(known).expect("one is served");
         let before = now.fingerprint();
-        let tls = self.store(now, address, &self.names_at(&[shown(address).ip()]))?.certificate.acceptor()?;
+        let tls = self.store(now, address, &self.names_at(&[shown(address).ip()]))?.served().acceptor()?;
         self.turned_on.notify_one();
         if listener.is_some() || now.fingerprint() != before {
             now.close().await;
@@ -147,18 +152,19 @@ impl Service {
         self.save(now, stored).context("the port is closed, but a restart would open it again")
     }
 
-    /// Notes that it is on, with a certificate that is good now, and for the `needed` names. One that devices know comes first.
+    /// Notes that it is on, with a certificate that is good now, and for the `needed` names.
     fn store(&self, now: &mut Now, listen: SocketAddr, needed: &[String]) -> Result<Stored> {
         let time = system_wall().unix_seconds;
-        let known = now.stored.iter().flat_map(|it| [&it.certificate].into_iter().chain(&it.earlier));
-        let mut earlier = Vec::from_iter(known.filter(|it| it.acceptor().is_ok()).cloned());
-        let certificate = match earlier.iter().position(|it| it.serves(needed, time)) {
-            Some(at) => earlier.remove(at),
-            None => Certificate::new(self.names_at(&addresses(listen)), time)?,
+        let certificates = match &now.stored {
+            Some(stored) => stored.certificates.clone().good_for(needed, time, || self.make(listen, time))?,
+            None => Certificates::of(self.make(listen, time)?),
         };
-        earlier.truncate(MOST_EARLIER);
-        let stored = Stored { on: true, listen, certificate, earlier };
+        let stored = Stored { on: true, listen, certificates };
         self.save(now, stored.clone()).map(|()| stored)
+    }
+
+    fn make(&self, listen: SocketAddr, time: u64) -> Result<Certificate> {
+        Certificate::new(self.names_at(&addresses(listen)), time)
     }
 
     fn names_at(&self, addresses: &[IpAddr]) -> Vec<String> {
@@ -187,7 +193,7 @@ impl Service {
             on: on.is_some(),
             address: on.map(|it| format!("https://{}/", shown(it.listen))),
             fingerprint: on.and(now.fingerprint()),
-            authority_fingerprint: on.and_then(|it| it.certificate.authority_fingerprint()),
+            authority_fingerprint: on.and_then(|it| it.served().authority_fingerprint()),
             problem: now.problem.clone(),
         }
     }
@@ -204,7 +210,7 @@ impl Now {
     }
 
     fn fingerprint(&self) -> Option<String> {
-        self.stored.as_ref()?.certificate.fingerprint()
+        self.stored.as_ref()?.served().fingerprint()
     }
 
     fn complain(&mut self, problem: String) {
@@ -267,7 +273,7 @@ pub(super) async fn set_lan(State(app): State<App>, Body(SetLan { on, listen }):
 
 /// For a device to install, after which its browser gives no warning. Like the page's other files, it takes no token.
 pub(super) async fn authority(State(app): State<App>) -> Result<impl IntoResponse, Problem> {
-    let authority = app.lan.now.lock().await.stored.as_ref().map(|it| it.certificate.authority.clone());
+    let authority = app.lan.now.lock().await.stored.as_ref().map(|it| it.served().authority.clone());
     let authority = authority.ok_or_else(|| Code::NotFound.because("`driftline lan on` makes the certificate"))?;
     Ok(([(header::CONTENT_TYPE, "application/x-x509-ca-cert")], authority))
 }

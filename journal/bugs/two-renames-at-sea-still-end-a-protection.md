@@ -1,10 +1,10 @@
 # Two kinds of rename at sea still end a protection
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent test of the fixes
 - Cases: `leftovers.py a_renamed_folder_of_attachments_loses_its_protection`
-- Test: none
+- Test: `a_protection_follows_a_folder_of_attachments_and_a_rotation`
 
 **How it shows.** The office protects `manuals` while a ship is away, and the ship renames it. The manual says that both names are then protected.
 In these two cases only the empty old name is. A laptop that is no editor then deletes a manual, and neither `status` nor `collisions` says anything.
@@ -16,3 +16,10 @@ In these two cases only the empty old name is. A laptop that is no editor then d
 
 The protection of the new name also ends, with no word, when an editor moves the last of the original documents out of it, though newer ones stay. That was seen once.
 [The fix](a-crossed-rename-ends-a-protection.md) names none of these among its limits.
+
+**Fix.** Each rename of a whole folder adds a line with a random id to the fleet's table `renames`, in the same commit. A protection lists the ids that its author knew, and follows the others in their order.
+So it depends neither on what the folder has in it nor on names that are used again. The documents' lines still count, for renames that an earlier build has made.
+
+**Cost.** One line for each rename, and the last 1,000 are kept. A protection that 0.13 writes knows no ids, so it also follows renames that 0.14 had made before.
+
+**Not chosen.** The attachments have lines for their moves, but only the holders of that folder have those, and the core cannot read them.

@@ -19,7 +19,7 @@ pub use forks::{AbandonedCopy, Brought};
 pub use parcels::{
     Awaited, BadParcel, Correspondence, Enclosure, Enclosures, MAX_PARCEL_BYTES, Packed, Unpacked, Wish,
 };
-pub use protection::Protection;
+pub use protection::{FolderMove, Protection};
 pub use revoked::RevokedEdits;
 pub(crate) use saved::{Filed, Mark, SavedChange, SavedChanges, SavedEdit, SavedInsert};
 pub use tables::{Firmness, Rewrite, Table, TableEnd, TableLine};

@@ -24,11 +24,11 @@ use crate::store::Opened;
 use driftline_node::Folder;
 use driftline_node::engine::{Engine, Handle, NodeView};
 use driftline_node::problem::{Code, Problem};
-use driftline_protocol::api::{Filing, Known, Reply, Request, Rewrite, Table};
+use driftline_protocol::api::{Filing, FolderMove, Known, Reply, Request, Rewrite, Table};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::composed;
 use driftline_protocol::selection::{Selection, folder_of};
-use driftline_protocol::{Folders, Tables};
+use driftline_protocol::{Folders, Tables, record_of_rename};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -432,6 +432,8 @@ impl Attachments {
         let (this, key) = (self.clone(), id.as_ref().map(|id| request_key(id, &filing, &folder)));
         to_the_end(async move {
             let (_writing, noted) = (this.0.writing.lock().await, key.clone());
+            let renaming = filing.clone();
+            let record = this.0.engine.glance(move |node| Ok(record_of_rename(&mut node.peer, &renaming))).await?;
             let planned = this.look(move |State { keeper, .. }, Standing { stamp, .. }| {
                 if let Some(count) = noted.as_ref().and_then(|key| keeper.catalog().taken_by(key, *stamp)) {
                     return Ok((count, None));
@@ -439,7 +441,8 @@ impl Attachments {
                 let mut changes = Changes::new(keeper.catalog(), *stamp);
                 let count = plan(&mut changes, keeper.catalog())?;
                 noted.iter().for_each(|key| changes.note_request(&folder, key, count));
-                Ok((count, Some(changes.rewrites())))
+                let record = record.filter(|it| !merges_with_files(it, keeper.catalog()));
+                Ok((count, Some(changes.rewrites().into_iter().chain(record).collect())))
             });
             let (count, rewrites) = planned.await?;
             let Reply::Filed(docs) = this.0.engine.request(Request::FileWithTables { id, filing, rewrites }).await?
@@ -612,4 +615,10 @@ async fn to_the_end<T: Send + 'static>(work: impl Future<Output = T> + Send + 's
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_the_program_is_ending) => std::future::pending().await,
     }
+}
+
+/// To move a folder into one that exists is no rename, and the core knows only of that one's documents.
+fn merges_with_files(record: &Rewrite, catalog: &Catalog) -> bool {
+    let mut prefixes = record.add.iter().filter_map(|line| FolderMove::parse(line)).map(|it| it.to + "/");
+    prefixes.any(|prefix| catalog.live().keys().any(|path| path.starts_with(&prefix)))
 }

@@ -8,7 +8,7 @@ use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::{Protection, Request, Rewrite};
 use driftline_protocol::change::is_valid_name;
 use driftline_protocol::naming::composed;
-use driftline_protocol::{Tables, namesakes_of, protections as protections_of};
+use driftline_protocol::{Tables, followers_of, knowing_all_renames, protections as protections_of};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -81,20 +81,20 @@ async fn set(app: App, folder: &str, editors: Option<Vec<String>>) -> Answer<Vec
     }
     let rewrite = app.engine.inspect(move |node| {
         let lines = Tables(&mut node.peer).lines(&Protection::TABLE)?.into_iter();
-        let written = Vec::from_iter(lines.filter_map(|line| Some((Protection::parse(&line.text)?.folder, line.text))));
+        let written = Vec::from_iter(lines.filter_map(|line| Some((Protection::parse(&line.text)?, line.text))));
         let mut all = Vec::from_iter(protections_of(&mut node.peer).into_iter().map(|(it, _)| it));
         let earlier = all.extract_if(.., |it| it.folder == folder).next();
         if editors.is_none() && earlier.is_none() {
             return Err(Code::NoSuchDocument.because(format!("{folder} is not protected")));
         }
         // A protection that has followed a rename gets a line of its own, so that either name can be opened alone.
-        let namesakes = namesakes_of(&node.peer, &folder);
-        all.retain(|it| namesakes.contains(&it.folder) || namesakes_of(&node.peer, &it.folder).contains(&folder));
+        let families = written.iter().map(|(it, _)| &followers_of(&mut node.peer, it) | &[it.folder.clone()].into());
+        let related = Vec::from_iter(families.filter(|it| it.contains(&folder)).flatten());
+        all.retain(|it| related.contains(&it.folder));
         all.extend(editors.map(|editors| protection(node, folder.clone(), &editors)).transpose()?);
         let is_replaced = |name: &String| *name == folder || all.iter().any(|it| it.folder == *name);
-        let remove = written.into_iter().filter(|(name, _)| is_replaced(name)).map(|(_, line)| line).collect();
-        let line = |it: Protection| Protection { namesakes: namesakes_of(&node.peer, &it.folder), ..it }.line();
-        let add = all.into_iter().map(line).collect();
+        let remove = written.into_iter().filter(|(it, _)| is_replaced(&it.folder)).map(|(_, line)| line).collect();
+        let add = all.into_iter().map(|it| knowing_all_renames(&mut node.peer, it).line()).collect();
         Ok(Rewrite { table: Protection::TABLE, remove, add, names: Vec::new() })
     });
     app.engine.request(Request::RewriteTables { rewrites: vec![rewrite.await?], needs_operator: true }).await?;
@@ -103,7 +103,7 @@ async fn set(app: App, folder: &str, editors: Option<Vec<String>>) -> Answer<Vec
 
 fn protection(node: &NodeView, folder: String, editors: &[String]) -> Result<Protection, Problem> {
     let roster = Vec::from_iter(node.ledger()?.roster().iter().filter(|it| !it.standing.is_final()));
-    let mut protection = Protection { folder, sites: Vec::new(), members: Vec::new(), namesakes: Vec::new() };
+    let mut protection = Protection { folder, ..Protection::default() };
     for editor in editors {
         let (site, member) = match editor.split_once(':') {
             Some(("site", site)) => (Some(site), None),

@@ -232,6 +232,46 @@ async fn a_protection_follows_a_rename_that_has_crossed_it_and_no_earlier_one() 
 }
 
 #[tokio::test]
+async fn a_protection_follows_a_folder_of_attachments_and_a_rotation() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    for path in ["scans/pump.pdf", "maps/ice.pdf", "misc/menu.pdf"] {
+        let path = ada.path("files").join(path);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, [0, 255, 2])).unwrap();
+    }
+    ada.says("import files");
+    until("it lists them", async || (bo.says("files").matches(".pdf").count() == 3).then_some(())).await;
+    assert!(ada.output("append sms/air.md", "Last year's.\n").status.success());
+    ada.says("mv sms old");
+    assert!(ada.output("append sms/air.md", "This year's.\n").status.success());
+    comes_to_show(&bo, "sms/air.md", "This year's.\n").await;
+    bo.stop();
+    for folder in ["scans", "sms", "maps"] {
+        ada.says(&format!("folders protect {folder} --editors ada"));
+    }
+    ada.stop();
+    bo.start_at_sea(["ada"]).await;
+    for line in ["mv scans draft", "mv draft books", "mv old older", "mv sms old"] {
+        bo.says(line);
+    }
+    // A merge is no rename.
+    bo.client().post::<Value>("/v1/folders/maps/rename", &json!({"to": "misc"})).await.unwrap();
+    bo.stop();
+    ada.start().await;
+    bo.start().await;
+    hears(&bo, &["books", "maps", "old", "scans", "sms"]).await;
+    assert!(!bo.output("rm books/pump.pdf", "").status.success());
+
+    // Neither the last of its first documents nor a namesake's protection takes it away.
+    comes_to_show(&ada, "old/air.md", "This year's.\n").await;
+    ada.says("mv old/air.md air.md");
+    ada.says("folders protect older --editors ada");
+    hears(&bo, &["books", "maps", "old", "older", "scans", "sms"]).await;
+    ada.says("folders unprotect sms");
+    ada.says("folders unprotect books");
+    hears(&bo, &["maps", "old", "older", "scans"]).await;
+}
+
+#[tokio::test]
 async fn the_laptop_that_replaces_an_editor_is_an_editor() {
     let [ada, mut bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
     ada.says("folders protect sms --editors member:bo");

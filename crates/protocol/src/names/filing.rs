@@ -110,7 +110,7 @@ pub fn plan(
 }
 
 /// The folder that this moves as a whole, with its new name. To merge two is no such move.
-fn moved_folder(documents: &Documents, names: &Names, filing: &Filing) -> Option<(String, String)> {
+pub fn moved_folder(documents: &Documents, names: &Names, filing: &Filing) -> Option<(String, String)> {
     let Filing::MoveFolder { folder, to } = filing else { return None };
     let (folder, to) = (prefix_of(folder), prefix_of(to));
     let is_free =

@@ -1,6 +1,6 @@
 //! The documents that are tables, so that looking for a change need not go through the whole catalog.
 
-use crate::api::{Protection, Revision};
+use crate::api::{FolderMove, Protection, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::naming::table_of;
@@ -27,6 +27,9 @@ impl KnownTables {
 pub(super) struct KnownProtections {
     pub read: Option<(DocId, Revision)>,
     pub written: Vec<Protection>,
+    /// The same for the table of renames, which is read only while there is a protection.
+    pub moves_read: Option<(DocId, Revision)>,
+    pub moves: Vec<FolderMove>,
     /// The edition of the names by which `all` was worked out.
     pub followed: Option<u64>,
     /// With those that have followed a rename.

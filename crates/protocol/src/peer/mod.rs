@@ -67,7 +67,7 @@ pub use inspector::{Growth, Inspector};
 pub use listed::{ListCursor, Listed};
 pub use parcels::{are_seals_due, awaited_by, correspondence};
 pub use post::{is_gathering_for_the_post, wishes_by_parcel};
-pub use protection::{namesakes_of, protections};
+pub use protection::{followers_of, knowing_all_renames, protections, record_of_rename};
 pub use registry::Registry;
 pub use revoked::{brought_back, revoked_edits, unconfirmed_docs};
 pub use space::Space;

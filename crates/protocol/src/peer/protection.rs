@@ -3,14 +3,21 @@
 //! Only requests are checked, and never what comes from other peers. So an edit that was saved before its peer had heard of
 //! the protection is delivered like any other, and no two peers can disagree about a text because of it.
 
-use super::known_tables::KnownProtections;
+use super::tables::Tables;
 use super::{Inspector, Peer};
-use crate::api::{Filing, Protection, Rejection};
-use crate::change::DocId;
+use crate::api::{Filing, FolderMove, Protection, Rejection, Revision, Rewrite, Table};
+use crate::change::{DocId, is_valid_name};
 use crate::hidden;
 use crate::identity::PeerId;
+use crate::names::filing::moved_folder;
 use crate::naming::{composed, table_of};
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// The oldest make way.
+const MOST_MOVES: usize = 1000;
+
+type Reading = (DocId, Revision);
 
 fn admits(protection: &Protection, peer: &Peer) -> bool {
     let is_named = |me| protection.members.iter().any(|&editor| heir_of(editor, peer) == me);
@@ -25,36 +32,62 @@ fn heir_of(editor: PeerId, peer: &Peer) -> PeerId {
 }
 
 fn refresh(peer: &mut Peer) {
-    read_the_table(peer);
-    let (known, names) = (&mut peer.protections, &peer.replica.names);
-    if known.followed.replace(names.edition()) == Some(names.edition()) {
+    if let Some((read, lines)) = lines_if_changed(peer, &Protection::TABLE, peer.protections.read) {
+        let parsed = lines.iter().filter_map(|line| Protection::parse(&line.text));
+        let last = BTreeMap::from_iter(parsed.map(|it| (it.folder.clone(), it)));
+        let known = &mut peer.protections;
+        (known.read, known.written, known.followed) = (Some(read), last.into_values().collect(), None);
+    }
+    if !peer.protections.written.is_empty() {
+        read_the_moves(peer);
+    }
+    let edition = peer.replica.names.edition();
+    if peer.protections.followed.replace(edition) == Some(edition) {
         return;
     }
-    let mut all = BTreeMap::from_iter(known.written.iter().map(|it| (it.folder.clone(), it.clone())));
-    for it in &known.written {
-        let older = it.namesakes.iter().flat_map(|it| names.folders_once_called(it).into_iter().chain([it.clone()]));
-        for folder in &names.folders_once_called(&it.folder) - &BTreeSet::from_iter(older) {
+    let written = &peer.protections.written;
+    let mut all = BTreeMap::from_iter(written.iter().map(|it| (it.folder.clone(), it.clone())));
+    for it in written {
+        for folder in followers(peer, it) {
             all.entry(folder.clone()).or_insert(Protection { folder, ..it.clone() });
         }
     }
-    known.all = all.into_values().collect();
+    peer.protections.all = all.into_values().collect();
 }
 
-fn read_the_table(peer: &mut Peer) {
+fn read_the_moves(peer: &mut Peer) {
+    if let Some((read, lines)) = lines_if_changed(peer, &FolderMove::TABLE, peer.protections.moves_read) {
+        let moves = lines.iter().filter_map(|line| FolderMove::parse(&line.text)).collect();
+        let known = &mut peer.protections;
+        (known.moves_read, known.moves, known.followed) = (Some(read), moves, None);
+    }
+}
+
+/// None also while it is damaged.
+fn lines_if_changed(peer: &mut Peer, table: &Table, read: Option<Reading>) -> Option<(Reading, Vec<hidden::Line>)> {
     let (documents, closings) = (&mut peer.replica.documents, peer.replica.names.closings());
     let is_the_table = |&&doc: &&DocId| {
         let identity = documents.identity(doc);
-        table_of(identity) == Some((Protection::TABLE.name, None)) && !closings.is_closed(identity)
+        table_of(identity) == Some((table.name, None)) && !closings.is_closed(identity)
     };
-    let Some(&doc) = peer.tables.docs(documents).iter().find(is_the_table) else { return };
-    let now = Some((doc, documents.catalog[doc].revision));
-    if peer.protections.read != now
-        && let Ok(lines) = hidden::lines(&mut peer.env, documents, doc)
-    {
-        let parsed = lines.iter().filter_map(|line| Protection::parse(&line.text));
-        let last = BTreeMap::from_iter(parsed.map(|it| (it.folder.clone(), it)));
-        peer.protections = KnownProtections { read: now, written: last.into_values().collect(), ..Default::default() };
+    let doc = *peer.tables.docs(documents).iter().find(is_the_table)?;
+    let now = Some((doc, documents.catalog[doc].revision)).filter(|&now| Some(now) != read)?;
+    Some((now, hidden::lines(&mut peer.env, documents, doc).ok()?))
+}
+
+/// What peers that had not heard of the protection have renamed its folder to.
+fn followers(peer: &Peer, it: &Protection) -> BTreeSet<String> {
+    let mut renamed = BTreeSet::<String>::new();
+    for crossed in peer.protections.moves.iter().filter(|one| !it.known_moves.contains(&one.id)) {
+        let moved_on = renamed.into_iter().map(|folder| crossed.name_for(&folder).unwrap_or(folder));
+        renamed = moved_on.chain(crossed.name_for(&it.folder)).collect();
     }
+    // A build before 0.14 has recorded its renames only in the documents' lines.
+    let names = &peer.replica.names;
+    let older = it.namesakes.iter().flat_map(|it| names.folders_once_called(it).into_iter().chain([it.clone()]));
+    renamed.extend(&names.folders_once_called(&it.folder) - &BTreeSet::from_iter(older));
+    renamed.remove(&it.folder);
+    renamed
 }
 
 /// Fails unless this peer may change all that has these names.
@@ -93,7 +126,33 @@ pub fn protections(Inspector(peer, _): &mut Inspector) -> Vec<(Protection, bool)
     peer.protections.all.iter().map(|it| (as_of_now(it), admits(it, peer))).collect()
 }
 
-/// See [`Protection::namesakes`].
-pub fn namesakes_of(Inspector(peer, _): &Inspector, folder: &str) -> Vec<String> {
-    peer.replica.names.folders_once_called(folder).into_iter().collect()
+/// The other folders that are protected for the sake of this line.
+pub fn followers_of(Inspector(peer, _): &mut Inspector, protection: &Protection) -> BTreeSet<String> {
+    refresh(peer);
+    followers(peer, protection)
+}
+
+/// The protection as it is to be written now, so that it follows none of the renames that this peer knows of.
+pub fn knowing_all_renames(Inspector(peer, _): &mut Inspector, protection: Protection) -> Protection {
+    read_the_moves(peer);
+    let away = peer.protections.moves.iter().filter(|it| it.name_for(&protection.folder).is_some());
+    let namesakes = peer.replica.names.folders_once_called(&protection.folder).into_iter().collect();
+    Protection { namesakes, known_moves: away.map(|it| it.id).collect(), ..protection }
+}
+
+/// What to write with a filing, if that renames a whole folder. A rename goes without while the table cannot be read.
+pub fn record_of_rename(inspector: &mut Inspector, filing: &Filing) -> Option<Rewrite> {
+    let mut lines = Tables(inspector).lines(&FolderMove::TABLE).ok()?;
+    lines.truncate((lines.len() + 1).saturating_sub(MOST_MOVES));
+    let Peer { replica, env, .. } = &mut *inspector.0;
+    replica.names.refresh(env, &mut replica.documents);
+    let (from, to) = moved_folder(&replica.documents, &replica.names, filing)?;
+    (from != to && is_valid_name(&from) && is_valid_name(&to)).then_some(())?;
+    let add = vec![FolderMove { id: env.rng.random(), from, to }.line()];
+    Some(Rewrite {
+        table: FolderMove::TABLE,
+        remove: lines.into_iter().map(|it| it.text).collect(),
+        add,
+        names: Vec::new(),
+    })
 }

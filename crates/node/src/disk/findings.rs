@@ -39,7 +39,7 @@ pub fn findings(data: &Path, lost: &BadPages) -> Result<Vec<Finding>, DiskError>
     for (log, name) in LOGS.into_iter().enumerate() {
         let (name, is_damaged) = match format_7::are_in_use(data, format::read(data)?) {
             true => (format_7::LOGS[log], format_7::read(data, log, lost)?.1),
-            false => (name, logs::read(data, log, lost)?.is_damaged()),
+            false => (name, logs::read(data, log, lost)?.is_damaged(logs::may_have_lost_power(data))),
         };
         findings.extend(is_damaged.then_some(Finding::LogDiffersFromCopy(name)));
     }

@@ -50,6 +50,11 @@ pub fn were_synced(data: &Path) -> bool {
         .all(|log| read(data, log, &BadPages::default()).is_ok_and(|it| it.is_unchanged_since(tally.commit())))
 }
 
+/// Whether they were in use when their volume last went away. Changes nothing.
+pub fn may_have_lost_power(data: &Path) -> bool {
+    Tallies::beside(data).and_then(Tallies::original).is_ok_and(|tally| tally.is_some_and(|it| it.may_lag()))
+}
+
 /// Both files of both logs.
 pub fn log_files(data: &Path) -> Vec<PathBuf> {
     LOGS.iter().flat_map(|name| files_of(&data.join(name))).collect()

@@ -113,10 +113,14 @@ impl Reading {
         LogContents { generation: (generation > 0).then_some(generation), frames }
     }
 
-    /// Whether either file lacks something for which no crash accounts.
-    pub fn is_damaged(&self) -> bool {
+    /// Whether either file lacks something for which no crash accounts. Only a power cut can leave half of a page written.
+    pub fn is_damaged(&self, may_have_lost_power: bool) -> bool {
         let may_be_torn = |at| self.settled_pages != usize::MAX && (at < SLOTS || at >= self.settled_pages);
-        let is_spoilt = |at| self.both(at).into_iter().any(|page| Header::of(at, page).is_none() && *page != ZEROS);
+        let is_next_slot = |at| at < SLOTS && self.tail.is_some_and(|(slot, _)| slot != at);
+        let is_spoilt = |at| {
+            self.both(at).into_iter().any(|page| Header::of(at, page).is_none() && *page != ZEROS)
+                && !(may_have_lost_power && (may_be_torn(at) || is_next_slot(at)))
+        };
         let is_in_both = |at| self.both(at).map(Some) == [self.sound(at); 2];
         self.end == End::Loss
             || (0..SLOTS).any(|slot| is_spoilt(slot) || self.both(slot).contains(&&ZEROS))

@@ -139,7 +139,33 @@ fn the_same_harm_to_both_files_is_never_taken_for_a_torn_commit() {
         let mut harmed = files(&path);
         harmed.iter_mut().for_each(|file| file[at] = page);
         let found = Reading::from_pages(harmed, |_| stamp.commit);
-        assert!(found.is_damaged() && found.contents().frames.iter().any(|byte| ![1, 2].contains(byte)), "page {at}");
+        assert!(
+            found.is_damaged(true) && found.contents().frames.iter().any(|byte| ![1, 2].contains(byte)),
+            "page {at}"
+        );
+    }
+}
+
+#[test]
+fn a_page_that_a_power_cut_has_torn_in_one_file_is_no_damage() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, mut stamp) = (folder.path().join("log"), Stamp::default());
+    for len in [10, 5000] {
+        Log::create(&path, 1, &[1; 5000], stamp).unwrap();
+        let mut log = Log::open(&path, &read(&files(&path)), stamp.next()).unwrap();
+        log.append(&[1]);
+        log.commit(stamp.next()).unwrap();
+        let (before, confirmed) = (files(&path), stamp.commit);
+        log.append(&vec![2; len]);
+        log.commit(stamp.next()).unwrap();
+        let is_spoilt_twice = |[first, second]: &Files| first.iter().zip(second).any(|it| it == (&GARBAGE, &GARBAGE));
+        for mut cut in power_cuts(&before, &files(&path), &mut SmallRng::seed_from_u64(0)) {
+            let found = Reading::from_pages(cut.clone(), |_| confirmed);
+            assert!(is_spoilt_twice(&cut) || !found.is_damaged(true));
+            assert!(found.is_damaged(false) || cut.iter().all(|file| !file[..SLOTS].contains(&GARBAGE)));
+            cut[0][SLOTS] = GARBAGE;
+            assert!(Reading::from_pages(cut, |_| confirmed).is_damaged(true), "that page was not being written");
+        }
     }
 }
 

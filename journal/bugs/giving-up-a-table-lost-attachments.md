@@ -14,3 +14,4 @@
 
 **What is left.** A table that was damaged everywhere before any peer had read it with this version has no such record. `doctor --salvage` writes those bytes out under their hashes.
 If the author is still a member it lists them again, [even without the folder](an-author-without-the-folder-never-listed-its-file-again.md). If it is gone too, no disk has the paths. To list the bytes under their hashes would be a guess: a thief's file that was left out looks the same.
+`known_issue_a_given_up_list_that_no_log_had_recorded_loses_a_retired_authors_path` shows it, by deleting the log.

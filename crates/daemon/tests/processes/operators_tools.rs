@@ -384,8 +384,8 @@ async fn a_start_makes_the_attachments_private_again() {
     assert_eq!(places.map(|it| fs::metadata(it).unwrap().permissions().mode() & 0o77), [0; 3]);
 }
 
-#[tokio::test]
-async fn attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up() {
+/// Every copy of a list of attachments is damaged, and the author of one has been retired.
+async fn with_a_damaged_list() -> Station {
     const MARK: &str = "QZJXKVW9";
     let [mut ada, mut bo] = fleet(["ada", "bo"], "").await;
     is_the_council(&ada, &[&bo]).await;
@@ -394,8 +394,7 @@ async fn attachments_keep_their_paths_and_states_when_their_damaged_list_is_give
     put(&ada, &format!("ice/{MARK}.pdf"), "mark").await;
     put(&ada, "ice/deleted.pdf", "deleted").await;
     ada.says("rm ice/deleted.pdf");
-    let files = ["ice/QZJXKVW9.pdf=mark", "ice/core.pdf=core"];
-    has(&ada, &files).await;
+    has(&ada, &LISTED).await;
     bo.stop();
     ada.says("retire bo");
     is_cleaned_up(&ada).await;
@@ -411,11 +410,36 @@ async fn attachments_keep_their_paths_and_states_when_their_damaged_list_is_give
         }
     }
     fs::remove_file(ada.folder.data().join("blobs.parity")).unwrap();
+    ada
+}
+
+const LISTED: [&str; 2] = ["ice/QZJXKVW9.pdf=mark", "ice/core.pdf=core"];
+
+async fn give_the_list_up(ada: &mut Station) {
     ada.start().await;
     let shows = async || (ada.output("files", ""), ada.status().await.damaged.pop()).1;
     ada.says(&format!("give-up {}", until("the damage shows", shows).await));
-    has(&ada, &files).await;
+}
+
+#[tokio::test]
+async fn attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up() {
+    let mut ada = with_a_damaged_list().await;
+    give_the_list_up(&mut ada).await;
+    has(&ada, &LISTED).await;
     assert_eq!(trashed(&ada).await, ["ice/deleted.pdf"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retired author's file is not listed")]
+async fn known_issue_a_given_up_list_that_no_log_had_recorded_loses_a_retired_authors_path() {
+    let mut ada = with_a_damaged_list().await;
+    fs::remove_file(ada.folder.attachment_log()).unwrap();
+    give_the_list_up(&mut ada).await;
+    let listed = async || Some(ada.says("files")).filter(|it| it.contains("QZJXKVW9"));
+    assert!(
+        until("it lists its own again", listed).await.contains("core.pdf"),
+        "the retired author's file is not listed"
+    );
 }
 
 #[tokio::test]

@@ -2,9 +2,9 @@
 
 use super::access::{self, Use, put_off_if_on_its_way};
 use super::replica::Replica;
-use super::{Peer, protection, tables};
-use crate::api::{Filing, Rejection, Reply, Rewrite};
-use crate::change::{DocId, Index, MAX_NAME_BYTES};
+use super::{Inspector, Peer, protection, tables};
+use crate::api::{Filing, FolderMove, Rejection, Reply, Rewrite};
+use crate::change::{DocId, Index, MAX_NAME_BYTES, is_valid_name};
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::{self, Attempt};
 use crate::documents::Documents;
@@ -16,6 +16,9 @@ use crate::naming::{Identity, NAMES_LABEL, parts_of, sealed_by, successor_at, un
 use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
+
+/// The oldest [`FolderMove`]s make way.
+const MOST_MOVES: usize = 1000;
 
 /// Fails for a peer that will never change anything.
 pub(super) fn require_writer(peer: &Peer) -> Result<(), Rejection> {
@@ -117,6 +120,23 @@ pub(super) fn file_with_tables(
     }
     tables::apply(peer, rewrites, rewritten)?;
     Ok(filed(peer, &docs))
+}
+
+/// What to write with a filing, if that renames a whole folder. A rename goes without while the table cannot be read.
+pub fn record_of_rename(inspector: &mut Inspector, filing: &Filing) -> Option<Rewrite> {
+    let mut lines = tables::Tables(inspector).lines(&FolderMove::TABLE).ok()?;
+    lines.truncate((lines.len() + 1).saturating_sub(MOST_MOVES));
+    let Peer { replica, env, .. } = &mut *inspector.0;
+    replica.names.refresh(env, &mut replica.documents);
+    let (from, to) = filing::moved_folder(&replica.documents, &replica.names, filing)?;
+    (from != to && is_valid_name(&from) && is_valid_name(&to)).then_some(())?;
+    let add = vec![FolderMove { id: env.rng.random(), from, to }.line()];
+    Some(Rewrite {
+        table: FolderMove::TABLE,
+        remove: lines.into_iter().map(|it| it.text).collect(),
+        add,
+        names: Vec::new(),
+    })
 }
 
 /// The document that status lists as damaged under this name, the one that bears it first. Another may be in the trash, or be

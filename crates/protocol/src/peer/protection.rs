@@ -3,19 +3,13 @@
 //! Only requests are checked, and never what comes from other peers. So an edit that was saved before its peer had heard of
 //! the protection is delivered like any other, and no two peers can disagree about a text because of it.
 
-use super::tables::Tables;
 use super::{Inspector, Peer};
-use crate::api::{Filing, FolderMove, Protection, Rejection, Revision, Rewrite, Table};
-use crate::change::{DocId, is_valid_name};
+use crate::api::{Filing, FolderMove, Protection, Rejection, Revision, Table};
+use crate::change::DocId;
 use crate::hidden;
 use crate::identity::PeerId;
-use crate::names::filing::moved_folder;
 use crate::naming::{composed, table_of};
-use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// The oldest make way.
-const MOST_MOVES: usize = 1000;
 
 type Reading = (DocId, Revision);
 
@@ -138,21 +132,4 @@ pub fn knowing_all_renames(Inspector(peer, _): &mut Inspector, protection: Prote
     let away = peer.protections.moves.iter().filter(|it| it.name_for(&protection.folder).is_some());
     let namesakes = peer.replica.names.folders_once_called(&protection.folder).into_iter().collect();
     Protection { namesakes, known_moves: away.map(|it| it.id).collect(), ..protection }
-}
-
-/// What to write with a filing, if that renames a whole folder. A rename goes without while the table cannot be read.
-pub fn record_of_rename(inspector: &mut Inspector, filing: &Filing) -> Option<Rewrite> {
-    let mut lines = Tables(inspector).lines(&FolderMove::TABLE).ok()?;
-    lines.truncate((lines.len() + 1).saturating_sub(MOST_MOVES));
-    let Peer { replica, env, .. } = &mut *inspector.0;
-    replica.names.refresh(env, &mut replica.documents);
-    let (from, to) = moved_folder(&replica.documents, &replica.names, filing)?;
-    (from != to && is_valid_name(&from) && is_valid_name(&to)).then_some(())?;
-    let add = vec![FolderMove { id: env.rng.random(), from, to }.line()];
-    Some(Rewrite {
-        table: FolderMove::TABLE,
-        remove: lines.into_iter().map(|it| it.text).collect(),
-        add,
-        names: Vec::new(),
-    })
 }

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-932 mended, 68 partly mended, 57 open, and 8 that no program can mend.
+937 mended, 68 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -38,17 +38,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
-| [A backup that is copied over an idle peer's folder lets removed people in again](a-backup-copied-over-an-idle-peer-lets-the-removed-in.md) | security | open | `leftovers.py a_backup_that_is_copied_over_lets_the_removed_in` |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
 | [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
-| [A pack leaves out a folder's edits, and says that there is no new text](a-pack-leaves-out-edits-and-says-nothing-is-new.md) | promise | open | `leftovers.py a_pack_leaves_out_edits_and_says_that_nothing_is_new` |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
 | [In one seed, a report gets its verdict back with its folder, and the checker expects none](a-report-returns-with-its-folder-unlooked.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
-| [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
 | [The first peer at a site waits minutes for an old fleet's past](first-at-a-site-waits-for-the-past.md) | promise | open | `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past` |
@@ -62,8 +59,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
-| [The tablets' certificate does not always come back after a slow clock](the-certificate-does-not-come-back-after-a-slow-clock.md) | promise | open | see its file |
-| [Two kinds of rename at sea still end a protection](two-renames-at-sea-still-end-a-protection.md) | promise | open | `leftovers.py a_renamed_folder_of_attachments_loses_its_protection` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
@@ -779,6 +774,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [A write-off waited for good for a laptop that had nothing to pass on](write-off-waited-for-a-document-that-nobody-had.md) | hang | mended | `rigs/lab/histories/lost-cut-while-shipmates-join-a-folder.txt` |
+| [A backup that is copied over an idle peer's folder lets removed people in again](a-backup-copied-over-an-idle-peer-lets-the-removed-in.md) | security | mended | `a_loss_of_rights_outlasts_a_backup_that_is_copied_over_an_idle_peer` |
 | [A removed person's download went on](a-removed-persons-download-went-on.md) | security | mended | `a_download_ends_when_its_reader_is_removed` |
 | [Restoring a peer's folder let removed people in again](a-restored-folder-lets-removed-people-in.md) | security | mended | `a_removal_outlasts_a_folder_that_is_put_back` |
 | ["Add a person" with a known name made a reader a writer](adding-a-known-name-made-a-reader-a-writer.md) | security | mended | `adding a name that is there already changes nobody's rights` |
@@ -828,6 +824,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
 | [A name that differs only in case moved a protected folder's files, or broke an exported link](a-name-in-another-case-moved-exported-files.md) | promise | mended | `a_name_that_differs_in_case_moves_no_protected_folder_and_is_told_of` |
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
+| [A pack leaves out a folder's edits, and says that there is no new text](a-pack-leaves-out-edits-and-says-nothing-is-new.md) | promise | mended | `a_pack_serves_a_laptop_with_every_folder_that_slept_while_its_shipmate_packed` |
 | [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
 | [Replacing a laptop could drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | mended | `the_named_voters_outlast_a_restoration_and_an_heir_takes_the_dead_ones_seat` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
@@ -880,6 +877,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | mended | `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` |
 | [The demo now and then did not start, because a port was taken](demo-loses-its-port.md) | promise | mended | `no_port_is_one_that_another_program_could_be_handed` |
 | [Laptops on different dates made the daily contact every quarter of an hour](different-dates-defeated-the-daily-contact.md) | promise | mended | `laptops_on_different_dates_share_one_contact_a_day` |
+| [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | mended | `a_page_that_a_power_cut_has_torn_in_one_file_is_no_damage` |
 | [After a kill between the renames of a new table, `doctor` reported damage](doctor-took-a-renewal-for-damage.md) | promise | mended | `a_stop_between_the_renames_of_a_new_table_is_no_damage` |
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |
 | [A folder could not be dropped while one voter of three was away](drop-waits-for-an-absent-voter.md) | promise | mended | `a_camp_drops_a_folder_while_one_of_two_voters_that_have_chosen_all_is_away` |
@@ -1051,6 +1049,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
 | [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | mended | `a_file_that_is_no_longer_asked_for_leaves_the_packs_and_no_mail_passes_8_mib` |
+| [The tablets' certificate does not always come back after a slow clock](the-certificate-does-not-come-back-after-a-slow-clock.md) | promise | mended | `a_slow_clock_brings_no_old_address_back` |
 | [A wrong clock destroyed the tablets' certificate, and a running peer let it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | mended | `the_certificate_outlasts_a_wrong_clock_and_is_renewed_while_the_peer_runs` |
 | [Cleanup cost a thin link 31 B/s, against a limit of 30](thin-link-sat-on-its-limit.md) | promise | mended | `a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work` |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
@@ -1060,6 +1059,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
 | [Two equal restores of over 4 MiB left the text twice](two-long-restores-in-parts-stood-twice.md) | promise | mended | `two_equal_restores_leave_one_copy_though_each_takes_several_edits` |
 | [Two more ways in which entries of a log conflicted](two-more-ways-for-entries-to-conflict.md) | promise | mended | `a_first_text_that_another_has_gone_on_with_and_the_middle_of_an_entry_raise_nothing` |
+| [Two kinds of rename at sea still end a protection](two-renames-at-sea-still-end-a-protection.md) | promise | mended | `a_protection_follows_a_folder_of_attachments_and_a_rotation` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | mended | `a_document_is_not_confirmed_without_stranded_text_in_another_branch_of_the_tree` |
 | [`unpack` overlooks parcels in ordinary mail](unpack-misses-parcels-in-ordinary-mail.md) | promise | mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |

@@ -326,10 +326,11 @@ impl<'a> Changes<'a> {
     }
 
     /// Tells its sender that a parcel has brought it here. Of what is known to be only a preview, nobody need hear.
-    pub fn note_copy(&mut self, blob: Blob) {
+    /// The word lasts until this peer's folder has had more `replacements`.
+    pub fn note_copy(&mut self, blob: Blob, replacements: usize) {
         let by = self.stamp.by;
-        if !self.catalog.is_only_a_preview(blob) && self.catalog.unpackers(blob).all(|it| it != by) {
-            self.fleets_table().add.push(copy_line(by, blob));
+        if !self.catalog.is_only_a_preview(blob) && self.catalog.unpackers(blob).all(|it| it != (by, replacements)) {
+            self.fleets_table().add.push(copy_line(by, blob, replacements));
         }
     }
 

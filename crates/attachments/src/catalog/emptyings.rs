@@ -39,9 +39,10 @@ pub(super) fn proof_line(number: u64, blob: Blob) -> String {
     format!("P\t{number:x}\t{}", blob.tag)
 }
 
-/// `C PEER TAG`, with tabs.
-pub(super) fn copy_line(peer: PeerId, blob: Blob) -> String {
-    format!("C\t{}\t{}", peer.0, blob.tag)
+/// `C PEER TAG REPLACEMENTS`, with tabs. The last is left out if it is zero.
+pub(super) fn copy_line(peer: PeerId, blob: Blob, replacements: usize) -> String {
+    let rest = if replacements > 0 { format!("\t{replacements}") } else { String::new() };
+    format!("C\t{}\t{}{rest}", peer.0, blob.tag)
 }
 
 /// Then the entry's line follows.
@@ -53,7 +54,7 @@ pub(super) struct Emptyings {
     orders: Vec<(Tag, Order)>,
     proofs: BTreeMap<(Tag, u64), Firmness>,
     numbers: BTreeSet<u64>,
-    pub copies: BTreeSet<(Tag, PeerId)>,
+    pub copies: BTreeSet<(Tag, PeerId, usize)>,
     /// By their lines.
     pub offers: BTreeMap<String, Entry>,
 }
@@ -77,7 +78,10 @@ impl Emptyings {
                 let firmest = self.proofs.entry((Tag::parse(tag)?, hex(number)?)).or_insert(firmness);
                 *firmest = firmness.max(*firmest);
             }
-            ["C", peer, tag, ..] => _ = self.copies.insert((Tag::parse(tag)?, PeerId(peer.parse().ok()?))),
+            ["C", peer, tag, ref rest @ ..] => {
+                let replacements = rest.first().and_then(|it| it.parse().ok()).unwrap_or(0);
+                self.copies.insert((Tag::parse(tag)?, PeerId(peer.parse().ok()?), replacements));
+            }
             ["A", ..] => _ = self.offers.insert(text.clone(), Entry::parse(text.strip_prefix(OFFER)?)?),
             _ => {}
         }

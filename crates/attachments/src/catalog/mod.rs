@@ -337,9 +337,10 @@ impl Catalog {
         self.uses.contains_key(&blob) || self.old_uses.get(&blob).into_iter().flatten().any(is_news)
     }
 
-    /// The peers that have said that a parcel has brought it to them.
-    pub fn unpackers(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
-        self.emptyings.copies.range((blob.tag, PeerId(0))..=(blob.tag, PeerId(u16::MAX))).map(|&(_, peer)| peer)
+    /// The peers that have said that a parcel has brought it to them, each with how often its folder had been replaced by then.
+    pub fn unpackers(&self, blob: Blob) -> impl Iterator<Item = (PeerId, usize)> {
+        let copies = self.emptyings.copies.range((blob.tag, PeerId(0), 0)..=(blob.tag, PeerId(u16::MAX), usize::MAX));
+        copies.map(|&(_, peer, replacements)| (peer, replacements))
     }
 
     /// Those that have been emptied, and that a line still has.

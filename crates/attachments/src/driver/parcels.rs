@@ -95,9 +95,11 @@ impl Attachments {
     }
 
     async fn tell_of_copies(&self, blobs: Vec<Blob>) {
-        if !blobs.is_empty() {
+        if !blobs.is_empty()
+            && let Ok(replacements) = self.look(|state, it| Ok(state.keeper.replacements_of(it.stamp.by))).await
+        {
             let plan = move |changes: &mut Changes, _: &Catalog| {
-                blobs.into_iter().for_each(|blob| changes.note_copy(blob));
+                blobs.into_iter().for_each(|blob| changes.note_copy(blob, replacements));
                 Ok(())
             };
             let _or_its_sender_goes_on_warning = self.change(false, plan).await;

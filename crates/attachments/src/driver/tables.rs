@@ -6,7 +6,7 @@ use driftline_node::engine::NodeView;
 use driftline_protocol::api::{Firmness, Revision, TableEnd, TableLine, Wish};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::ledger::Standing;
+use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::{Folders, HeldTable, Tables, wishes_by_parcel};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -106,7 +106,11 @@ impl News {
         let here = roster().filter(|it| it.was_ever_at(&node.profile.site)).map(|it| it.id).collect();
         let gone = roster().filter(|it| it.standing.is_final() && Some(it.id) != node.peer.me());
         let revoked = roster().filter(|it| it.standing == Standing::Revoked).map(|it| it.id).collect();
-        let crew = Crew { here, gone: gone.map(|it| it.id).collect(), revoked };
+        let (epochs, mut replacements) = (node.peer.ledger().into_iter().flat_map(|it| it.history()), BTreeMap::new());
+        for &peer in epochs.filter(|it| it.event == EpochKind::Replaced).flat_map(|it| &it.peers) {
+            *replacements.entry(peer).or_default() += 1;
+        }
+        let crew = Crew { here, gone: gone.map(|it| it.id).collect(), revoked, replacements };
         News {
             readings,
             names,

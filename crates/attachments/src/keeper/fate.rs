@@ -13,6 +13,7 @@ use crate::catalog::{Order, State};
 use crate::exchange::{Aim, When};
 use crate::store::{Disk, Note};
 use driftline_protocol::api::Firmness;
+use driftline_protocol::identity::PeerId;
 
 impl<D: Disk> Keeper<D> {
     fn is_spared(&self, blob: Blob, order: &Order) -> bool {
@@ -48,9 +49,8 @@ impl<D: Disk> Keeper<D> {
     /// Sums up whatever may have taken the copies of other sites. It is zero if nothing has.
     pub(super) fn doubts(&self, blob: Blob) -> u64 {
         let orders = self.catalog.orders(blob).iter().map(|it| it.number.rotate_left(it.proof.is_some().into()));
-        let departures =
-            if self.crew.gone.is_empty() || self.has_a_known_holder(blob) { 0 } else { self.crew.gone.len() };
-        orders.fold(departures as u64, u64::wrapping_add)
+        let departures = Some(self.crew.departures()).filter(|&it| it > 0 && !self.has_a_known_holder(blob));
+        orders.fold(departures.unwrap_or(0) as u64, u64::wrapping_add)
     }
 
     /// Whoever added it is a member at another site. No note says who gave an answer, so that may be any peer that has gone.
@@ -58,7 +58,8 @@ impl<D: Disk> Keeper<D> {
         let is_ours = |note| matches!(note, Note::Added(_) | Note::Carried | Note::Delivered(_));
         let mut adders = self.catalog.adders(blob).peekable();
         // What no table here lists has only been passed on, unless it has a note.
-        adders.peek().is_none() && !self.store.notes(blob).any(is_ours) || adders.any(|it| self.crew.is_elsewhere(it.0))
+        adders.peek().is_none() && !self.store.notes(blob).any(is_ours)
+            || adders.any(|(by, _)| self.crew.is_elsewhere(by) && self.crew.has_its_first_disk(by))
     }
 
     /// Returns whether the disk has taken that.
@@ -86,7 +87,13 @@ impl<D: Disk> Keeper<D> {
 
     /// By the word of the peer that unpacked it. That has no date, so it does not count once the blob has been emptied.
     pub(super) fn has_come_by_parcel(&self, blob: Blob) -> bool {
-        self.catalog.orders(blob).is_empty() && self.catalog.unpackers(blob).any(|it| self.crew.is_elsewhere(it))
+        self.catalog.orders(blob).is_empty() && self.unpackers(blob).any(|it| self.crew.is_elsewhere(it))
+    }
+
+    /// Those that have said so from the folder that they have now.
+    pub(super) fn unpackers(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
+        let still_count = self.catalog.unpackers(blob).filter(|&(by, then)| then >= self.crew.replacements_of(by));
+        still_count.map(|(by, _)| by)
     }
 
     /// It has been at another site, by a note or because it came from there.

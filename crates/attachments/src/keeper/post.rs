@@ -77,23 +77,28 @@ impl<D: Disk> Keeper<D> {
             (BTreeMap::from_iter(theirs.iter().map(|it| (name_of(it.name), it.hops))), BTreeSet::new());
         let is_an_echo = |wish: &Wish| theirs.get(&wish.name).is_some_and(|&hops| hops < wish.hops);
         wishes.retain(|it| !known.get(&it.name).is_some_and(is_at_hand) && !is_an_echo(it) && seen.insert(it.name));
-        if !self.crew.gone.is_empty() && self.at_stake().any(|blob| self.has_ever_left(blob)) {
+        if self.crew.departures() > 0 && self.at_stake().any(|blob| self.has_ever_left(blob)) {
             wishes.insert(0, WHAT_DO_YOU_HAVE);
         }
         wishes
     }
 
     /// The blobs of which this peer is to [say](crate::catalog::Changes::note_copy) that it has them, before it packs for a site.
-    /// They were added by `its_peers`, or by one that has gone. Of the others, that site knows a holder.
+    /// They were added by `its_peers`, or by one whose disk has gone. Of the others, that site knows a holder.
     pub fn copies_to_tell(&self, awaited: &Awaited, its_peers: &BTreeSet<PeerId>) -> Vec<Blob> {
         let Crew { here, gone, .. } = &self.crew;
         let is_due = |&blob: &Blob| {
-            self.catalog.adders(blob).any(|(by, _)| its_peers.contains(&by) || gone.contains(&by))
+            self.catalog.adders(blob).any(|(by, _)| its_peers.contains(&by) || !self.crew.has_its_first_disk(by))
                 && self.catalog.orders(blob).is_empty()
-                && !self.catalog.unpackers(blob).any(|it| here.contains(&it) && !gone.contains(&it))
+                && !self.unpackers(blob).any(|it| here.contains(&it) && !gone.contains(&it))
         };
         let is_asked = awaited.wishes.contains(&WHAT_DO_YOU_HAVE);
         self.store.blobs().iter().copied().take_while(|_| is_asked).filter(is_due).collect()
+    }
+
+    /// For [`Changes::note_copy`](crate::catalog::Changes::note_copy).
+    pub fn replacements_of(&self, peer: PeerId) -> usize {
+        self.crew.replacements_of(peer)
     }
 
     /// The previews of the files that a site has not heard of, and whatever it has asked for.

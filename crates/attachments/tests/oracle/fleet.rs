@@ -51,6 +51,8 @@ pub struct Fleet {
     pub contents: BTreeMap<Blob, Vec<u8>>,
     /// The laptops that have been retired, each with its site.
     retired: Vec<(PeerId, usize)>,
+    /// See [`Crew::replacements`].
+    replacements: BTreeMap<PeerId, usize>,
     pub post: Post,
     last_number: u64,
 }
@@ -76,6 +78,7 @@ impl Fleet {
             site_bytes,
             contents,
             retired,
+            replacements: BTreeMap::new(),
             post,
             last_number: 0,
         };
@@ -109,6 +112,7 @@ impl Fleet {
         Crew {
             here: all.filter(|it| it.1 == site).map(|it| it.0).collect(),
             gone: self.retired.iter().map(|it| it.0).collect(),
+            replacements: self.replacements.clone(),
             ..Crew::default()
         }
     }
@@ -117,6 +121,16 @@ impl Fleet {
     pub fn replace(&mut self, peer: usize) {
         let id = PeerId((self.peers.len() + self.retired.len()) as u16);
         self.retired.push((std::mem::replace(&mut self.peers[peer].id, id), self.peers[peer].site));
+        self.begin_on_an_empty_disk(peer);
+    }
+
+    /// Its folder is put back from before it had any attachment, and its tables catch up.
+    pub fn put_back(&mut self, peer: usize) {
+        *self.replacements.entry(self.peers[peer].id).or_default() += 1;
+        self.begin_on_an_empty_disk(peer);
+    }
+
+    fn begin_on_an_empty_disk(&mut self, peer: usize) {
         self.peers[peer].disk = MemoryDisk::default();
         for other in 0..self.peers.len() {
             let crew = self.crew(other);

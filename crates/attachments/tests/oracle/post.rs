@@ -50,8 +50,9 @@ impl Fleet {
         let awaited = Awaited { lines, wishes: theirs.map(|it| it.wishes.clone()).unwrap_or_default() };
         let its_peers = self.peers.iter().filter(|it| it.site == to).map(|it| it.id).collect();
         let copies = keeper.copies_to_tell(&awaited, &its_peers);
+        let replacements = keeper.replacements_of(self.peers[peer].id);
         self.change(peer, |changes| {
-            copies.into_iter().for_each(|blob| changes.note_copy(blob));
+            copies.into_iter().for_each(|blob| changes.note_copy(blob, replacements));
             Ok(())
         });
         let keeper = &self.peers[peer].keeper;
@@ -90,8 +91,9 @@ impl Fleet {
                     continue;
                 }
             }
+            let replacements = self.peers[peer].keeper.replacements_of(self.peers[peer].id);
             self.change(peer, |changes| {
-                changes.note_copy(blob);
+                changes.note_copy(blob, replacements);
                 Ok(())
             });
         }

@@ -209,9 +209,55 @@ fn a_file_that_a_revocation_has_unlisted_is_not_at_stake() {
         let revoked = if is_revoked { gone.clone() } else { BTreeSet::new() };
         let mate = &mut fleet.peers[2].keeper;
         assert_eq!(mate.at_stake().count(), 1);
-        mate.set_crew(Crew { here: [1, 2].map(PeerId).into(), gone, revoked });
+        mate.set_crew(Crew { here: [1, 2].map(PeerId).into(), gone, revoked, ..Crew::default() });
         mate.read_tables(vec![(Some("ice".into()), Some(Vec::new()))], vantage);
         mate.advance();
         assert_eq!(mate.at_stake().count(), usize::from(!is_revoked));
     }
+}
+
+#[test]
+fn a_laptop_that_is_put_back_is_no_copy_of_what_it_had() {
+    for adder in [0, 1] {
+        let mut fleet = two_sites();
+        let blob = fleet.add(adder, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap().contents.file;
+        let warns = |fleet: &Fleet| fleet.peers[0].keeper.at_stake().eq([blob]);
+        fleet.share_all_tables();
+        fleet.set_links(&[[0, 1]]);
+        fleet.drain();
+        assert!(!warns(&fleet));
+        fleet.set_links(&[]);
+        fleet.put_back(1);
+        fleet.drain();
+        assert!(warns(&fleet));
+        fleet.set_links(&[[0, 1]]);
+        fleet.drain();
+        assert!(!warns(&fleet) && fleet.peers[1].keeper.store().is_whole(blob));
+    }
+}
+
+#[test]
+fn a_site_on_parcels_that_is_put_back_is_no_copy_until_it_has_the_file_again() {
+    let mut fleet = two_sites();
+    let exchange = |fleet: &mut Fleet| {
+        for (from, to) in [(0, 1), (1, 0), (0, 1), (1, 0), (0, 1), (1, 0)] {
+            fleet.pack(from, to).iter().for_each(|parcel| _ = fleet.unpack(to, parcel));
+        }
+        [0, 1].map(|peer| fleet.peers[peer].keeper.at_stake().count())
+    };
+    let blob = fleet.add(0, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap().contents.file;
+    for _ in 0..2 {
+        assert_eq!(exchange(&mut fleet), [1, 0]);
+        fleet.peers[1].keeper.request(blob, true).unwrap();
+        fleet.advance(1);
+        assert_eq!(exchange(&mut fleet), [0, 0]);
+        fleet.put_back(1);
+    }
+    // What it adds afterwards is vouched for too.
+    let later = fleet.add(1, "ice/b", &[&bytes(10)], IfTaken::Refuse, false).unwrap().contents.file;
+    exchange(&mut fleet);
+    fleet.peers[0].keeper.request(later, true).unwrap();
+    fleet.advance(0);
+    assert_eq!(exchange(&mut fleet), [1, 0]);
+    assert!(fleet.peers[0].keeper.at_stake().eq([blob]));
 }

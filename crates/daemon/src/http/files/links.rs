@@ -81,7 +81,7 @@ impl Gone {
     /// Those that the document called `doc` links to.
     fn linked_in(&self, doc: &str, text: &str) -> BTreeSet<String> {
         let linked = |(_, target)| match target {
-            Target::Name(name) => self.by_name.get(&name).cloned(),
+            Target::Name(name) => self.by_name.get(last_part(&name)).cloned(),
             Target::Path(path) => self.paths.contains_key(&path).then_some(path),
         };
         links_in(doc, text).filter_map(linked).collect()
@@ -90,34 +90,50 @@ impl Gone {
 
 /// Where a link leads.
 pub(super) enum Target {
-    /// To the file with this last part, in whichever folder.
+    /// To the nearest file whose path ends so.
     Name(String),
     Path(String),
 }
 
 impl Target {
-    pub fn means(&self, path: &str) -> bool {
-        match self {
-            Target::Name(name) => name == last_part(path),
-            Target::Path(it) => it == path,
-        }
+    /// Whether it is sure to lead to `path` from the document called `doc`, as the page follows it. The `namesakes` are the
+    /// other files with that last part.
+    pub fn means(&self, doc: &str, path: &str, namesakes: &[String]) -> bool {
+        let name = match self {
+            Target::Path(it) => return it == path,
+            Target::Name(name) => name,
+        };
+        let (beside, ending) = (resolved(doc, name), format!("/{}", name.trim_start_matches('/')));
+        let nearness = |file: &str| {
+            let shared =
+                doc.rsplit_once('/').into_iter().flat_map(|(folder, _)| folder.split('/')).zip(file.split('/'));
+            let nearness = (file == beside, shared.take_while(|(one, other)| one == other).count());
+            (nearness.0 || format!("/{file}").to_lowercase().ends_with(&ending.to_lowercase())).then_some(nearness)
+        };
+        let own = nearness(path).filter(|_| last_part(name) == last_part(path));
+        own.is_some() && namesakes.iter().all(|other| nearness(other) < own)
     }
+}
+
+/// The path that a relative one stands for in the document called `doc`.
+fn resolved(doc: &str, target: &str) -> String {
+    let mut parts = Vec::from_iter(doc.split('/'));
+    parts.truncate(if target.starts_with('/') { 0 } else { parts.len() - 1 });
+    for part in target.split('/').filter(|part| !["", "."].contains(part)) {
+        if part == ".." { _ = parts.pop() } else { parts.push(part) }
+    }
+    composed(&parts.join("/")).into_owned()
 }
 
 /// Those of the document called `doc`, each with the bytes of `text` that spell it.
 pub(super) fn links_in<'a>(doc: &'a str, text: &'a str) -> impl Iterator<Item = (Range<usize>, Target)> + 'a {
     LINK.captures_iter(text).filter_map(move |link| {
         if let Some(name) = link.get(1) {
-            return Some((name.range(), Target::Name(composed(last_part(name.as_str())).into_owned())));
+            return Some((name.range(), Target::Name(composed(name.as_str()).into_owned())));
         }
         let spelt = link.iter().skip(2).flatten().next()?;
         let target = percent_decode_str(spelt.as_str()).decode_utf8_lossy();
-        let mut parts = Vec::from_iter(doc.split('/'));
-        parts.truncate(if target.starts_with('/') { 0 } else { parts.len() - 1 });
-        for part in target.split('/').filter(|part| !["", "."].contains(part)) {
-            if part == ".." { _ = parts.pop() } else { parts.push(part) }
-        }
-        Some((spelt.range(), Target::Path(composed(&parts.join("/")).into_owned())))
+        Some((spelt.range(), Target::Path(resolved(doc, &target))))
     })
 }
 
@@ -180,6 +196,28 @@ pub(in crate::http) async fn broken_links(State(app): State<App>) -> Answer<Vec<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wiki_link_means_only_the_nearest_file_of_its_name() {
+        let means = |doc: &str, text: &str, namesakes: &[&str]| {
+            let namesakes = Vec::from_iter(namesakes.iter().map(|it| it.to_string()));
+            links_in(doc, text).any(|(_, target)| target.means(doc, "ice/2027/a.png", &namesakes))
+        };
+        assert!(means("ice/2026/log.md", "![[a.png]]", &[]));
+        assert!(!means("ice/2026/log.md", "![[2026/a.png]]", &[]));
+        for (doc, text, leads_there) in [
+            ("ice/2026/log.md", "![[a.png]]", false),
+            ("ice/2026/may/log.md", "![[a.png]]", false),
+            ("ice/log.md", "![[a.png]]", false),
+            ("ice/2027/log.md", "![[2026/a.png]]", false),
+            ("ice/2027/log.md", "![[a.png]]", true),
+            ("ice/2027/may/log.md", "![[a.png]]", true),
+            ("ice/2026/log.md", "![[2027/a.png]]", true),
+            ("ice/2026/log.md", "![[../2027/a.png]]", true),
+        ] {
+            assert_eq!(means(doc, text, &["ice/2026/a.png"]), leads_there, "{text} in {doc}");
+        }
+    }
 
     #[test]
     fn every_form_of_link_is_followed_from_its_document() {

@@ -14,6 +14,7 @@ use driftline_protocol::identity::PeerId;
 use driftline_protocol::selection::folder_of;
 use driftline_text::Splice;
 use percent_encoding::utf8_percent_encode;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A link is written just after its file is added, so this also lets that be saved.
@@ -52,15 +53,23 @@ pub(in crate::http) async fn run(app: App) {
 async fn relink(app: &App, path: &str, new: &str) -> Result<bool, Problem> {
     let (folder, mut has_linked) = (folder_of(path).into_owned(), false);
     let docs = app.engine.glance(|node| Ok(Listed::all(&node.peer)?)).await?;
+    let namesakes = app.attachments.glance(|state| {
+        let (catalog, name) = (state.keeper.catalog(), last_part(path).to_lowercase());
+        // A link to one in the trash is not to be given to another file.
+        let all = catalog.live().keys().chain(catalog.trash().values().map(|it| &it.entry().path));
+        Vec::from_iter(all.filter(|it| *it != path && last_part(it).to_lowercase() == name).cloned())
+    });
+    let namesakes = namesakes.await;
     for Listed { name, identity, .. } in docs.into_iter().filter(|it| folder_of(&it.name) == folder) {
-        let (doc, path, new) = (identity.clone(), path.to_owned(), new.to_owned());
+        let (doc, path, new, namesakes) = (identity.clone(), path.to_owned(), new.to_owned(), namesakes.clone());
         let plan = app.engine.inspect(move |node| {
             let text = node.peer.peek(&doc)?;
-            if !links_in(&name, &text).any(|(_, target)| target.means(&path)) {
+            let links = Vec::from_iter(links_in(&name, &text).filter(|(_, it)| it.means(&name, &path, &namesakes)));
+            if links.is_empty() {
                 return Ok(None);
             }
             let (base, authors) = node.peer.authors(&doc)?;
-            Ok(Some((base, patches(&name, &text, |at| author_at(&authors, at) == node.peer.me(), [&path, &new]))))
+            Ok(Some((base, patches(&text, links, |at| author_at(&authors, at) == node.peer.me(), &new))))
         });
         if let Some((base, patches)) = plan.await?.filter(|(_, patches)| !patches.is_empty()) {
             let id = driftline_node::hex(&driftline_node::random::<12>());
@@ -76,8 +85,8 @@ fn author_at(runs: &[(PeerId, usize)], mut position: usize) -> Option<PeerId> {
 }
 
 /// The last first, so that none moves another.
-fn patches(doc: &str, text: &str, is_ours: impl Fn(usize) -> bool, [path, new]: [&str; 2]) -> Vec<Splice> {
-    let splice = |(range, target): (std::ops::Range<usize>, Target)| {
+fn patches(text: &str, links: Vec<(Range<usize>, Target)>, is_ours: impl Fn(usize) -> bool, new: &str) -> Vec<Splice> {
+    let splice = |(range, target): (Range<usize>, Target)| {
         let old = last_part(&text[range.clone()]);
         let position = text[..range.end - old.len()].chars().count();
         let inserted = match target {
@@ -86,7 +95,5 @@ fn patches(doc: &str, text: &str, is_ours: impl Fn(usize) -> bool, [path, new]: 
         };
         is_ours(position).then(|| Splice { position, deleted: old.chars().count(), inserted: inserted.as_str().into() })
     };
-    let mut all = Vec::from_iter(links_in(doc, text).filter(|(_, target)| target.means(path)).filter_map(splice));
-    all.reverse();
-    all
+    links.into_iter().rev().filter_map(splice).collect()
 }

@@ -33,12 +33,12 @@ impl Files {
         Ok(damaged.map(|name| self.path(name)).collect())
     }
 
-    /// The files that were added here, and that are gone or have been found damaged. Each has its first path, or else its blob's.
+    /// The files that were added here or are carried for a shipmate, and that are gone or have been found damaged. Each has its first path, or else its blob's.
     pub fn missing(&self) -> io::Result<BTreeSet<String>> {
         let names = BTreeSet::from_iter(self.list()?);
         let lacking = |name: &String| {
             let (blob, ending) = name.split_once('.')?;
-            matches!(Note::parse(ending)?, Note::Added(_)).then_some(()).filter(|()| !names.contains(blob))?;
+            Note::parse(ending)?.is_a_charge().then_some(()).filter(|()| !names.contains(blob))?;
             let entry = fs::read_to_string(self.path(name)).ok().and_then(|line| Entry::parse(&line));
             Some(entry.map_or_else(|| self.path(blob).display().to_string(), |it| it.path))
         };

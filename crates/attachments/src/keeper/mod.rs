@@ -460,10 +460,9 @@ impl<D: Disk> Keeper<D> {
         self.exchange.aims().iter().filter(|(_, aim)| aim.is_at_stake).map(|(&blob, _)| blob)
     }
 
-    /// The listed files that were added here, that this disk no longer has whole, and that no other site is known to have.
+    /// The listed files that were added here or by a shipmate, that this disk no longer has whole, and that no other site is known to have.
     pub fn ruined(&self) -> impl Iterator<Item = &Entry> {
-        let lacking =
-            self.store.all_notes().filter(|&(blob, note)| matches!(note, Note::Added(_)) && !self.store.is_whole(blob));
+        let lacking = self.store.all_notes().filter(|&(blob, note)| note.is_a_charge() && !self.store.is_whole(blob));
         let lacking = BTreeSet::from_iter(lacking.map(|(blob, _)| blob).filter(|&blob| !self.is_delivered(blob)));
         let needs = |it: &Entry, blob| {
             it.state == State::Live && (it.contents.file == blob || it.contents.original == Some(blob))

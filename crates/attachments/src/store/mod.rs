@@ -71,6 +71,11 @@ pub enum Note {
 }
 
 impl Note {
+    /// Whether the blob was whole here before any other site had it. One that is only on its way here has no such note.
+    pub(crate) fn is_a_charge(self) -> bool {
+        matches!(self, Note::Added(_) | Note::CarriedFor(..))
+    }
+
     fn name(self, blob: Blob) -> String {
         match self {
             Note::Added(id) => format!("{blob}.added-{id:016x}"),

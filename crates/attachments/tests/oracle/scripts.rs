@@ -261,3 +261,19 @@ fn a_site_on_parcels_that_is_put_back_is_no_copy_until_it_has_the_file_again() {
     assert_eq!(exchange(&mut fleet), [1, 0]);
     assert!(fleet.peers[0].keeper.at_stake().eq([blob]));
 }
+
+#[test]
+fn the_ruined_last_copy_of_a_shipmates_file_is_named() {
+    let mut fleet = Fleet::new(0, &[0, 1, 1], vec![FREE; 2]);
+    fleet.set_links(&[[1, 2]]);
+    let blob = fleet.add(1, "ice/a", &[&bytes(90_000)], IfTaken::Refuse, false).unwrap().contents.file;
+    fleet.share_all_tables();
+    while fleet.deliver() {
+        assert_eq!(fleet.peers[2].keeper.ruined().count(), 0, "it is only on its way");
+    }
+    fleet.replace(1);
+    fleet.peers[2].disk.0.borrow_mut().names.remove(&blob.to_string());
+    fleet.restart(2, false);
+    fleet.drain();
+    assert!(fleet.peers[2].keeper.ruined().map(|it| &*it.path).eq(["ice/a"]));
+}

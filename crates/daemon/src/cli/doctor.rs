@@ -86,7 +86,7 @@ impl Doctor {
             attachments = out.is_some().then(|| OldFiles::read(Some(&mut examination), folder));
         }
         for path in driftline_attachments::driver::Files::of(folder).missing()? {
-            let what = format!("The attachment `{path}` was added here, and is damaged or missing.");
+            let what = format!("The attachment `{path}` was added here or by a shipmate, and is damaged or missing.");
             diagnosis.damage.push(Damage { what, is_mendable: false });
         }
         for file in driftline_attachments::driver::Files::of(folder).damaged()? {

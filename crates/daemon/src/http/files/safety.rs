@@ -62,8 +62,9 @@ pub(in crate::http) async fn count_in(app: &App, status: &mut Status) {
 
 /// They are worked out anew each time, and so all have the `number` of the last report that can be dismissed.
 pub(in crate::http) async fn losses(app: &App, number: u64) -> Vec<Loss> {
-    let detail = "This attachment was added here, and is damaged or missing on this disk. No other site is known to have it. \
-                  It comes back if a peer has it. Otherwise add it again, or remove it; this report stays until then.";
+    let detail = "This attachment was added here or by a shipmate, and is damaged or missing on this disk. \
+                  No other site is known to have it. It comes back if a peer has it. \
+                  Otherwise add it again, or remove it; this report stays until then.";
     let found = app.attachments.survey(move |State { keeper, .. }| {
         Vec::from_iter(keeper.ruined().map(|entry| Loss {
             number,

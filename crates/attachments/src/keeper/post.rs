@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A request can come back to a site that has passed it on. One that has been withdrawn dies out after so many parcels.
 const MOST_HOPS: u8 = 6;
 
-/// It names no blob, and says that a laptop's departure has cast doubt on what has been delivered.
+/// It names no blob, and says that the site does not know of all its files that they have been delivered.
 const WHAT_DO_YOU_HAVE: Wish = Wish { hops: u8::MAX, name: 0 };
 
 impl Blob {
@@ -77,7 +77,7 @@ impl<D: Disk> Keeper<D> {
             (BTreeMap::from_iter(theirs.iter().map(|it| (name_of(it.name), it.hops))), BTreeSet::new());
         let is_an_echo = |wish: &Wish| theirs.get(&wish.name).is_some_and(|&hops| hops < wish.hops);
         wishes.retain(|it| !known.get(&it.name).is_some_and(is_at_hand) && !is_an_echo(it) && seen.insert(it.name));
-        if self.crew.departures() > 0 && self.at_stake().any(|blob| self.has_ever_left(blob)) {
+        if self.at_stake().next().is_some() {
             wishes.insert(0, WHAT_DO_YOU_HAVE);
         }
         wishes

@@ -277,3 +277,18 @@ fn the_ruined_last_copy_of_a_shipmates_file_is_named() {
     fleet.drain();
     assert!(fleet.peers[2].keeper.ruined().map(|it| &*it.path).eq(["ice/a"]));
 }
+
+#[test]
+fn a_file_that_has_crossed_unacknowledged_is_asked_about() {
+    let mut fleet = two_sites();
+    let blob = fleet.add(1, "ice/a", &[&bytes(9)], IfTaken::Refuse, false).unwrap().contents.file;
+    // As 0.10 took an enclosure.
+    let draft = fleet.upload(0, &bytes(9)).unwrap();
+    fleet.peers[0].keeper.receive(&draft).unwrap();
+    fleet.share_all_tables();
+    assert!(fleet.peers[1].keeper.at_stake().eq([blob]));
+    for (from, to) in [(1, 0), (0, 1)] {
+        fleet.pack(from, to).iter().for_each(|parcel| _ = fleet.unpack(to, parcel));
+    }
+    assert_eq!(fleet.peers[1].keeper.at_stake().count(), 0);
+}

@@ -11,7 +11,7 @@ A tablet's camera calls every photograph `image.jpg`. Two sites attach one each 
 | Any peer rewrites the links | Two that do it at once insert the new name twice. |
 | **The loser's author rewrites the links that it wrote itself, once** | Chosen. Those showed its file until then, and the text says who wrote each. |
 
-The author then renames the entry to the name under which it was listed, so nobody has anything to settle. A note beside the blob keeps it from doing the same to a link that is typed later, for the winner.
+The author then renames the entry to the name under which it was listed, so nobody has anything to settle, unless [a third person's link is left](bugs/relinking-ended-the-warning-too-soon.md). A note beside the blob keeps it from doing the same to a link that is typed later, for the winner.
 Two *replacements* of one file are not relinked: the manual's link means whichever is kept.
 
 A rival used to be pinned to its odd name when the other file left, so that no link would change what it showed. That broke the link of anyone who settled two versions by deleting one,

@@ -143,6 +143,44 @@ async fn two_cameras_that_use_one_name_keep_their_own_links() {
 }
 
 #[tokio::test]
+async fn two_files_stay_rivals_while_a_link_may_lead_to_the_wrong_one() {
+    let [ada, mut bo, cy] = fleet(["ada", "bo", "cy"], "").await;
+    let write = |station: &Station, doc: &str, text: &str| {
+        assert!(station.output(&format!("append {doc}"), text).status.success());
+    };
+    let shows = async |station: &Station, doc: &str, words: &str| {
+        until(words, async || station.read(doc).await.ok().filter(|it| it.text.contains(words))).await;
+    };
+    write(&cy, "ice/report.md", "![](a.png)\n");
+    shows(&bo, "ice/report.md", "a.png").await;
+    bo.stop();
+    bo.start_at_sea(["ada", "cy"]).await;
+    let _ = (make(&bo, "file", 100), make(&ada, "file", 200));
+    for path in ["ice/2026/a.png", "ice/a.png", "ice/b.png"] {
+        put(&bo, path, "file", IfTaken::Refuse).await.unwrap();
+    }
+    write(&bo, "ice/2026/log.md", "![[a.png]]\n");
+    write(&bo, "ice/log.md", "![](a.png) ![](b.png)\n");
+    write(&bo, "crew/notes.md", "![](../ice/b.png)\n");
+    // The later file has the path.
+    let added = bo.status().await.now;
+    until("the next second", async || (ada.status().await.now > added).then_some(())).await;
+    for path in ["ice/a.png", "ice/b.png"] {
+        put(&ada, path, "file", IfTaken::Refuse).await.unwrap();
+    }
+    restart(&mut bo, false).await;
+    shows(&ada, "ice/log.md", "](a%20").await;
+    shows(&ada, "crew/notes.md", "/b%20").await;
+    let rivals = async || ada.status().await.warnings.into_iter().filter(|it| it.text.contains("two files at"));
+    until("only the one with a stranger's link is left", async || {
+        let said = String::from_iter(rivals().await.map(|it| it.text));
+        (said.contains("at ice/a.png") && !said.contains("at ice/b.png")).then_some(())
+    })
+    .await;
+    assert_eq!(ada.read("ice/2026/log.md").await.unwrap().text, "![[a.png]]\n");
+}
+
+#[tokio::test]
 async fn a_file_that_is_deleted_while_its_folder_is_renamed_is_told_of() {
     let [ada, mut bo] = fleet(["ada", "bo"], "").await;
     let wrong = make(&ada, "wrong", 100);

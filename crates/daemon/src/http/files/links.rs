@@ -18,6 +18,7 @@ use driftline_protocol::selection::folder_of;
 use percent_encoding::percent_decode_str;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
+use std::cmp;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -99,8 +100,19 @@ impl Target {
     /// Whether it is sure to lead to `path` from the document called `doc`, as the page follows it. The `namesakes` are the
     /// other files with that last part.
     pub fn means(&self, doc: &str, path: &str, namesakes: &[String]) -> bool {
+        self.rank(doc, path, namesakes).is_gt()
+    }
+
+    /// The same, or another file is just as near.
+    pub fn may_mean(&self, doc: &str, path: &str, namesakes: &[String]) -> bool {
+        self.rank(doc, path, namesakes).is_ge()
+    }
+
+    /// How `path` compares with the nearest of the others.
+    fn rank(&self, doc: &str, path: &str, namesakes: &[String]) -> cmp::Ordering {
         let name = match self {
-            Target::Path(it) => return it == path,
+            Target::Path(it) => return if it == path { cmp::Ordering::Greater } else { cmp::Ordering::Less },
+            Target::Name(name) if last_part(name) != last_part(path) => return cmp::Ordering::Less,
             Target::Name(name) => name,
         };
         let (beside, ending) = (resolved(doc, name), format!("/{}", name.trim_start_matches('/')));
@@ -110,8 +122,8 @@ impl Target {
             let nearness = (file == beside, shared.take_while(|(one, other)| one == other).count());
             (nearness.0 || format!("/{file}").to_lowercase().ends_with(&ending.to_lowercase())).then_some(nearness)
         };
-        let own = nearness(path).filter(|_| last_part(name) == last_part(path));
-        own.is_some() && namesakes.iter().all(|other| nearness(other) < own)
+        let best_other = namesakes.iter().filter_map(|other| nearness(other)).max();
+        nearness(path).map_or(cmp::Ordering::Less, |own| Some(own).cmp(&best_other))
     }
 }
 

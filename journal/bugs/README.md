@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-937 mended, 68 partly mended, 52 open, and 8 that no program can mend.
+942 mended, 68 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -157,6 +157,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A logger lost all later readings when its kept file was removed](a-removed-kept-file-sent-its-logger-into-the-void.md) | lost | mended | `a_logger_is_followed_though_its_kept_file_and_the_bases_are_removed` |
 | [Undoing a wipe brought back a step that a ship had deleted](a-restore-undid-a-delete-made-at-sea.md) | lost | mended | `undoing_a_wipe_does_not_undo_anothers_delete_in_silence` |
 | [A restored backup lacked attachments that were named like litter](a-restored-backup-lacked-attachments.md) | lost | mended | `a_backup_restores_attachments_that_are_named_like_litter` |
+| [A laptop that was put back from a backup still counted as the copy of files that it had lost](a-restored-laptop-counted-as-a-files-copy.md) | lost | mended | `a_laptop_that_is_put_back_is_no_copy_of_what_it_had` |
 | [Replacing two laptops lost attachments, since a retired one still counted as a copy](a-retired-laptop-counted-as-a-copy.md) | lost | mended | `a_retired_laptop_is_no_copy_though_its_site_has_another` |
 | [A revocation unlists attachments in silence](a-revocation-unlists-attachments-in-silence.md) | lost | mended | `what_a_revocation_unlists_is_told_and_brought_back` |
 | [`mirror` deleted the file that another user's logger had open](a-rotated-log-was-taken-from-its-logger.md) | lost | mended | `a_rotated_log_is_not_taken_from_a_logger_that_cannot_be_seen` |
@@ -309,6 +310,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After a settlement was undone, a choice doubled some words](a-choice-doubled-words-after-an-undo.md) | wrong | mended | `no_choice_doubles_words_once_a_settlement_is_undone` |
 | [A choice could run two lines together, or break one](a-choice-ran-two-lines-together.md) | wrong | mended | `a_choice_runs_no_line_into_one_that_only_the_rival_added` |
 | [A running copy of the tree's root stayed unknown to the council](a-copy-of-the-root-splits-the-tree.md) | wrong | mended | `a_copy_of_the_root_does_not_keep_the_voters_apart` |
+| [Two files under one name made a peer rewrite a link to a third](a-crossed-name-rewrote-another-folders-link.md) | wrong | mended | `a_wiki_link_means_only_the_nearest_file_of_its_name` |
 | [A delete that a write-off had undone was called exact](a-damage-report-called-a-delete-exact.md) | wrong | mended | `a_delete_that_was_written_off_is_not_exact_because_another_deletes_its_text_again` |
 | [A download into a mirror became an empty document, and a file with a long header was refused](a-download-became-an-empty-document.md) | wrong | mended | `a_download_that_begins_as_an_empty_file_becomes_an_attachment` |
 | [A folder's rename that is retried across a restart moves attachments again](a-folders-rename-retried-across-a-restart-moves-attachments-again.md) | wrong | mended | `attachments_keep_step_with_what_is_done_to_documents` |
@@ -557,6 +559,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The report forgot that refused text had been added](refused-text-was-added-twice.md) | wrong | mended | `the report remembers that refused text was added, though it has been corrected since` |
 | [An upload that was refused is listed minutes later, and can take a good file's path](refused-upload-appeared-later.md) | wrong | mended | `an_upload_that_is_refused_at_its_end_leaves_nothing` |
 | [A revocation that was answered 503 was carried out later](rejected-motion-took-effect.md) | wrong | mended | `a_motion_that_may_have_left_is_never_called_rejected` |
+| [After two files crossed under one name, a shipmate's link showed the other site's picture, with no warning](relinking-ended-the-warning-too-soon.md) | wrong | mended | `two_files_stay_rivals_while_a_link_may_lead_to_the_wrong_one` |
 | [A removed peer took a shipmate's delete for its own side's, though the cut that it held showed a rival](removed-peer-forgot-the-cut-that-it-held.md) | wrong | mended | `a_shipmates_delete_is_a_rival_if_the_cut_that_a_removed_peer_holds_has_it_and_lacks_the_edit` |
 | [With the other site removed, the only copy gave no warning](removed-site-counted-as-no-loss-of-a-copy.md) | wrong | mended | `a_site_knows_that_its_edits_have_no_other_copy_while_the_other_site_is_removed` |
 | [After damage, an `unchecked` report went back to `exact` with no look](reopened-case-revived-an-exact.md) | wrong | mended | `a_provisional_exact_is_taken_back_as_soon_as_damage_takes_its_case` |
@@ -819,6 +822,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A click away from a document was undone if it was renamed or deleted at that moment](a-click-away-from-a-document-was-undone.md) | promise | mended | `a click that leaves a document is not undone by the news that it is in the trash` |
 | [A rename at sea ended a folder's protection, with no warning](a-crossed-rename-ends-a-protection.md) | promise | mended | `a_protection_follows_a_rename_that_has_crossed_it_and_no_earlier_one` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
+| [A file that had crossed by parcel under 0.10 was still "only on this peer" after the upgrade](a-file-that-crossed-before-an-upgrade-stayed-unsent.md) | promise | mended | `a_file_that_has_crossed_unacknowledged_is_asked_about` |
 | [A killed export can leave a hidden draft with the old text](a-killed-export-can-leave-a-hidden-draft.md) | promise | mended | `a_kill_leaves_no_draft_once_the_file_has_its_new_text` |
 | [On the page, a paste with many changes brought back what a colleague had deleted](a-large-paste-on-the-page-undid-a-delete.md) | promise | mended | `so does one that changes thousands of lines` |
 | [After a restored disk, a running logger was never imported again](a-logger-was-not-imported-after-a-restored-disk.md) | promise | mended | `a_logger_is_still_imported_after_its_peer_has_lost_some_of_its_lines` |
@@ -830,6 +834,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A removed ship that returned just after an emptying kept the file for good](a-returned-ship-kept-an-emptied-file.md) | promise | mended | `replacing.py a_returned_crew_keeps_an_emptied_file` |
 | [`doctor --salvage` does not name every unsent attachment](a-salvage-passes-over-unsent-files.md) | promise | mended | `a_salvage_has_every_kind_of_unsent_attachment_even_without_the_data` |
+| [When the last copy of a dead shipmate's file was ruined, no peer reported a loss](a-shipmates-ruined-file-was-no-loss.md) | promise | mended | `the_ruined_last_copy_of_a_shipmates_file_is_named` |
 | [After a removal, a side of a conflict over one word can be partial](a-side-of-a-one-word-conflict-can-be-partial.md) | promise | mended | `a_side_of_one_word_is_whole_though_its_author_answered_before_it_had_all_of_the_rivals_keys` |
 | [A rule for the link did not count for the whole site](a-sites-rule-did-not-count.md) | promise | mended | `a_guest_reads_at_a_paused_site_and_costs_it_nothing` |
 | [A test listed an old disk's trash before it had caught up](a-test-listed-an-old-disks-trash-too-soon.md) | promise | mended | `going_back_on_a_backup_guesses_at_no_attachment` |

@@ -1,6 +1,6 @@
 //! What an author has to add to the conflicts of a text.
 
-use super::conflicts::{Clash, MOST_SIDES};
+use super::conflicts::{self, Clash, MOST_SIDES};
 use super::crossing::overlap;
 use super::disputes::dispute;
 use super::kept::UNCUT;
@@ -12,7 +12,7 @@ use super::twins::AddedLines;
 use super::{known, latest, moves, neighbours, pairs, strays, wording};
 use crate::change::Index;
 use crate::identity::PeerId;
-use driftline_text::{Span, Version};
+use driftline_text::{Id, Span, Version};
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -63,12 +63,13 @@ pub struct Response {
 
 /// Each of the author's `kept` wordings comes with a checkpoint that has its edit. Answers wait until no seal can be mended.
 ///
-/// It goes on `from` the [`Response::rest`] of the last call.
+/// It goes on `from` the [`Response::rest`] of the last call. Those of the `seals` may have been `mended` that another peer has written.
 pub fn respond(
     text: Text,
     seals: &[&Seal],
     clashes: &[Clash],
     kept: &[(Index, Seal)],
+    mended: &BTreeSet<Key>,
     from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
@@ -78,14 +79,25 @@ pub fn respond(
     }
     let mending = if from.is_none() { neighbours::mend(text, seals, clashes, kept) } else { Default::default() };
     if mending.seals.is_empty() {
-        let mut response = due(text, seals, clashes, kept, from, &is_crew);
+        let mut response = due(text, seals, clashes, kept, mended, from, &is_crew);
         if response.rest.is_none() {
             response.new.extend(strays::marks(text, seals, &response.new, kept, is_crew));
         }
         return response;
     }
-    let (replaced, new) = mending.seals.into_iter().unzip();
-    Response { new, replaced, spent: mending.wordings, rest: None }
+    let (replaced, mut new): (Vec<_>, Vec<_>) = mending.seals.into_iter().unzip();
+    // A mended seal no longer says which lines its author had deleted, and a spent wording takes its swap along.
+    let going = BTreeSet::from_iter(replaced.iter().map(|&at| seals[at].key()));
+    let marked = || {
+        let left = seals.iter().copied().filter(|it| !going.contains(&it.key()));
+        conflicts::find(text, &Vec::from_iter(left)).into_iter().map(|it| it.extent).collect()
+    };
+    let may_be_a_rival =
+        |cut, theirs: &Seal| !is_crew(theirs.author()) && (may_object(cut) || going.contains(&theirs.key()));
+    let (swaps, disputes): (Vec<_>, Vec<_>) =
+        moved_lines(text, seals, kept, mended, marked, may_be_a_rival).into_iter().unzip();
+    new.extend(disputes);
+    Response { new, replaced, spent: [mending.wordings, swaps].concat(), rest: None }
 }
 
 /// Those of the `kept` wordings that the readers of `seals` lack.
@@ -94,6 +106,7 @@ fn due(
     seals: &[&Seal],
     clashes: &[Clash],
     kept: &[(Index, Seal)],
+    mended: &BTreeSet<Key>,
     from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
@@ -110,11 +123,8 @@ fn due(
         }
     }
     let is_unmarked = |place: &Range<usize>| !clashes.iter().any(|clash| covers(&clash.extent, place));
-    let settled = Vec::from_iter(seals.iter().filter(|seal| seal.demand == Demand::Settled && !seal.is_answer));
-    let settlements = |edit, cut: Index| {
-        let informed = settled.iter().filter(move |it| it.has_seen(edit) || cut <= it.seen && it.seen != UNCUT);
-        informed.filter_map(|it| it.place(text))
-    };
+    let settled = Vec::from_iter(seals.iter().copied().filter(|seal| seal.demand == Demand::Settled));
+    let settlements = |edit, cut| settlements(text, &settled, edit, cut);
     let is_settled = |edit, cut, place: &Range<usize>| settlements(edit, cut).any(|it| touch(&it, place));
     let added_lines = LazyCell::new(|| AddedLines::of(text, intact.iter().map(|(seal, _)| *seal)));
     let consider = |ours: &Seal, cut: Index, given: &[usize], marked: &[Range<usize>]| {
@@ -243,23 +253,55 @@ fn due(
         let bridge = Candidate::of(text, ours, *cut).and_then(|it| it.bridge(text, clashes, seals));
         bridges.extend(bridge.filter(|new| bridges.iter().all(|it| it.passage.right != new.passage.right)));
     }
-    let lines = LazyCell::new(|| moves::Lines::of(text));
-    marked.extend(due.iter().filter(|(_, it)| !it.is_answer).filter_map(|(_, it)| it.place(text)));
-    let swaps = kept.iter().filter(|_| !intact.is_empty() && rest.is_none());
-    for (cut, swap) in swaps.filter(|(cut, it)| it.seen != UNCUT && may_object(*cut)) {
-        let Some(deleted) = moves::deleted_by(swap) else { continue };
-        let rivals = Vec::from_iter(intact.iter().filter(|(theirs, _)| may_have_crossed(swap, *cut, theirs)));
+    if rest.is_none() {
+        marked.extend(due.iter().filter(|(_, it)| !it.is_answer).filter_map(|(_, it)| it.place(text)));
+        due.extend(moved_lines(
+            text,
+            seals,
+            kept,
+            mended,
+            || marked,
+            |cut, theirs| may_object(cut) && !is_crew(theirs.author()),
+        ));
+    }
+    let (spent, new): (_, Vec<_>) = due.into_iter().rev().unzip();
+    Response { new: [new, bridges].concat(), spent, rest, ..Response::default() }
+}
+
+/// The [disputes over moved lines](moves::disputes) that are not `marked` yet, each with the swap among the `kept` that it comes from.
+/// A seal `may_be_a_rival` of a swap in some cut.
+fn moved_lines(
+    text: Text,
+    seals: &[&Seal],
+    kept: &[(Index, Seal)],
+    mended: &BTreeSet<Key>,
+    marked: impl FnOnce() -> Vec<Range<usize>>,
+    may_be_a_rival: impl Fn(Index, &Seal) -> bool,
+) -> Vec<(Seal, Seal)> {
+    let (lines, marked) = (LazyCell::new(|| moves::Lines::of(text)), LazyCell::new(marked));
+    let mut due = Vec::new();
+    for (cut, swap) in kept.iter().filter(|(_, it)| it.seen != UNCUT) {
+        let deleted = moves::deleted_by(swap);
+        // A seal may be broken at a line's old place, and say nothing of its new one.
+        let others = seals.iter().copied().take_while(|_| !deleted.is_empty());
+        let rivals = Vec::from_iter(others.filter(|it| may_be_a_rival(*cut, it) && may_have_crossed(swap, *cut, it)));
         if !rivals.is_empty() {
-            let mut all = moves::disputes(text, &lines, (swap, &deleted), &rivals);
+            let mut all = moves::disputes(text, &lines, (swap, &deleted), &rivals, kept, mended);
             all.retain(|(_, place)| {
                 !marked.iter().any(|it| it.start < place.end && place.start < it.end)
-                    && !is_settled(swap.edit, *cut, place)
+                    && !settlements(text, seals, swap.edit, *cut).any(|it| touch(&it, place))
             });
             due.extend(all.into_iter().map(|(dispute, _)| (swap.clone(), dispute)));
         }
     }
-    let (spent, new): (_, Vec<_>) = due.into_iter().rev().unzip();
-    Response { new: [new, bridges].concat(), spent, rest, ..Response::default() }
+    due
+}
+
+/// The places of those settlements among `seals` whose authors had an `edit` that lies in this `cut`.
+fn settlements<'a>(text: Text<'a>, seals: &'a [&Seal], edit: Id, cut: Index) -> impl Iterator<Item = Range<usize>> {
+    let settled = seals.iter().filter(|seal| seal.demand == Demand::Settled && !seal.is_answer);
+    let informed = settled.filter(move |it| it.has_seen(edit) || cut <= it.seen && it.seen != UNCUT);
+    informed.filter_map(move |it| it.place(text))
 }
 
 /// In the order of their edits. Each start begins a stream, and those come in the order in which they were kept.

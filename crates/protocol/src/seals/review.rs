@@ -272,6 +272,8 @@ impl Review {
             let (counting, early): (Vec<_>, Vec<_>) =
                 lines.iter().copied().zip(seals.iter().copied()).partition(counts);
             (lines, seals) = counting.into_iter().unzip();
+            let mended = lines.iter().zip(&seals).filter(|(line, it)| PeerId::author_of(line.stream) != it.author());
+            let mended = BTreeSet::from_iter(mended.map(|(_, it)| it.key()));
             let clashes = conflicts::find(text, &seals);
             let parties = || clashes.iter().flat_map(|clash| &clash.seals);
             // An early copy stays for as long as its full seal does.
@@ -306,7 +308,7 @@ impl Review {
                 let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || with_uncut;
                 let wordings = wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?)));
                 let wordings = Vec::from_iter(wordings.chain(author.pending_wordings(doc)));
-                let mut response = answers::respond(text, &seals, &clashes, &wordings, from, &is_crew);
+                let mut response = answers::respond(text, &seals, &clashes, &wordings, &mended, from, &is_crew);
                 response
                     .spent
                     .extend(wordings.into_iter().map(|it| it.1).filter(|it| it.seen != UNCUT && is_fenced(it)));

@@ -12,6 +12,7 @@ mod just_typed;
 mod large;
 mod logs;
 mod marks;
+mod moves;
 mod neighbours;
 mod sides;
 

@@ -74,3 +74,9 @@ fn a_correction_beside_a_moved_line_that_two_people_wrote_is_no_delete_of_it() {
         assert_all_read(&mut fleet, &"Open the cap.\nLock it.\nWait.\nFill up.\nGo in.\n".replace(old, new));
     }
 }
+
+#[test]
+#[should_panic(expected = "it is unmarked")]
+fn known_issue_a_moved_line_can_be_marked_only_at_its_old_place() {
+    assert!([349, 2161, 2393].into_iter().any(|seed| cross(seed).is_none()), "it is unmarked");
+}

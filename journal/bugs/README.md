@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-942 mended, 68 partly mended, 52 open, and 8 that no program can mend.
+942 mended, 69 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -68,6 +68,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [A line that is added under the last entry can land in a colleague's new one](a-line-landed-in-a-colleagues-entry.md) | wrong | partly mended | `a line that %s types under an old entry stays in that entry` |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | partly mended | `an_editor_that_has_begun_a_file_corrects_it_with_no_conflict` |
+| [A moved line undid a delete, or stood twice, with no conflict](a-moved-line-undid-a-delete-beside-another.md) | wrong | partly mended | `no_line_is_back_or_doubled_without_a_mark` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | partly mended | `a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try` |

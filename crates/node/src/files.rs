@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 
-/// History leaves this much of the volume free, which is well above where the peer stops taking edits.
+/// History's work that can wait leaves this much of the volume free, which is well above where the peer stops taking edits.
 const KEPT_FREE_BYTES: u64 = 64 << 20;
 const PAGE_BYTES: usize = 4096;
 
@@ -53,7 +53,7 @@ pub trait Folder {
         }
     }
 
-    /// Whether history may write so much.
+    /// Whether such work may write so much.
     fn has_room(&self, bytes: u64) -> bool {
         self.free_bytes().is_none_or(|free| free >= KEPT_FREE_BYTES + bytes)
     }

@@ -156,18 +156,18 @@ async fn what_a_full_disk_shows_outlasts_a_power_cut() {
 
 /// Starts a stopped peer with its data on 48 MiB of its own. False where a process may not mount a volume.
 pub async fn start_on_a_small_volume(station: &mut Station) -> bool {
-    start_on_a_small_volume_for(station, "data").await
+    start_on_a_small_volume_for(station, "data", 48).await
 }
 
-/// The same for any `part` of its folder.
-pub async fn start_on_a_small_volume_for(station: &mut Station, part: &str) -> bool {
+/// The same for any `part` of its folder, and any size.
+pub async fn start_on_a_small_volume_for(station: &mut Station, part: &str, mib: u32) -> bool {
     let in_a_namespace = || {
         let mut unshare = Command::new("unshare");
         unshare.args(["--map-root-user", "--mount", "sh", "-c"]);
         unshare
     };
     let (folder, data) = (station.folder.path().display(), station.folder.data());
-    let mount = format!("cd {folder} && mv {part} first && mkdir {part} && mount -t tmpfs -o size=48m none {part}");
+    let mount = format!("cd {folder} && mv {part} first && mkdir {part} && mount -t tmpfs -o size={mib}m none {part}");
     if !in_a_namespace().arg(format!("mount -t tmpfs none {}", data.display())).status().is_ok_and(|it| it.success()) {
         eprintln!("skipped: cannot mount a file system");
         return false;

@@ -299,7 +299,7 @@ async fn a_restore_takes_no_text_out_while_the_history_cannot_keep_it() {
     edit(&ada, "log", 6, 0, " Day 2.").await;
     let first = versions(&ada).await.pop().unwrap().id;
     ada.stop();
-    if !crate::disks::start_on_a_small_volume_for(&mut ada, "history").await {
+    if !crate::disks::start_on_a_small_volume_for(&mut ada, "history", 19).await {
         return;
     }
     until("it answers", async || ada.read("log").await.ok()).await;

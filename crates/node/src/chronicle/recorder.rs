@@ -41,7 +41,7 @@ const MOST_STAMPS: usize = 32_000;
 const STAMPS_WAIT: Duration = Duration::from_secs(3);
 /// For so long, by the fleet's age, an operator can undo the erasure of another who turns out to be a thief.
 const WITHHELD_SECONDS: u64 = 7 * 86_400;
-/// A clean stop writes what waits in memory if that leaves so much free, which is a little above where the peer stops taking edits.
+/// The intake may grow until only so much is free, which is a little above where the peer stops taking edits.
 const LAST_KEPT_FREE_BYTES: u64 = 20 << 20;
 /// Between two tries to expire chapters for which memory is short.
 const EXPIRY_PAUSE_MS: u64 = 3_600_000;
@@ -207,7 +207,7 @@ impl Recorder {
             }
             Note::Shown(shown) => {
                 // Room may have come back since the last try, and this copy will not come again.
-                if self.is_blocked() && self.shelves.folder.has_room(self.intake.unwritten_bytes() as u64) {
+                if self.is_blocked() && self.may_append(false) {
                     let written = self.intake.write();
                     self.note_outcome(written);
                 }
@@ -600,11 +600,19 @@ impl Recorder {
         }
     }
 
+    /// Whether what waits in memory may be written. A chapter cannot be made again, so it may use room that a shelving may not.
+    /// It leaves what an erasure needs, and keeps to the intake's share of the cap, unless the thread is about to end.
+    fn may_append(&self, is_last: bool) -> bool {
+        let (folder, unwritten, all) = (&self.shelves.folder, self.intake.unwritten_bytes() as u64, self.intake.new_bytes);
+        let leaves = |bytes| folder.free_bytes().is_some_and(|free| free >= bytes + unwritten);
+        folder.has_room(unwritten)
+            || leaves(LAST_KEPT_FREE_BYTES) && (is_last || all <= self.most_intake_bytes() && leaves(2 * all + 1))
+    }
+
     /// It neither shelves nor erases, so it may come in the middle of a note.
     fn write_if_much_waits(&mut self) {
         if self.retry.is_none() && self.intake.unwritten_bytes() > WRITE_BYTES {
-            let has_room = self.shelves.folder.has_room(self.intake.unwritten_bytes() as u64);
-            let written = if has_room { self.intake.write() } else { Err(io::ErrorKind::StorageFull.into()) };
+            let written = if self.may_append(false) { self.intake.write() } else { Err(io::ErrorKind::StorageFull.into()) };
             self.note_outcome(written);
         }
     }
@@ -701,10 +709,7 @@ impl Recorder {
         let fits = || self.shelves.folder.free_bytes().is_none_or(|free| free > 2 * self.intake.new_bytes);
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
         let unwritten = self.intake.unwritten_bytes() as u64;
-        let fits_at_last =
-            || self.shelves.folder.free_bytes().is_some_and(|free| free >= LAST_KEPT_FREE_BYTES + unwritten);
-        let has_room = || unwritten == 0 || self.shelves.folder.has_room(unwritten) || is_last && fits_at_last();
-        let may_write = if must_erase { fits() } else { has_room() };
+        let may_write = if must_erase { fits() } else { unwritten == 0 || self.may_append(is_last) };
         if !may_write {
             return Err(io::ErrorKind::StorageFull.into());
         } else if unwritten > 0 {
@@ -715,7 +720,7 @@ impl Recorder {
         }
         let is_due =
             must_erase || self.intake.new_bytes > most_bytes || self.shelving_at().is_some_and(|due| now >= due);
-        let may_shelve = is_due && (must_erase || !is_last || self.shelves.folder.has_room(0)) && {
+        let may_shelve = is_due && (must_erase || self.shelves.folder.has_room(0)) && {
             let bytes = self.intake.memory_to_read();
             self.headroom.admits(Work::Tidying, bytes, bytes, now)
         };

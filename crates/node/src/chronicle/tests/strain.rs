@@ -191,13 +191,46 @@ fn a_clean_stop_on_a_tight_disk_writes_what_has_waited() {
     let (mut desk, drive) = (Desk::new(25, "Day 1.\n", 1 << 30), super::super::oracle::drive::Drive::default());
     let started = Reading { wall_ms: desk.now, uptime_ms: 0 };
     let open = || Recorder::open(Rc::new(drive.clone()), Box::new(Instant::now), 1 << 30, started).unwrap();
-    (desk.recorder, drive.state().free_bytes) = (open(), Some(30 << 20));
+    (desk.recorder, drive.state().free_bytes) = (open(), Some(19 << 20));
     desk.edit(1, 0, 7, "");
     desk.compact(1);
     assert!(desk.recorder.is_failing());
+    drive.state().free_bytes = Some(30 << 20);
     desk.recorder.write(true);
     desk.recorder = open();
     assert_eq!(desk.past().versions().map(|it| it.deleted).sum::<u64>(), 7);
+}
+
+/// Attachments leave just 64 MiB, so a laptop may stay below that for months.
+#[test]
+fn a_kill_on_a_tight_disk_costs_no_version() {
+    for (free_mib, typed) in [(63, 5_000_000), (30, 5_000_000), (21, 100)] {
+        let (mut desk, drive) = (Desk::new(26, "Day 1.\n", 1 << 30), super::super::oracle::drive::Drive::default());
+        let started = Reading { wall_ms: desk.now, uptime_ms: 0 };
+        let open = || Recorder::open(Rc::new(drive.clone()), Box::new(Instant::now), 1 << 30, started).unwrap();
+        (desk.recorder, drive.state().free_bytes) = (open(), Some(free_mib << 20));
+        desk.edit(1, 0, 0, &"x".repeat(typed));
+        desk.compact(1);
+        desk.edit(2, typed, 7, "");
+        desk.compact(1);
+        desk.recorder = open();
+        assert_eq!(desk.past().versions().map(|it| it.deleted).sum::<u64>(), 7, "{free_mib}");
+    }
+}
+
+#[test]
+fn history_leaves_a_tight_disk_the_room_that_an_erasure_needs() {
+    let (mut desk, drive) = (Desk::new(27, "Day 1.\n", 1 << 30), super::super::oracle::drive::Drive::default());
+    let started = Reading { wall_ms: desk.now, uptime_ms: 0 };
+    desk.recorder = Recorder::open(Rc::new(drive.clone()), Box::new(Instant::now), 1 << 30, started).unwrap();
+    let written = || drive.state().bytes("").len() as u64;
+    while !desk.recorder.is_failing() {
+        let free = (40 << 20) - written();
+        drive.state().free_bytes = Some(free);
+        desk.rewrite(1_000_000);
+        desk.compact(1);
+    }
+    assert!((8 << 20..=(40 << 20) / 3).contains(&written()), "{}", written());
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Offers {
         let Some(parent) = place.parent.filter(|parent| !parent.session.is_stalled() && !parent.is_crowded) else {
             return false;
         };
-        if place.is_misplaced() {
+        if self.should_follow_the_plan(place) {
             return false;
         }
         let is_member = place.topology.me().is_some();
@@ -134,6 +134,11 @@ impl Offers {
         // Then people are waiting.
         let is_cut_off = is_member && place.branch.has_ancestors() && place.lineage().tree.lacks_majority;
         owes_us_a_roster || !(is_cut_off || parent.session.is_suspect() || parent.session.time_in_transfer().is_zero())
+    }
+
+    /// The plan of an old roster is no reason to leave a parent that is sending a newer one.
+    fn should_follow_the_plan(&self, place: &Place<'_>) -> bool {
+        place.is_misplaced() && self.parent_epoch <= place.topology.epoch()
     }
 
     fn has_waited(&self, now: Time) -> bool {
@@ -211,7 +216,7 @@ impl Offers {
             }
             _ => Duration::ZERO,
         };
-        let parent = place.parent.filter(|_| !place.is_misplaced());
+        let parent = place.parent.filter(|_| !self.should_follow_the_plan(place));
         let in_all = wait.max(grace) + parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
         let since = heard.first_at.max(self.orphaned_since.unwrap_or_default());
         Some((heard, (since + wait).max(now + in_all.saturating_sub(self.stood.max(now - since)))))

@@ -444,11 +444,12 @@ async fn take_back(
         let has_a_copy = !lent.made_anew.is_empty() && lent.made_anew.contains(&copy_key(&identity, &old_text));
         let hashes = [&subject, &past.text, &old_text].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
         let id = hex(&blake3::hash(hashes.as_flattened()).as_bytes()[..12]);
-        Ok((id, has_a_copy, outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
+        Ok((id, has_a_copy, old_text.is_empty(), outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
     });
-    let (plan, has_a_copy, outcome, base, patches) = plan.await?;
+    let (plan, has_a_copy, was_empty, outcome, base, patches) = plan.await?;
     entry.outcome = match outcome {
         _ if has_a_copy && entry.from_trash => Restoral::Unchanged,
+        Restoral::Unchanged if entry.from_trash && was_empty => Restoral::Newer,
         Restoral::Unchanged if entry.from_trash => Restoral::Restored,
         outcome => outcome,
     };

@@ -129,6 +129,25 @@ async fn going_back_restores_the_attachments_that_were_listed_here_then() {
 }
 
 #[tokio::test]
+async fn going_back_leaves_in_the_trash_what_was_there_then_or_did_not_exist() {
+    let [ada] = fleet(["ada"], "").await;
+    assert!(ada.output("append ice/notes", "Thin.").status.success());
+    put(&ada, "ice/old.pdf", "old").await;
+    ada.says("rm ice/old.pdf");
+    this_moment().await;
+    let moment = this_moment().await;
+    ada.says("trash restore ice/old.pdf");
+    assert!(ada.output("append junk", "Oops.").status.success());
+    crate::history::edit(&ada, "junk", 0, 5, "").await;
+    ada.says("rm junk");
+    ada.says("rm -r ice");
+    ada.says(&format!("restore --all --before {moment} --yes"));
+    assert_eq!(ada.says("cat ice/notes"), "Thin.");
+    let trash = ada.says("trash");
+    assert_eq!(["ice/old.pdf", "junk"].map(|name| trash.contains(name)), [true; 2], "{trash}");
+}
+
+#[tokio::test]
 async fn going_back_on_a_backup_guesses_at_no_attachment() {
     let [ada, mut bo] = fleet(["ada", "bo"], "").await;
     is_the_council(&ada, &[&bo]).await;

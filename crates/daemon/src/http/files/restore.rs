@@ -20,7 +20,7 @@ fn outcomes(state: &State, goal: &Goal, me: Stamp, docs: &[Trashed]) -> Vec<(u64
     let deeds = HashSet::<_>::from_iter(docs.iter().map(|it| (it.by, it.at.unix_seconds, folder_of(&it.doc.name))));
     // A folder's documents and its attachments are deleted in one commit, but either may arrive first.
     let went_with_a_document = |&Entry { id, stamp: Stamp { by, at }, ref path, .. }: &Entry| {
-        let is_near = |arrived| by != me.by || arrived + SAME_COMMIT_MS >= goal.time;
+        let is_near = |arrived| arrived < goal.time && (by != me.by || arrived + SAME_COMMIT_MS >= goal.time);
         state.arrivals.deleted_at(id).is_some_and(is_near)
             && [at, at.saturating_add(1)].iter().any(|&at| deeds.contains(&(by, at, folder_of(path))))
     };

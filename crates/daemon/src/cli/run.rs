@@ -126,7 +126,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     Ok(())
 }
 
-/// An old disk answers at once if it is alone, as any peer is before its first call gets through. Clients queue meanwhile.
+/// An old or damaged disk answers at once if it is alone, as any peer is before its first call gets through. Clients queue meanwhile.
 async fn meet_someone_if_old(engine: Handle) {
     while engine.glance(|node| Ok(node.peer.is_an_old_disk_alone())).await.unwrap_or(false) {
         tokio::time::sleep(Duration::from_millis(20)).await;

@@ -125,9 +125,12 @@ impl Inspector<'_> {
         self.0.env.disk_age.outdate_copies(&mut self.0.env.store);
     }
 
-    /// Whether its disk may be old, and it is in contact with nobody. It then answers with what it has.
+    /// Whether its disk may be old or has lost edits to damage, and it is in contact with nobody. It then answers with what it has.
     pub fn is_an_old_disk_alone(&self) -> bool {
-        self.0.env.disk_age.may_be_old() && self.0.network.contact().len() <= 1 && !self.0.is_alone()
+        let (age, documents) = (&self.0.env.disk_age, &self.0.replica.documents);
+        let is_pieced = |doc| documents.catalog[doc].is_damaged() && documents.shows_old_copy(doc);
+        let may_lack_edits = age.may_be_old() || age.has_lost_writes() || documents.stranded.docs().any(is_pieced);
+        may_lack_edits && self.0.network.contact().len() <= 1 && !self.0.is_alone()
     }
 
     /// As `is_confirmed` for one document, which need not wait for a returning peer's edits to others.

@@ -111,6 +111,24 @@ fn a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_
     }
 }
 
+/// The daemon opens its API only once the peer is no longer `is_an_old_disk_alone`, or after five seconds.
+#[test]
+fn a_bare_retry_at_the_start_of_a_damaged_disk_takes_effect_once() {
+    let plan = Plan { site_kbit: vec![10_000, 24], ..Plan::new(&[0, 1], "wind") };
+    let (mut fleet, [shore, ship]) = (Fleet::new(plan), [0, 1]);
+    fleet.seat(shore, &[shore]);
+    fleet.append_as(ship, "reading-1", WORD);
+    fleet.run_to_the_moment(|fleet| fleet.text(shore).contains(WORD));
+    fleet.lose_a_commit(ship, WORD);
+    fleet.start(ship);
+    let is_waiting = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.is_an_old_disk_alone()) != Some(false);
+    assert!(is_waiting(&mut fleet));
+    fleet.run_to_the_moment(|fleet| !is_waiting(fleet));
+    assert!(fleet.run_until(|fleet| fleet.append_as(ship, "reading-1", WORD).is_some()));
+    fleet.settle();
+    assert_eq!(fleet.text(shore).matches(WORD).count(), 1);
+}
+
 #[test]
 fn an_old_or_damaged_hub_takes_bare_edits_while_a_camp_sends_it_another_document() {
     for is_damaged in [false, true] {

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: independent tests of all features under faults, and of the operator's tools
 - Cases: none
-- Test: `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so`, `a_clean_stop_on_a_tight_disk_writes_what_has_waited`, `a_restore_takes_no_text_out_while_the_history_cannot_keep_it`
+- Test: `a_kill_on_a_tight_disk_costs_no_version`, `history_leaves_a_tight_disk_the_room_that_an_erasure_needs`, `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so`, `a_clean_stop_on_a_tight_disk_writes_what_has_waited`, `a_restore_takes_no_text_out_while_the_history_cannot_keep_it`
 
 **How it showed.** With 30 MiB free, `restore` said that the earlier text was in the history. After a clean restart it was not.
 
@@ -14,4 +14,10 @@
 
 `restore` still took text out meanwhile, and said that it was in the history. A restore that deletes anything is now refused with 507 while the history cannot be written. The cost is that such a laptop cannot undo a wipe that added text.
 
-**What is left.** On a disk that stays that full, a kill or more than 4 MiB of chapters still leave a gap, which is listed. To keep the journals for good instead would fill the disk, and stop the saves.
+**A lower floor.** Attachments stop at the same 64 MiB, so a laptop that photographs had filled kept no history at all, while text went on for months.
+Chapters are now appended until 20 MiB are free, which is 4 MiB above where saves stop. They leave twice the intake, which an erasure needs, so a large intake stops sooner. Shelving and the stash still leave 64 MiB.
+
+**Cost.** On such a disk history takes up to 21 MiB that saves could have used.
+
+**What is left.** Below that floor, a kill or more than 4 MiB of chapters still leave a gap, which is listed. On a disk that stays full, either versions or saves must give way.
+To hold compaction back until the peer needs the room was worked through and not built: markers would stay for as long, and the gap would only come later.

@@ -335,3 +335,28 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
     let is_needed = place.is_misplaced() && topology.is_planned_parent(member) && offer.is_settled;
     (is_ready || is_too_thin || is_needed) && !offer.is_full && is_better
 }
+
+/// It has been removed without knowing it, so the parent gives it no place, and it counts as an orphan until the ledger has come.
+#[test]
+fn a_parent_that_owes_a_roster_is_not_left_for_the_plan_of_the_old_one() {
+    use super::{Branch, Survey, Topology};
+    use crate::config::Config;
+    use crate::ledger::tests::{found, profile};
+    use crate::network::session::{Session, Terms};
+    use crate::network::wire::SessionId;
+
+    let (now, rtt, mut topology) = (Time::default(), Duration::from_secs(1), Topology::new(&Config::new(profile(20))));
+    topology.read(found(30).roster());
+    topology.set_survey(Survey { is_strained: true, ..Survey::default() });
+    let terms = Terms { id: SessionId(1), local: false, dials: true, caps_kbit: [Some(2); 2], found_kbit: None, rtt };
+    let (session, branch) = (Session::new(now, &terms), Branch::new(now, &topology));
+    let unplanned = topology.members().iter().find(|it| !topology.is_mate(it) && !topology.is_planned_parent(it));
+    let parent = Parent { key: unplanned.unwrap().key, session: &session, is_crowded: false, has_recovered: false };
+    let place = Place { topology: &topology, branch: &branch, parent: Some(parent), is_behind: false };
+    let stays = [0, 1].map(|epochs_ahead| {
+        let mut offers = Offers::default();
+        offers.note_attached(now, None, topology.epoch() + epochs_ahead);
+        offers.can_wait(now + 5 * rtt, &place)
+    });
+    assert_eq!((place.is_misplaced(), stays), (true, [false, true]));
+}

@@ -35,10 +35,10 @@ impl Document {
     /// or after text that has gone since. One that gets a new anchor does not split what was being typed there. A delete keeps every target that is here or is settled.
     ///
     /// Costs one pass over both documents, and then a logarithm for each edit.
-    pub fn reanchor(
+    pub fn reanchor<'a>(
         &mut self,
         old: &Document,
-        stranded: &[Edit],
+        stranded: impl IntoIterator<Item = &'a Edit>,
         Carrying { settled, carried, seen }: &Carrying,
     ) -> Result<Vec<Edit>, Error> {
         let pieces = self.outline().pieces;
@@ -78,7 +78,7 @@ impl Document {
                 }
             }
         };
-        let reissued = stranded.iter().map(reissue).collect::<Result<_, Error>>()?;
+        let reissued = stranded.into_iter().map(reissue).collect::<Result<_, Error>>()?;
         *self = new;
         Ok(reissued)
     }

@@ -84,7 +84,8 @@ const USUAL_JOBS: usize = 1024;
 const LOSS_WARNED_FOR: Duration = Duration::from_secs(86_400);
 const LOSS: &str =
     "history could not keep up or be written, and lacks some versions; each gap is listed as a version by `unknown`";
-const FAILURE: &str = "the history cannot be written or read for now, as when the disk is nearly full; edits are saved all the same";
+const FAILURE: &str =
+    "the history cannot be written or read for now, as when the disk is nearly full; edits are saved all the same";
 
 enum Job {
     Note(Note),

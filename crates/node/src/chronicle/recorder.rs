@@ -603,7 +603,8 @@ impl Recorder {
     /// Whether what waits in memory may be written. A chapter cannot be made again, so it may use room that a shelving may not.
     /// It leaves what an erasure needs, and keeps to the intake's share of the cap, unless the thread is about to end.
     fn may_append(&self, is_last: bool) -> bool {
-        let (folder, unwritten, all) = (&self.shelves.folder, self.intake.unwritten_bytes() as u64, self.intake.new_bytes);
+        let (folder, unwritten, all) =
+            (&self.shelves.folder, self.intake.unwritten_bytes() as u64, self.intake.new_bytes);
         let leaves = |bytes| folder.free_bytes().is_some_and(|free| free >= bytes + unwritten);
         folder.has_room(unwritten)
             || leaves(LAST_KEPT_FREE_BYTES) && (is_last || all <= self.most_intake_bytes() && leaves(2 * all + 1))
@@ -612,7 +613,8 @@ impl Recorder {
     /// It neither shelves nor erases, so it may come in the middle of a note.
     fn write_if_much_waits(&mut self) {
         if self.retry.is_none() && self.intake.unwritten_bytes() > WRITE_BYTES {
-            let written = if self.may_append(false) { self.intake.write() } else { Err(io::ErrorKind::StorageFull.into()) };
+            let written =
+                if self.may_append(false) { self.intake.write() } else { Err(io::ErrorKind::StorageFull.into()) };
             self.note_outcome(written);
         }
     }

@@ -183,9 +183,12 @@ impl OldCopy {
         OldCopy::try_load(store, doc).unwrap_or_else(|_| store.fail(store::damaged(Kind::OldCopy.slot(doc.0))))
     }
 
-    fn save(&self, store: &mut Store, doc: DocId) {
-        store.save(Kind::OldCopy.slot(doc.0), self);
+    fn save(self, store: &mut Store, doc: DocId) -> Provenance {
+        let bytes = store::encode(&self);
+        drop(self.snapshot);
+        store.put(Kind::OldCopy.slot(doc.0), &bytes);
         self.provenance.beside.iter().for_each(|change| store.push(Kind::OldCopy.slot(doc.0), change));
+        self.provenance
     }
 
     fn document(&self) -> Option<Document> {
@@ -241,11 +244,10 @@ impl Stranded {
             provenance.beside.clear();
         }
         let old = OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), provenance, live: Vec::new() };
-        let mut entries = Entries::default();
+        let (provenance, mut entries) = (old.save(&mut env.store, doc), Entries::default());
         changes.iter().for_each(|change| entries.push(&store::encode(change)));
-        old.save(&mut env.store, doc);
         env.store.put_entries(Kind::Stranded.slot(doc.0), entries);
-        self.insert(doc, changes, old.provenance, env.now);
+        self.insert(doc, changes, provenance, env.now);
     }
 
     fn insert(&mut self, doc: DocId, changes: &[Change], provenance: Provenance, copied_at: Time) {
@@ -353,19 +355,28 @@ pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
     store.load_all(Kind::Stranded.slot(doc.0))
 }
 
+/// The same one at a time, but for the first `count`. Damage fails the next commit, and nothing is visited beyond it.
+pub fn for_each_after(store: &mut Store, doc: DocId, mut count: usize, mut visit: impl FnMut(Change)) {
+    store.for_each_until_damage(Kind::Stranded.slot(doc.0), |change| match count.checked_sub(1) {
+        Some(fewer) => count = fewer,
+        None => visit(change),
+    });
+}
+
 /// The old copy of a document that has one, with all its stranded changes. Damage fails the next commit.
 pub fn old_copy(store: &mut Store, doc: DocId) -> Document {
     let slot = Kind::OldCopy.slot(doc.0);
     let old = OldCopy::load(store, doc).and_then(|old| Some((old.document()?, old.changes)));
     let Some((mut document, held)) = old else { return store.fail(store::damaged(slot)) };
-    changes(store, doc).iter().skip(held).for_each(|change| change.apply_to(&mut document));
+    for_each_after(store, doc, held, |change| change.apply_to(&mut document));
     document
 }
 
 /// The old copy as it was saved, and the changes that were made on it since: the live ones, and the stranded.
 pub(super) fn as_stored(store: &mut Store, doc: DocId) -> Option<(Document, [Vec<Change>; 2])> {
     let old = OldCopy::load(store, doc)?;
-    let stranded = changes(store, doc).into_iter().skip(old.changes).collect();
+    let mut stranded = Vec::new();
+    for_each_after(store, doc, old.changes, |change| stranded.push(change));
     Some((Document::from_own_snapshot(&old.snapshot).ok()?, [old.live, stranded]))
 }
 

@@ -61,7 +61,9 @@ pub fn fleet_copy_for_stranded(
         let mut keep = more();
         if documents.stranded.contains(doc) {
             keep.merge(&characters_in(&stranded::guide(store, doc)));
-            keep.merge(&stranded::changes(store, doc).iter().flat_map(Change::characters).collect::<Vec<_>>().into());
+            let mut named = Vec::new();
+            stranded::for_each_after(store, doc, 0, |change| named.extend(change.characters()));
+            keep.merge(&named.into());
         }
         keep
     })

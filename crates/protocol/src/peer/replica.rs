@@ -46,6 +46,8 @@ pub(super) struct Replica {
     pub(super) trash_as_told: crate::names::TrashContents,
     pub(super) cleanup: Cleanup,
     pub(super) net_changes: NetChanges,
+    /// The last poll has left the reports and cleanup to the next, which is due at once.
+    pub(super) has_put_off_cleanup: bool,
 }
 
 impl Replica {
@@ -82,6 +84,7 @@ impl Replica {
             eraser,
             trash_as_told: Default::default(),
             net_changes,
+            has_put_off_cleanup: false,
         }
     }
 
@@ -102,6 +105,9 @@ impl Replica {
     }
 
     pub(super) fn deadline(&self) -> Time {
+        if self.has_put_off_cleanup {
+            return Time::default();
+        }
         self.cleanup
             .compactor
             .deadline(&self.documents)
@@ -225,6 +231,11 @@ impl Replica {
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
     pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
         self.hold_if_complete(env);
+        if env.store.owes_a_flush() && env.store.is_overgrown() {
+            // A return has just written all its edits twice, and their reports would be a third copy in memory.
+            self.has_put_off_cleanup = true;
+            return None;
+        }
         // Reports come before the row, since the markers that they are read from may go once that is sent.
         let Replica { documents, reports, cleanup, .. } = self;
         reports.take_looks(env, documents);

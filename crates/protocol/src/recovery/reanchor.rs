@@ -27,22 +27,22 @@ pub(super) fn carrying(documents: &Documents, doc: DocId) -> Carrying {
 
 /// Applies `changes` to `copy`, each where it stood in the old copy, and returns them with their new anchors and basis. One
 /// that has no place is left out. It writes nothing.
-pub(super) fn reanchor(
+pub(super) fn reanchor<'a>(
     store: &mut Store,
     documents: &Documents,
     doc: DocId,
     copy: &mut Document,
-    changes: &[Change],
+    changes: impl IntoIterator<Item = &'a Change>,
     carrying: &Carrying,
 ) -> Vec<Change> {
+    let mut changes = Vec::from_iter(changes);
     if changes.is_empty() {
         return Vec::new();
     }
-    let (old, mut changes) = (stranded::old_copy(store, doc), Vec::from_iter(changes));
+    let old = stranded::old_copy(store, doc);
     let (provenance, basis) = (&documents.stranded[doc].provenance, documents.level(doc).index);
     let apply = |old: &Document, changes: &[&Change], copy: &mut Document| {
-        let edits = Vec::from_iter(changes.iter().flat_map(|change| change.edits.iter().cloned()));
-        copy.reanchor(old, &edits, carrying).ok()
+        copy.reanchor(old, changes.iter().flat_map(|change| &change.edits), carrying).ok()
     };
     let applied = (provenance.fidelity == Fidelity::Exact).then(|| apply(&old, &changes, copy)).flatten();
     let applied = applied.or_else(|| apply(&guess_old_copy(copy, &mut changes, &old), &changes, copy));

@@ -77,7 +77,11 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
         env.counts.add("given up with a dead right neighbour", ids.without(&dead).spans().count() as u64);
         // A peer that is out for good never gets them back, and so shows them for good. It may be their only holder.
         let (must_show, will_be_back) = (ids != dead, has_joined && !doomed.shut_out.includes(&dead));
-        let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
+        let later = journal.iter().skip_while(|change| !ids.touches(change.span()));
+        let is_beside = |it: &&Change| it.inserts() && !ids.touches(it.span()) && documents.is_ours(it.span());
+        let beside = later.filter(is_beside).cloned().collect();
+        let taken: Version = with_dependents(&journal, &ids).map(Change::span).collect();
+        let mut changes = Vec::from_iter(journal.into_iter().filter(|change| taken.touches(change.span())));
         withdrawn.extend(changes.iter().map(Change::span));
         let cause = cause_of(env, documents, ledger, &doomed, &changes);
         env.counts.add("changes withdrawn", changes.len() as u64);
@@ -87,11 +91,6 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
                 place_hidden(documents, doc, &mut copy, &mut changes);
                 let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
                 let seen = changes.iter().map(Change::span).filter(was_seen).collect();
-                let later = journal.iter().skip_while(|change| !ids.touches(change.span()));
-                let beside = later
-                    .filter(|it| it.inserts() && !ids.touches(it.span()) && documents.is_ours(it.span()))
-                    .cloned()
-                    .collect();
                 let provenance = Provenance { seen, cause, must_show, will_be_back, beside, ..Provenance::default() };
                 strand(env, documents, copy, Dead { changes, provenance, ..Dead::default() });
             } else {

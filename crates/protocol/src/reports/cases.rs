@@ -119,15 +119,21 @@ impl Cases {
         cases
     }
 
-    /// After a look at checkpoint `level`, only these are left of the document's.
-    pub(super) fn keep_only(&mut self, store: &mut Store, doc: DocId, cases: &[Case], level: Index, due: Due) {
+    /// Stores these in place of the document's. [`Cases::keep_only`] must follow.
+    pub(super) fn rewrite(&self, store: &mut Store, doc: DocId, cases: &[&Case]) {
         if cases.is_empty() {
-            store.delete(Kind::Unreported.slot(doc.0));
-            return self.forget(doc);
+            return store.delete(Kind::Unreported.slot(doc.0));
         }
         let mut entries = Entries::default();
         cases.iter().for_each(|case| entries.push(&store::encode(case)));
         store.put_entries(Kind::Unreported.slot(doc.0), entries);
+    }
+
+    /// After a look at checkpoint `level`, only these are left of the document's.
+    pub(super) fn keep_only(&mut self, doc: DocId, cases: &[&Case], level: Index, due: Due) {
+        if cases.is_empty() {
+            return self.forget(doc);
+        }
         let ids = cases.iter().map(|case| case.ids).collect();
         self.0.insert(doc, Open { due, ids, checked_at: level });
     }

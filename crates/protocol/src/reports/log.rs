@@ -13,6 +13,7 @@ use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
 use std::hash::BuildHasher;
 
 /// The characters on both sides of a stretch. None is an end of the text.
@@ -212,19 +213,20 @@ impl ReportLog {
         documents: &Documents,
         receipts: &Receipts,
         doc: DocId,
-        judged: Vec<(Case, Verdict)>,
+        judged: Vec<(impl Borrow<Case>, Verdict)>,
         copy: &Document,
     ) {
         if judged.is_empty() {
             return;
         }
+        let judged = Vec::from_iter(judged.iter().map(|(case, verdict)| (case.borrow(), *verdict)));
         let astray =
             judged.iter().filter(|(_, (outcome, _))| !matches!(outcome, Outcome::Exact | Outcome::AlreadyGone));
         self.tell(store, &astray.map(|(case, _)| case.ids.0).collect());
         let refused = judged.iter().filter(|(_, (outcome, _))| *outcome == Outcome::Refused);
         let landmarks = Landmarks::of(copy, &refused.map(|(case, _)| case.change.span()).collect());
         let mut beyond = copy.len() + 1;
-        for (Case { ids, change, cause, .. }, (outcome, moved_by)) in judged {
+        for (&Case { ids, ref change, cause, .. }, (outcome, moved_by)) in judged {
             let inserts = change.edits.iter().filter_map(|edit| match edit {
                 Edit::Insert { id, text, .. } => Some((*id, text.as_str())),
                 Edit::Delete { .. } => None,
@@ -238,7 +240,7 @@ impl ReportLog {
             let id = receipt.as_ref().map(|receipt| receipt.id.clone());
             let Some(id) = id.or(own_ids.first().map(|_| String::new())) else { continue };
             let outcome = as_told(outcome, own_ids.is_empty());
-            let remains = if outcome == Outcome::Refused { remains(&change, copy, &mut beyond) } else { Vec::new() };
+            let remains = if outcome == Outcome::Refused { remains(change, copy, &mut beyond) } else { Vec::new() };
             let position = own_ids.iter().find_map(|&id| copy.position_of(id));
             let end = |start| copy.stretches_of(change.span()).first().map_or(start, |text| text.end.max(start));
             let neighbours = position.map(|start| landmarks.around(start..end(start)));

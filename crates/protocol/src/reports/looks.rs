@@ -184,6 +184,7 @@ impl Reports {
             });
         }
         let mut cases = self.cases.read(store, documents, doc);
+        let (count, mut is_changed) = (cases.len(), false);
         // A lost commit can take a report, and leave the later word that it is settled.
         cases.retain(|case| !(self.log.is_settled(documents, case.ids.0) && told.contains_key(&case.ids.0.start)));
         let ids = cases.iter().map(|case| case.ids).collect();
@@ -193,7 +194,7 @@ impl Reports {
         // One that is deleted again counts too, since others showed it until the delete came.
         let inserts = cases.iter().filter(|case| case.change.inserts()).map(|case| case.ids.0);
         let (mut astray, mut missing) = (First(self.quiet_without_proof(store, documents, doc, &copy, inserts)), 0);
-        for mut case in cases {
+        for case in &mut cases {
             let (span, told) = (case.change.span(), told.get(&case.ids.0.start).copied());
             let is_stranded = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span)) && !is_last_chance;
             if !documents.holds(doc, span) {
@@ -204,7 +205,7 @@ impl Reports {
                     && !level.cut.covers(span)
                     && self.receipts.for_ids(store, case.ids).is_some();
                 missing += usize::from(may_return);
-                open.extend((is_stranded || may_return).then_some(case));
+                open.extend((is_stranded || may_return).then_some(&*case));
                 continue;
             }
             let (is_cut, receipt) = (level.cut.covers(span), self.receipts.for_ids(store, case.ids));
@@ -225,8 +226,9 @@ impl Reports {
                 astray.insert(case.ids);
             }
             env.counts.add("first report", u64::from(told.is_none()));
-            case.was_cut = is_cut;
-            news.extend((told != Some(verdict)).then(|| (case.clone(), verdict)));
+            is_changed |= std::mem::replace(&mut case.was_cut, is_cut) != is_cut;
+            let case = &*case;
+            news.extend((told != Some(verdict)).then_some((case, verdict)));
             // One that is stranded may yet be seen to change sides, when the old copy goes.
             if is_cut && !is_stranded || is_last_chance {
                 settled.push(case.ids);
@@ -240,6 +242,9 @@ impl Reports {
         self.log.settle(store, First::from_iter(settled), &First::from_iter(exact));
         env.counts.add("case kept for a lost edit", missing as u64);
         let due = if missing == open.len() { Due::OnAReturn } else { Due::OnACut };
-        self.cases.keep_only(store, doc, &open, level.index, due);
+        if is_changed || open.len() < count || open.is_empty() {
+            self.cases.rewrite(store, doc, &open);
+        }
+        self.cases.keep_only(doc, &open, level.index, due);
     }
 }

@@ -5,6 +5,9 @@ use super::block::{self, HOLE};
 /// Packed entries share a block until it is this long. A header then adds 3%.
 const PACKED_BYTES: usize = if cfg!(test) { 24 } else { 256 };
 
+/// Beyond this, the bytes grow by an eighth at a time.
+const LONG_BYTES: usize = 8 << 20;
+
 /// Entries for one slot. Damage on the disk costs whole entries, and leaves the others readable.
 #[derive(Clone, Default)]
 pub struct Entries {
@@ -50,6 +53,9 @@ impl Entries {
         if holds == Holds::Packed && last.is_some_and(has_room) {
             self.blocks.pop();
         }
+        if self.bytes.len() > LONG_BYTES && self.bytes.capacity() - self.bytes.len() < entry.len() {
+            self.bytes.reserve_exact(entry.len() + self.bytes.len() / 8);
+        }
         self.bytes.extend_from_slice(entry);
         self.blocks.push((self.bytes.len(), holds));
     }
@@ -77,20 +83,19 @@ impl Entries {
         assert_eq!(self.blocks.last().map_or(0, |&(end, _)| end), self.bytes.len(), "every byte is in a block");
     }
 
-    /// As the disk keeps them.
+    /// As the disk keeps them. They may be many megabytes, so the headers are put in where they lie.
     pub(super) fn into_blocks(mut self, key: u64) -> Vec<u8> {
-        if let [(_, Holds::One)] = self.blocks[..] {
-            // It may be a base of many megabytes, so it is not copied.
-            let header = block::header(key, &self.bytes);
-            self.bytes.reserve_exact(header.len());
-            self.bytes.splice(..0, header);
-            return self.bytes;
+        let header = |(holds, entries)| if holds == Holds::Hole { HOLE.to_vec() } else { block::header(key, entries) };
+        let headers = Vec::from_iter(self.blocks().map(header));
+        let mut shift = headers.iter().map(Vec::len).sum::<usize>();
+        self.bytes.reserve_exact(shift);
+        self.bytes.resize(self.bytes.len() + shift, 0);
+        for (number, header) in headers.iter().enumerate().rev() {
+            let start = number.checked_sub(1).map_or(0, |before| self.blocks[before].0);
+            self.bytes.copy_within(start..self.blocks[number].0, start + shift);
+            shift -= header.len();
+            self.bytes[start + shift..][..header.len()].copy_from_slice(header);
         }
-        let mut blocks = Vec::with_capacity(self.bytes.len() + 8 * self.blocks.len());
-        for (holds, entries) in self.blocks() {
-            blocks.extend(if holds == Holds::Hole { HOLE.to_vec() } else { block::header(key, entries) });
-            blocks.extend_from_slice(entries);
-        }
-        blocks
+        self.bytes
     }
 }

@@ -91,7 +91,6 @@ impl Frame {
         &self.0
     }
 
-    #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.0.len()
     }

@@ -56,6 +56,9 @@ use recovery::Recovered;
 use scrub::Scrub;
 use serde::Serialize;
 
+/// A larger commit skips the log, and is a flush. On its way to the log it would be in memory three more times.
+const MOST_LOGGED_BYTES: usize = 20 << 20;
+
 /// What the next commit does about the writes that wait in memory. Each does more than the one before.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Flush {
@@ -149,6 +152,10 @@ impl Store {
     /// Replaces a slot with several entries.
     pub(crate) fn put_entries(&mut self, slot: Slot, entries: Entries) {
         self.put(slot, &[]);
+        if entries.bytes().len() > MOST_LOGGED_BYTES {
+            self.rearrange(slot, entries);
+            return self.want_flush();
+        }
         for (holds, bytes) in entries.blocks() {
             self.write(if holds == Holds::Packed { Write::AppendPacked } else { Write::Append }, slot, bytes);
         }
@@ -232,6 +239,11 @@ impl Store {
         self.flush != Flush::WhenDue
     }
 
+    /// Whether so much waits in memory that work which writes much more should wait for the commit.
+    pub(crate) fn is_overgrown(&self) -> bool {
+        self.contents.unflushed_bytes() > MOST_LOGGED_BYTES as u64
+    }
+
     /// Reads a little cold data in search of damage, if that is due.
     pub(crate) fn scrub(&mut self, now: Time) {
         if self.syncs.is_swamped() {
@@ -296,8 +308,15 @@ impl Store {
     fn write(&mut self, write: Write, slot: Slot, bytes: &[u8]) {
         Step::Write.charge(1);
         assert!(!slot.kind.is_the_stores_own(), "only the store writes {slot:?}");
-        self.wal.frame.push(write, slot.key(), bytes);
         self.contents.remember(write, slot.key(), bytes);
+        if self.wal.frame.bytes() + bytes.len() > MOST_LOGGED_BYTES {
+            self.want_flush();
+        }
+        if self.owes_a_flush() && self.is_overgrown() {
+            self.wal.frame.clear();
+        } else {
+            self.wal.frame.push(write, slot.key(), bytes);
+        }
         self.syncs.note_write(slot.kind.rides_on_changes());
     }
 }

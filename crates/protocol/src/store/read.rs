@@ -52,6 +52,15 @@ impl Store {
         }
     }
 
+    /// The same, for values that build on the earlier ones.
+    pub(crate) fn for_each_until_damage<T: DeserializeOwned>(&mut self, slot: Slot, mut visit: impl FnMut(T)) {
+        let mut is_damaged = false;
+        self.visit_each(slot, |value| is_damaged = is_damaged || value.map(&mut visit).is_err());
+        if is_damaged {
+            self.fail::<()>(damaged(slot));
+        }
+    }
+
     fn visit_each<T: DeserializeOwned>(&mut self, slot: Slot, mut visit: impl FnMut(Result<T, Damaged>)) {
         let mut cursor = Cursor::default();
         loop {

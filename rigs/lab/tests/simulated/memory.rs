@@ -1,8 +1,10 @@
 //! What a document takes once it is at rest.
 
 use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::host::Order;
 use driftline_protocol::api::Request;
 use driftline_text::Splice;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 #[test]
@@ -83,4 +85,37 @@ fn an_open_document_that_was_typed_letter_by_letter_takes_under_three_times_its_
         assert!(heap < 3 * text, "{heap} for {text}");
     }
     fleet.assert_promises_kept();
+}
+
+/// The ship's peak heap, over all that it has typed. Nearly all of that is deleted again, but each edit is issued anew and reported.
+fn copies_in_a_return() -> f64 {
+    let (table, times) = (|number: usize| format!("{number:03},ok\n").repeat(40_000), 100);
+    let (mut fleet, [shore, ship]) =
+        (Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1], &format!("Fog. {}", table(0))) }), [0, 1]);
+    fleet.seat(shore, &[shore]);
+    fleet.isolate(&[ship]);
+    fleet.delete(shore, "Fog. ");
+    fleet.agree(shore, Order::Remove(vec![ship]));
+    fleet.settle();
+    for number in 1..=times {
+        fleet.splice(ship, 5..5 + table(0).len(), &table(number));
+    }
+    fleet.heal();
+    let peak = fleet.costs(Fleet::settle)[ship].peak_heap_bytes;
+    assert!(fleet.text(shore) == table(times) && fleet.counts()["issued again"] >= times as u64);
+    assert_eq!(fleet.reports(ship).len(), times);
+    peak as f64 / (times * table(0).len()) as f64
+}
+
+static COPIES_IN_A_RETURN: LazyLock<f64> = LazyLock::new(copies_in_a_return);
+
+#[test]
+fn a_removed_ship_comes_home_in_a_few_times_what_it_has_typed() {
+    assert!(*COPIES_IN_A_RETURN < 5.0, "{}", *COPIES_IN_A_RETURN);
+}
+
+#[test]
+#[should_panic(expected = "it holds it all")]
+fn known_issue_a_return_holds_all_that_was_typed_in_a_document_in_memory() {
+    assert!(*COPIES_IN_A_RETURN < 1.0, "it holds it all");
 }

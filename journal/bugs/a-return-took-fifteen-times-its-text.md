@@ -24,6 +24,6 @@ each byte was in the slot, in the log's frame, in the two buffers of the log's t
 
 **Cost.** The peer waits for that flush. Reports and the row come one turn later.
 
-**What is left.** Three copies, as the changes are issued: the originals, the new versions on their way to the links, and the journal. So 256 MiB do for about 70 MB of text that was deleted again, or 35 MB that stands.
-Beyond that the peer still dies until it is given more memory. Nothing is lost.
+**What is left.** Three copies, as the changes are issued: the originals, the new versions on their way to the links, and the journal. The allocator keeps a fourth. With a cap of 256 MiB, a peer that has typed 60 MB still dies until it is given more memory.
+ Nothing is lost.
 To end that, each step must go in parts: a withdrawal, a re-issue that leaves the rest stranded, and a look. Reports, which have their edits' text, are also read whole. That was not built.

@@ -357,7 +357,7 @@ pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
 
 /// The same one at a time, but for the first `count`. Damage fails the next commit, and nothing is visited beyond it.
 pub fn for_each_after(store: &mut Store, doc: DocId, mut count: usize, mut visit: impl FnMut(Change)) {
-    store.for_each_until_damage(Kind::Stranded.slot(doc.0), |change| match count.checked_sub(1) {
+    store.for_each(Kind::Stranded.slot(doc.0), |change| match count.checked_sub(1) {
         Some(fewer) => count = fewer,
         None => visit(change),
     });

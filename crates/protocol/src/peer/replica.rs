@@ -23,7 +23,7 @@ use crate::repair::{self, Homecoming, Revoked, write_off};
 use crate::replication::DocAccess;
 use crate::reports::{DroppedList, Reports};
 use crate::seals::Seals;
-use crate::store::Kind;
+use crate::store::{Kind, is_overgrown};
 use crate::time::Time;
 use std::time::Duration;
 
@@ -231,7 +231,7 @@ impl Replica {
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
     pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
         self.hold_if_complete(env);
-        if env.store.owes_a_flush() && env.store.is_overgrown() {
+        if env.store.owes_a_flush() && is_overgrown(&env.store) {
             // A return has just written all its edits twice, and their reports would be a third copy in memory.
             self.has_put_off_cleanup = true;
             return None;

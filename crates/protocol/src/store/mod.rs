@@ -239,11 +239,6 @@ impl Store {
         self.flush != Flush::WhenDue
     }
 
-    /// Whether so much waits in memory that work which writes much more should wait for the commit.
-    pub(crate) fn is_overgrown(&self) -> bool {
-        self.contents.unflushed_bytes() > MOST_LOGGED_BYTES as u64
-    }
-
     /// Reads a little cold data in search of damage, if that is due.
     pub(crate) fn scrub(&mut self, now: Time) {
         if self.syncs.is_swamped() {
@@ -312,13 +307,18 @@ impl Store {
         if self.wal.frame.bytes() + bytes.len() > MOST_LOGGED_BYTES {
             self.want_flush();
         }
-        if self.owes_a_flush() && self.is_overgrown() {
+        if self.owes_a_flush() && is_overgrown(self) {
             self.wal.frame.clear();
         } else {
             self.wal.frame.push(write, slot.key(), bytes);
         }
         self.syncs.note_write(slot.kind.rides_on_changes());
     }
+}
+
+/// Whether so much waits in memory that work which writes much more should wait for the commit.
+pub(crate) fn is_overgrown(store: &Store) -> bool {
+    store.memory_bytes() > MOST_LOGGED_BYTES
 }
 
 /// The error that says that this slot is damaged.

@@ -43,17 +43,8 @@ impl Store {
         values
     }
 
-    /// Like `load_all`, for a slot whose values would not fit in memory together.
+    /// Like `load_all`, for a slot whose values would not fit in memory together. It stops at any damage.
     pub(crate) fn for_each<T: DeserializeOwned>(&mut self, slot: Slot, mut visit: impl FnMut(T)) {
-        let mut is_damaged = false;
-        self.visit_each(slot, |value| is_damaged |= value.map(&mut visit).is_err());
-        if is_damaged {
-            self.fail::<()>(damaged(slot));
-        }
-    }
-
-    /// The same, for values that build on the earlier ones.
-    pub(crate) fn for_each_until_damage<T: DeserializeOwned>(&mut self, slot: Slot, mut visit: impl FnMut(T)) {
         let mut is_damaged = false;
         self.visit_each(slot, |value| is_damaged = is_damaged || value.map(&mut visit).is_err());
         if is_damaged {

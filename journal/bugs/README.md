@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-942 mended, 69 partly mended, 52 open, and 8 that no program can mend.
+945 mended, 70 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -62,7 +62,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [Giving up a damaged list of attachments lost a retired author's files](giving-up-a-table-lost-attachments.md) | lost | partly mended | `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up` |
-| [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so` |
+| [History had gaps after a disk was nearly full](history-had-gaps-after-a-full-disk.md) | lost | partly mended | `a_kill_on_a_tight_disk_costs_no_version` |
 | [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | partly mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [About one invented word in 500 stayed without a conflict](a-few-invented-words-stay-unmarked.md) | wrong | partly mended | `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` |
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
@@ -81,6 +81,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | partly mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | partly mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
+| [A removed ship that had written tens of megabytes died at each start, as soon as it had contact](a-return-took-fifteen-times-its-text.md) | crash | partly mended | `a_removed_ship_comes_home_in_a_few_times_what_it_has_typed` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | partly mended | `a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return` |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | partly mended | `only_a_starved_peer_gives_a_backlog_more_than_the_rest_of_its_turn` |
@@ -397,6 +398,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A council of copies answered with old text after four minutes](council-of-copies-answered-with-old-text.md) | wrong | mended | `a_council_of_copies_answers_no_read_until_an_operator_restores_it` |
 | [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
 | [A change that crosses a folder's rename leaves a replaced or deleted file listed, unannounced](crossed-rename-left-the-wrong-attachment.md) | wrong | mended | `a_replaced_version_is_not_kept_by_a_rename_that_its_replacement_has_left` |
+| [A damaged disk answered in its first seconds, before it had contact](damaged-disk-answered-before-its-first-contact.md) | wrong | mended | `a_bare_retry_at_the_start_of_a_damaged_disk_takes_effect_once` |
 | [A dead link passed for alive for minutes, and old text for fresh](dead-link-passes-for-alive.md) | wrong | mended | `a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag` |
 | [A delete was `exact`, though the shore and a shipmate between them had deleted all of it](delete-that-did-nothing-called-exact.md) | wrong | mended | `a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not` |
 | [An edit that was deleted with its anchor followed a moved passage, unreported](deleted-edit-followed-a-move-unreported.md) | wrong | mended | `an_edit_that_is_deleted_before_its_passage_changes_sides_has_not_moved` |
@@ -449,6 +451,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A give-up was agreed before its successor had left the laptop](give-up-overtook-its-text.md) | wrong | mended | `a_successor_that_is_on_its_way_is_neither_missing_nor_made_empty` |
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
 | [`restore --all` restored the wrong attachments after a backup, or after a rename](going-back-misjudged-attachments.md) | wrong | mended | `going_back_on_a_backup_guesses_at_no_attachment` |
+| [`restore --all` took things out of the trash that had not been listed at that time](going-back-took-too-much-out-of-the-trash.md) | wrong | mended | `going_back_leaves_in_the_trash_what_was_there_then_or_did_not_exist` |
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
 | [A guest never gets a renamed folder, and at a camp cannot list](guest-lacks-moved-documents.md) | wrong | mended | `a_guest_gets_the_documents_that_were_moved_into_its_folder` |
 | [A guest was told to wait for contact that it had](guest-was-told-to-wait-for-contact.md) | wrong | mended | `a_guest_whose_ticket_is_with_a_stalled_council_is_not_told_to_wait_for_contact` |
@@ -770,6 +773,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | mended | `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` |
 | [After a long voyage, `status` stopped a laptop for minutes](status-held-each-stranded-edit-against-each-document.md) | hang | mended | `status_does_not_hold_each_stranded_edit_against_each_document` |
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
+| [A removed peer left each parent before its ledger had come, for good](strained-peer-left-each-parent-before-its-ledger-came.md) | hang | mended | `a_parent_that_owes_a_roster_is_not_left_for_the_plan_of_the_old_one` |
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [Two kills during a return kept a ship's saved edits aboard](two-kills-stopped-all-syncing.md) | hang | mended | `no_number_of_kills_puts_off_catching_up` |

@@ -10,7 +10,8 @@ use driftline_protocol::api::{Rejection, Rewrite, Table};
 use driftline_protocol::check_name;
 use driftline_protocol::naming::composed;
 use driftline_protocol::selection::folder_of;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 /// Why nothing is to change.
@@ -64,6 +65,8 @@ pub struct Changes<'a> {
     by_folder: BTreeMap<Option<String>, Rewrite>,
     /// The folder's rename that these changes make.
     moving: Option<Move>,
+    /// When the last file of each path went to the trash, once that has been needed.
+    last_deletions: OnceCell<HashMap<&'a str, u64>>,
 }
 
 fn checked(path: &str) -> Result<String, Refusal> {
@@ -74,7 +77,7 @@ fn checked(path: &str) -> Result<String, Refusal> {
 impl<'a> Changes<'a> {
     /// None so far.
     pub fn new(catalog: &'a Catalog, stamp: Stamp) -> Changes<'a> {
-        Changes { catalog, stamp, by_folder: BTreeMap::new(), moving: None }
+        Changes { catalog, stamp, by_folder: BTreeMap::new(), moving: None, last_deletions: OnceCell::new() }
     }
 
     /// For one commit.
@@ -195,6 +198,16 @@ impl<'a> Changes<'a> {
         }
     }
 
+    /// It is the last of that path in the trash, even if this peer's clock is behind.
+    fn stamp_of_a_deletion(&self, path: &str) -> Stamp {
+        let last = self.last_deletions.get_or_init(|| {
+            let mut all = Vec::from_iter(self.catalog.trash.values().flat_map(File::entries));
+            all.sort_by_key(|it| it.stamp.at);
+            all.into_iter().map(|it| (it.path.as_str(), it.stamp.at)).collect()
+        });
+        Stamp { at: last.get(path).map_or(self.stamp.at, |&at| at.max(self.stamp.at)), ..self.stamp }
+    }
+
     /// Writes each of the file's entries anew, at that path and in that state.
     fn refile(&mut self, file: &File, path: &str, state: State) {
         let catalog = self.catalog;
@@ -202,7 +215,11 @@ impl<'a> Changes<'a> {
         for line in &file.lines {
             self.table(&line.entry.path);
             self.leave(line, path);
-            let stamp = if state == line.entry.state { line.entry.stamp } else { self.stamp };
+            let stamp = match state {
+                _ if state == line.entry.state => line.entry.stamp,
+                State::Trashed | State::Replaced => self.stamp_of_a_deletion(path),
+                _ => self.stamp,
+            };
             let (_, Lineage { past_steps, .. }) = written.entry(line.entry.id).or_insert_with(|| {
                 let entry = Entry { path: path.into(), state, stamp, ..line.entry.clone() };
                 let added = line.lineage.added.or(Some(line.entry.stamp).filter(|it| *it != stamp));

@@ -20,8 +20,14 @@ impl Catalog {
     }
 
     fn crossed_at(&self, path: &str, seen: &Seen, family: u64) -> Vec<(&Move, String)> {
-        let is_meant = |it: &&Move| !seen.has(it) && it.family.is_none_or(|it| it == family);
-        let crossed = self.moves_around(path).into_iter().filter(is_meant);
+        let around = self.moves_around(path);
+        // Its author had renamed that folder too, so this is another under the same name.
+        let is_begun_anew = |it: &Move| {
+            let took_it = |other: &&Move| other.family.is_none() && other.apply(&it.from).is_some();
+            around.iter().copied().filter(took_it).any(|other| seen.has(other) && !it.seen.has(other))
+        };
+        let is_meant = |it: &&Move| !seen.has(it) && it.family.map_or_else(|| !is_begun_anew(it), |it| it == family);
+        let crossed = around.iter().copied().filter(is_meant);
         let crossed = Vec::from_iter(crossed.filter_map(|it| Some((it, it.apply(path)?))));
         let is_first = |it: &Move| !crossed.iter().any(|(other, _)| it.seen.has(other));
         crossed.iter().filter(|(it, to)| is_first(it) && check_name(to).is_ok()).cloned().collect()

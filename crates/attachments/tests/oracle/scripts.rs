@@ -55,6 +55,32 @@ fn a_replaced_version_is_not_kept_by_a_rename_that_its_replacement_has_left() {
 }
 
 #[test]
+fn a_folder_that_is_begun_anew_follows_no_rival_rename_of_the_old_one() {
+    for (theirs, archived) in [("ice", "old/cores/a"), ("ice/cores", "old/a")] {
+        let mut fleet = two_sites();
+        fleet.add(0, "ice/cores/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+        fleet.share_all_tables();
+        fleet.change(0, |changes| changes.refile_folder(theirs, Some("old"))).unwrap();
+        fleet.change(1, |changes| changes.refile_folder("ice", Some("old"))).unwrap();
+        fleet.add(1, "ice/cores/a", &[&bytes(2)], IfTaken::Refuse, false).unwrap();
+        fleet.settle_strays(0, &[]);
+        let (new, old): (Vec<_>, Vec<_>) = sizes(&fleet).into_iter().partition(|it| it.1 == 2);
+        assert!(new == [("ice/cores/a", 2)] && old.contains(&(archived, 1)), "{new:?} {old:?}");
+    }
+}
+
+#[test]
+fn the_last_to_be_deleted_is_the_first_in_the_trash_though_its_deleters_clock_is_behind() {
+    let mut fleet = Fleet::new(0, &[0, 1, 1, 1], vec![FREE; 2]);
+    fleet.add(3, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+    fleet.add(3, "ice/a", &[&bytes(2)], IfTaken::Replace(blake3::hash(&bytes(1))), false).unwrap();
+    fleet.share_all_tables();
+    fleet.change(0, |changes| changes.trash("ice/a", None)).unwrap();
+    let trash = fleet.peers[0].keeper.catalog().trash_in_order();
+    assert_eq!(Vec::from_iter(trash.iter().map(|(_, file)| file.entry().contents.file.size())), [2, 1]);
+}
+
+#[test]
 fn a_read_that_fails_once_hides_no_file() {
     for (opens_fail, reads_fail) in [(true, false), (false, true)] {
         let mut fleet = two_sites();

@@ -40,10 +40,12 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
         // It has every old line, and a long log need not have them counted.
         return None;
     }
-    let old = HashSet::<_>::from_iter(base.text.lines());
+    let old = HashSet::<_>::from_iter(rows(&base.text));
+    // A logger may stop anywhere, and a copy of its file ends there too.
     let is_begun_anew = text.is_empty()
-        || text.ends_with(['\r', '\n'])
-            && 2 * text.lines().filter(|line| old.contains(line)).count() <= base.text.lines().count()
+        || (text.ends_with(['\r', '\n']) || is_a_log(base) || is_an_archive(file))
+            && !text.starts_with(&base.text)
+            && 2 * rows(text).filter(|line| old.contains(line)).count() <= rows(&base.text).count()
             && !(save.is_unfinished && base.text.starts_with(text));
     if !is_begun_anew || base.text.is_empty() || !bases.knows(file) || has_a_kept_name(file) {
         return None;
@@ -80,7 +82,7 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
             && base_of(other).is_some_and(|its| was_its_file(other, its))
             && is_the_log_begun_anew()
     };
-    let has_the_old_lines = |its: Base| old.is_subset(&its.text.lines().collect());
+    let has_the_old_lines = |its: Base| its.text.starts_with(&base.text) || old.is_subset(&rows(&its.text).collect());
     let is_at_rest = |other: &Path| bases.proposed(other).is_ok_and(|it| it.is_none());
     let proof = |other: &PathBuf| {
         let (rotation, is_imported) = match is_its_archive(other) {
@@ -91,6 +93,17 @@ pub fn of(bases: &Bases, file: &Path, base: &Base, text: &str, save: &Save) -> O
         Some(Proof { rotation, other: other.clone(), is_imported })
     };
     others.iter().copied().filter_map(proof).max_by_key(|it| (it.rotation, it.is_imported))
+}
+
+fn rows(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().flat_map(|line| line.split_terminator('\r').chain(line.is_empty().then_some("")))
+}
+
+/// Whether these whole lines of `file`, which a logger has open, follow a rotation.
+pub fn has_begun_anew(bases: &Bases, file: &Path, lines: &[u8], save: &Save) -> bool {
+    let text = String::from_utf8_lossy(past_the_hole(lines));
+    let is_rotated = |base: Base| base.is_log && base.text.is_empty() || of(bases, file, &base, &text, save).is_some();
+    bases.get(file).is_ok_and(|base| base.is_some_and(is_rotated))
 }
 
 /// Lets the archive know which of its lines are colleagues', before they leave the file with these `versions`. Otherwise a later

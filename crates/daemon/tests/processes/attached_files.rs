@@ -134,6 +134,25 @@ async fn a_file_whose_bytes_the_peer_only_knows_of_is_never_destroyed_and_an_imp
 }
 
 #[tokio::test]
+async fn a_restored_export_follows_a_rename_and_spares_what_has_the_old_name() {
+    let [ada] = fleet(["ada"], "").await;
+    for name in ["plan", "map"] {
+        put_file(&ada, &format!("first/{name}.pdf"), &format!("{name} 2026"));
+    }
+    ada.says("import first");
+    ada.says("export backup");
+    ada.says("mv plan.pdf plan-2026.pdf");
+    ada.says("mv map.pdf map-2026.pdf");
+    put_file(&ada, "second/plan.pdf", "plan 2027");
+    ada.says("import second");
+    ada.says("import backup --replace");
+    for (path, bytes) in [("plan.pdf", "plan 2027"), ("plan-2026.pdf", "plan 2026"), ("map-2026.pdf", "map 2026")] {
+        comes_to_hold(&ada, path, bytes).await;
+    }
+    assert_eq!(entries(&ada, "/v1/files").await.len(), 3);
+}
+
+#[tokio::test]
 async fn mirrors_carry_an_attachment_through_a_replacement_a_rename_and_the_trash() {
     let [ada, bo] = fleet(["ada", "bo"], "").await;
     let _mirrors = [mirror(&ada), mirror(&bo)];

@@ -53,6 +53,49 @@ async fn a_log_has_only_its_new_rows_after_each_kind_of_rotation() {
     }
 }
 
+/// As `instrument | sed … > log` does, which writes a block at a time.
+#[tokio::test]
+async fn so_has_one_whose_logger_stops_in_mid_line() {
+    for (appends, is_quick) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut it = Stepped::of("").await;
+        let mut file = fs::File::options().write(true).append(appends).open(it.0.path("work/log")).unwrap();
+        for day in 1..=4 {
+            file.write_all(format!("kn\n{day} noon,12 kn\n{day} night,14 kn\n{day} late,").as_bytes()).unwrap();
+            println!("appends: {appends}, quick: {is_quick}, day {day}");
+            it.shows(&format!("kn\n{day} noon,12 kn\n{day} night,14 kn\n")).await;
+            let all = String::from_iter(everything(&it.0).await.into_iter().map(|it| it.1));
+            let is_due = |earlier| usize::from(earlier + 2 >= day);
+            assert!((1..=day).all(|it| all.matches(&format!("{it} noon")).count() == is_due(it)), "{all}");
+            rotate(&it, "copytruncate");
+            if !is_quick {
+                it.shows("").await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn and_one_whose_rows_end_in_a_carriage_return_or_begin_with_their_break() {
+    for [lead, end] in [["", "\r"], ["\n", ""]] {
+        let mut it = Stepped::of("").await;
+        for day in 1..=4 {
+            let mut rows = String::new();
+            for hour in ["dawn", "noon", "dusk", "night"] {
+                it.shows(&rows).await;
+                let row = format!("{lead}{day} {hour}{end}");
+                logger(&it.0).write_all(row.as_bytes()).unwrap();
+                rows += &row;
+            }
+            // No look comes between its last row and this.
+            rotate(&it, "create");
+            it.shows("").await;
+            let all = String::from_iter(everything(&it.0).await.into_iter().map(|it| it.1));
+            let is_due = |earlier| usize::from(earlier + 1 >= day);
+            assert!((1..=day).all(|it| all.matches(&format!("{it} night")).count() == is_due(it)), "{all:?}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_log_that_is_rotated_while_no_mirror_runs_is_not_doubled() {
     for options in ["nocreate", "nocreate, compress", "nocreate, olddir old, createolddir", "create"] {

@@ -170,7 +170,7 @@ impl Billing {
         let roster = peer.ledger().map(|ledger| ledger.roster());
         let me = roster.and_then(|roster| roster.by_key(&self.key));
         if let Some((roster, me)) = roster.zip(me) {
-            let here = roster.members().filter(|it| it.profile.site == me.profile.site);
+            let here = roster.iter().filter(|it| !it.standing.is_final() && it.profile.site == me.profile.site);
             self.listed_revision = here.map(|it| it.profile.rules_revision).max().unwrap_or(0);
         }
         self.errand = if me.is_none() && self.may_call_to_join {

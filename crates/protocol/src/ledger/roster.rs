@@ -247,15 +247,16 @@ impl Roster {
         self.get(peer).is_some_and(Member::is_member)
     }
 
-    /// The peers whose sites are metered, by their own word or by that of any member there.
+    /// The peers whose sites are metered, by their own word or by that of any peer there that is a member or may return.
     pub fn metered(&self) -> PeerSet {
-        let ruled = Vec::from_iter(self.members().map(|it| &it.profile).filter(|it| it.rules_revision > 0));
+        let speakers = || self.iter().filter(|it| !it.standing.is_final());
+        let ruled = Vec::from_iter(speakers().map(|it| &it.profile).filter(|it| it.rules_revision > 0));
         let is_outdated = |word: &Profile| {
             word.rules_revision > 0
                 && ruled.iter().any(|it| it.rules_revision > word.rules_revision && it.site == word.site)
         };
         let says_so = |peer: &&Member| peer.profile.metered && !is_outdated(&peer.profile);
-        let sites = BTreeSet::from_iter(self.members().filter(says_so).map(|it| &it.profile.site));
+        let sites = BTreeSet::from_iter(speakers().filter(says_so).map(|it| &it.profile.site));
         self.iter().filter(|it| says_so(it) || sites.contains(&it.profile.site)).map(|it| it.id).collect()
     }
 

@@ -594,6 +594,17 @@ fn a_request_to_return_that_was_held_up_undoes_no_later_removal() {
 }
 
 #[test]
+fn a_site_stays_metered_while_the_laptop_that_said_so_is_only_removed() {
+    let profile = |number| Profile { metered: number == 9, ..profile(number) };
+    let members = (0..10).map(|number| Founder { profile: profile(number), operator: number == 0 }).collect();
+    let mut ledger = Ledger::found(1, members, Policy::default(), Version::default(), Wall::default());
+    for (motion, is_metered) in [(remove(9), true), (revoke(9), false)] {
+        assert_eq!(ledger.ask(0, 0, motion), Some(Ok(())));
+        assert_eq!(ledger.roster.metered().contains(PeerId(8)), is_metered);
+    }
+}
+
+#[test]
 fn a_give_up_that_was_asked_before_another_was_read_spares_the_new_text() {
     let mut ledger = found(3);
     let (give_up, before) = (|doc: &str, read| Motion::GiveUp { doc: doc.into(), read }, ledger.index());

@@ -21,6 +21,9 @@ use std::ops::Range;
 const MOST_RUNS: usize = 32;
 /// Added lines are divided only at a line's end, up to this many.
 const MOST_RUNS_IN_A_LINE: usize = 256;
+/// Lines at the end of a text that are longer than this keep their seal, and further ones begin another. Each edit seals its
+/// whole passage anew, and a logger never pauses.
+const LONGEST_APPENDED: usize = 32_000;
 /// An edit is held only against the seals that name a character within this many of it.
 pub const NEAR: usize = 80;
 const MOST_FOLLOWED: usize = 8;
@@ -65,6 +68,8 @@ struct Continued {
     range: Range<usize>,
     only_adds: bool,
     is_a_guard: bool,
+    /// It is past [`LONGEST_APPENDED`].
+    is_full: bool,
 }
 
 /// What was found before an edit.
@@ -136,7 +141,10 @@ impl Sealing {
                 earlier.last().is_some_and(|it| words.end < it.end)
             };
             let goes_on = changed.touching(&range).iter().any(|it| !is_inside_a_paste(&it.old));
-            goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds(), is_a_guard: false })
+            let is_full = matches!(seal.demand, Demand::Appended | Demand::FirstText)
+                && range.len() > LONGEST_APPENDED
+                && text.is_line_start(range.end);
+            goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds(), is_a_guard: false, is_full })
         }));
         let near = published.iter().enumerate().filter(|(_, seal)| may_affect(&around, seal));
         let near = Vec::from_iter(near.map(|(at, seal)| (at, seal.judge(text))));
@@ -262,12 +270,12 @@ impl Sealing {
             only_adds,
             swaps,
             cuts,
-            is_first_text,
+            mut is_first_text,
             mut has_cut_the_end,
             later,
             mut origins,
             found,
-            continued,
+            mut continued,
             near,
             conflicts,
             guards,
@@ -275,6 +283,11 @@ impl Sealing {
             may_be_known,
         } = self;
         let edit = ids.start.plus(ids.len - 1);
+        if matches!((&continued[..], word), ([it], Word::Vouches([]))
+            if it.is_full && !it.is_a_guard && is_appended(text, &changed, &it.range))
+        {
+            (continued, origins, is_first_text) = (Vec::new(), Origins::default(), false);
+        }
         let (also, occasion) = match word {
             Word::Settles(also) => (also, Occasion::Settlement),
             Word::Restores(_) => (&[][..], Occasion::Settlement),

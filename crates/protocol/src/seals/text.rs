@@ -180,8 +180,13 @@ impl<'a> Text<'a> {
         authors.next().filter(|&first| authors.all(|other| other == first))
     }
 
+    /// Some instruments end their rows with a carriage return alone.
     pub fn is_line_start(self, position: usize) -> bool {
-        position == 0 || self.slice(position - 1..position) == "\n"
+        position == 0
+            || match &*self.slice(position - 1..position) {
+                "\r" => self.slice(position..position + 1) != "\n",
+                before => before == "\n",
+            }
     }
 
     pub fn is_line_end(self, position: usize) -> bool {

@@ -18,8 +18,10 @@ impl Attached<'_> {
         let hash = self.hash_of(file).await?.context("it is gone")?;
         let record =
             self.records.get(file).filter(|it| !has_named_a_folder || it.name == name || it.is_from_an_export());
-        let changed = record.as_ref().filter(|it| it.is_from_an_export() && !it.hashes.contains(&hash));
-        let renamed = changed.and_then(|it| self.new_name_of(it));
+        let exported = record.as_ref().filter(|it| it.is_from_an_export());
+        let changed = exported.filter(|it| !it.hashes.contains(&hash));
+        let renamed =
+            if self.manner == Manner::Replace { exported } else { changed }.and_then(|it| self.new_name_of(it));
         let name = renamed.or(record.as_ref().map(|it| &it.name)).map_or(name, |it| it);
         let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
         let there = self.listed.get(name);

@@ -19,10 +19,11 @@ impl Attached<'_> {
         all
     }
 
-    /// What the attachment of this `record` is called now, if its path is free and just one other can be meant.
+    /// What the attachment of this `record` is called now, if it has left its path and just one other can be meant.
     pub(super) fn new_name_of(&self, record: &Record) -> Option<&String> {
         let is_deleted = |hash: &String| self.trashed.contains(&(record.name.clone(), hash.clone()));
-        if self.listed.contains_key(&record.name) || record.hashes.iter().any(is_deleted) {
+        let is_there = self.listed.get(&record.name).is_some_and(|it| record.hashes.contains(&it.hash));
+        if is_there || record.hashes.iter().any(is_deleted) {
             return None;
         }
         let unfiled = self.without_a_file(&self.records.all());

@@ -6,7 +6,7 @@ use crate::files::saved::{Save, end_of_whole_lines};
 use crate::files::stamp::Stamp;
 use crate::files::versions::Reads;
 use crate::files::writes::Stage;
-use crate::files::{Bases, Outcome, warn};
+use crate::files::{Bases, Outcome, rotation, warn};
 use crate::platform::{Tripwire, has_other_names, has_writer};
 use anyhow::Result;
 use cap_std::fs::Dir;
@@ -96,8 +96,12 @@ impl File {
         let end = end_of_whole_lines(&save.bytes);
         if self.restless == 0 && !may_finish {
             // "-2" may become "-25.5" at any time.
-            let is_of_a_log =
-                |&end: &usize| save.is_unfinished && end < save.bytes.len() && !is_rewritten(&save.bytes[..end]);
+            let is_of_a_log = |&end: &usize| {
+                let lines = &save.bytes[..end];
+                save.is_unfinished
+                    && end < save.bytes.len()
+                    && (!is_rewritten(lines) || rotation::has_begun_anew(bases, path, lines, &save))
+            };
             let end = end.filter(is_of_a_log);
             (*is_whole, self.has_half_a_line) = (true, end.is_some());
             save.bytes.truncate(end.unwrap_or(usize::MAX));

@@ -115,6 +115,26 @@ fn a_reader_pays_the_same_for_each_line_of_a_log_that_has_the_newest_first() {
 }
 
 #[test]
+fn a_logger_that_never_pauses_keeps_its_seals_short() {
+    for (first, is_at_sea) in [("", false), ("Log\n", false), ("", true), ("Log\n", true)] {
+        let (rng, mut fleet) = (&mut rng(), if is_at_sea { at_sea(first) } else { shore_and_ship(first) });
+        let mut write = |count: usize| {
+            steps(&mut fleet, |fleet| {
+                for _ in 0..count {
+                    fleet.send_append(SHIP, &prose(rng, 40));
+                    fleet.run_for(SECOND / 40);
+                }
+            })
+        };
+        let [early, _, late] = [100, 600, 100].map(&mut write);
+        assert_grows_at_most(2, [early, late]);
+        fleet.send_append(SHORE, "Seen ashore.\n");
+        super::meet(&mut fleet);
+        assert_eq!(fleet.conflicts(SHORE).unwrap(), []);
+    }
+}
+
+#[test]
 fn an_append_to_an_endless_line_costs_the_same_however_long_that_is() {
     let (rng, mut fleet) = (&mut rng(), at_sea(""));
     let mut write = |count: usize| {

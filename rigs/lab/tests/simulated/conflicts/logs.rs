@@ -16,6 +16,17 @@ fn entries_do_not_conflict_though_one_is_resumed_or_sealed_by_a_shipmate() {
     }
 }
 
+#[test]
+fn nor_do_rows_that_end_in_a_carriage_return_alone() {
+    let mut fleet = super::crossings::apart("time,wind\r", |fleet| {
+        for (peer, row) in [(SHIP, "10,4\r"), (SHORE, "11,7\r"), (SHIP, "12,9\r"), (SHORE, "13,2\r")] {
+            fleet.append(peer, row);
+        }
+    });
+    assert_eq!(shown(&mut fleet, READER), [[""; 0]; 0]);
+    assert_eq!(fleet.text(READER).split_terminator('\r').count(), 5);
+}
+
 fn make(fleet: &mut Fleet, peer: usize, text: &str) {
     fleet.create(peer, "day");
     let now = fleet.read(peer, "day").unwrap();

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-945 mended, 70 partly mended, 52 open, and 8 that no program can mend.
+952 mended, 70 partly mended, 53 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -31,6 +31,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
 | [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
+| [After a restore of a large text with many conflicts, one turn takes 8 s](one-review-of-a-large-crossed-text-stalls.md) | hang | open | see its file |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
@@ -332,6 +333,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
 | [A garbled line that was moved in one edit, or in part, lost its conflict](a-moved-line-loses-its-conflict.md) | wrong | mended | `a_line_that_is_moved_keeps_its_conflict_and_so_does_a_restore_across_the_move` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
+| [When two sites archived a folder alike, the new files of one went to the archive too](a-new-folder-followed-a-rival-rename.md) | wrong | mended | `a_folder_that_is_begun_anew_follows_no_rival_rename_of_the_old_one` |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | mended | `an_answer_that_is_packed_at_once_counts_as_delivery_on_every_laptop` |
 | [The side of one who corrected a line just after adding it never came](a-prompt-side-never-came.md) | wrong | mended | `a_prompt_author_who_corrects_a_line_that_it_has_just_added_has_a_side` |
 | [A quiet day in a rotated log gave its oldest archive a false conflict](a-quiet-day-spoilt-the-oldest-archive.md) | wrong | mended | `the_empty_archives_of_quiet_days_move_up_like_any_others` |
@@ -345,6 +347,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A replaced laptop was listed as a protected folder's editor, and was refused](a-replaced-editor-is-listed-and-refused.md) | wrong | mended | `the_laptop_that_replaces_an_editor_is_an_editor` |
 | [A replacement brought back text that a colleague had deleted](a-replacement-undid-a-delete.md) | wrong | mended | `a_paste_is_refused_rather_than_type_over_a_delete_that_it_has_not_seen` |
 | [A restore from the trash took the wrong attachment, a document's name, or the author's credit](a-restore-took-the-wrong-attachment-or-name.md) | wrong | mended | `a_restore_takes_the_last_deleted_keeps_its_author_and_takes_nobodys_name` |
+| [`import BACKUP --replace` put an archived attachment over the new one with its old name](a-restored-export-replaced-a-namesake.md) | wrong | mended | `a_restored_export_follows_a_rename_and_spares_what_has_the_old_name` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |
 | [After any retirement, a camp on parcels and its base warned for good of files that the other has](a-retirement-made-parcel-sites-warn-for-good.md) | wrong | mended | `parcels_end_the_doubt_that_a_retirement_casts_on_what_crossed_by_link` |
 | [An edit that was issued again split a colleague's word](a-returning-edit-split-a-word.md) | wrong | mended | `an_insert_does_not_split_a_word_of_which_the_old_copy_has_only_the_start` |
@@ -357,6 +360,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Ctrl D and Space replaced every occurrence of a search hit](a-shortcut-ended-pointing.md) | wrong | mended | `nor after %s on a search hit` |
 | [The side of a corrected restore quoted lines that its rival had appended](a-side-had-a-rivals-appended-lines.md) | wrong | mended | `the_side_of_a_restore_that_was_corrected_twice_has_no_lines_that_a_rival_appended` |
 | [A side lacked a word whose copy had gone as spare, and to choose it deleted that word](a-side-lacked-a-word-that-went-as-a-spare-copy.md) | wrong | mended | `no_choice_deletes_a_word_that_two_settled_on_though_only_one_copy_of_it_is_left` |
+| [With a clock that is behind, `trash restore` brought back a file's outdated version](a-slow-clock-restored-an-outdated-file.md) | wrong | mended | `the_last_to_be_deleted_is_the_first_in_the_trash_though_its_deleters_clock_is_behind` |
 | [A woken tab with no Web Locks puts typing in the wrong entry](a-woken-tab-without-locks-misplaces-typing.md) | wrong | mended | `a woken tab types on in its new entry, %s that is back` |
 | [An edit that a write-off had kept was called absent while its peer caught up with a second one](absent-before-a-second-write-off.md) | wrong | mended | `every_kept_history_passes` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
@@ -595,6 +599,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
 | [The rows of a rotated log came back into the new file](rotated-log-came-back.md) | wrong | mended | `a_rotated_log_begins_anew` |
 | [A rotated log got its old lines back, or stopped crossing](rotated-logs-came-back.md) | wrong | mended | `a_log_has_only_its_new_rows_after_each_kind_of_rotation` |
+| [Rows that end in a carriage return alone conflicted, and each choice dropped the other site's](rows-with-carriage-returns-conflicted.md) | wrong | mended | `nor_do_rows_that_end_in_a_carriage_return_alone` |
 | [Importing a salvage published documents again that had been deleted or renamed](salvage-brought-back-deleted-documents.md) | wrong | mended | `a_salvage_brings_back_no_document_that_was_deleted_or_renamed` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
@@ -696,6 +701,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A replace-all in a large paste, soon after it, stopped the peer for 18 s](a-replace-all-in-a-new-paste-stopped-the-peer.md) | hang | mended | `so_does_a_replace_all_in_what_was_just_pasted` |
 | [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
+| [Each append of a logger that never paused cost more than the last](a-steady-logger-slowed-without-bound.md) | hang | mended | `a_logger_that_never_pauses_keeps_its_seals_short` |
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |
 | [A conflict of some megabytes killed a peer of 256 MiB, also at each start](a-wide-conflict-killed-a-small-peer.md) | hang | mended | `a_wide_conflict_is_reviewed_and_deleted_in_a_few_times_its_text` |
@@ -764,6 +770,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A quorum that came and went put a restoration off for good](restless-quorum-put-off-a-restoration.md) | hang | mended | `a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good` |
 | [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
+| [Under `mirror`, a rotation stopped the import of a log that does not end in a line feed](rotation-under-a-buffered-logger-stopped-the-import.md) | hang | mended | `so_has_one_whose_logger_stops_in_mid_line` |
 | [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
 | [A second replace-all stopped the peer for half a minute](second-replace-all-stops-a-peer.md) | hang | mended | `a_second_replace_all_costs_the_same_for_each_row` |
 | [A large conflict that had been settled made later edits take seconds](settled-conflict-slows-later-edits.md) | hang | mended | `a_settled_conflict_does_not_slow_later_edits` |
@@ -835,6 +842,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A pack leaves out the file that a shipmate has asked for](a-pack-leaves-out-a-shipmates-fetch.md) | promise | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [A pack leaves out a folder's edits, and says that there is no new text](a-pack-leaves-out-edits-and-says-nothing-is-new.md) | promise | mended | `a_pack_serves_a_laptop_with_every_folder_that_slept_while_its_shipmate_packed` |
 | [A progressive JPEG's preview takes three times the memory that is allowed](a-progressive-jpeg-passes-the-memory-limit.md) | promise | mended | `the_coefficients_of_a_progressive_photograph_count_as_its_memory` |
+| [A site stopped being metered when the laptop that said so was removed](a-removal-unmetered-a-site.md) | promise | mended | `a_site_stays_metered_while_the_laptop_that_said_so_is_only_removed` |
 | [Replacing a laptop could drop the named voters, or a camp's budget](a-replacement-forgets-voters-and-budgets.md) | promise | mended | `the_named_voters_outlast_a_restoration_and_an_heir_takes_the_dead_ones_seat` |
 | [After an outage, a fleet refused valid edits at its ordinary load](a-return-was-taken-for-an-overload.md) | promise | mended | `make real-overload` |
 | [A removed ship that returned just after an emptying kept the file for good](a-returned-ship-kept-an-emptied-file.md) | promise | mended | `replacing.py a_returned_crew_keeps_an_emptied_file` |

@@ -1,0 +1,4 @@
+# The push at the removal
+
+**The question.** [`three-days.toml` holds for the silent day, and falls apart when that peer is removed](three-days-again.md). What do the peers do in hours 24 to 27, and does the whole run pass once that is mended?
+One machine cannot say: its 600 peers take over a hundred cores. The runs have 30 hosts of eight cores, as before.

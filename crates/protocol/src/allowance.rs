@@ -3,6 +3,7 @@
 //! There is one count, from the start of the poll. Each [`Task`] stops at its own share of it, and always takes one step, so none
 //! starves. What is left makes the next turn due at once, or after the task's own pause.
 
+use crate::time::Time;
 use driftline_text::work::Work;
 use std::time::Duration;
 
@@ -24,6 +25,44 @@ const STARVED_LAG: Duration = Duration::from_secs(2);
 /// How long a peer with this `lag` waits between two pieces of work that can be put off, so that those take a small share of its time.
 pub fn pause_if_starved(lag: Duration) -> Duration {
     if lag >= STARVED_LAG { 4 * lag } else { Duration::ZERO }
+}
+
+/// Keeps work that can wait to a share of the time that really passes, which no count can know on a slow or shared processor.
+///
+/// It times a turn by the start of the next, so its owner must have that come soon.
+#[derive(Default)]
+pub struct Pacer {
+    began: Option<Time>,
+    /// Unless the last turn that it has timed was quick.
+    pub rests_until: Option<Time>,
+}
+
+impl Pacer {
+    /// Any peer may take this long over a turn.
+    const USUAL_TURN: Duration = Duration::from_millis(250);
+
+    /// The turn that began `now` has done some of the work.
+    pub fn time(&mut self, now: Time) {
+        self.began = Some(now);
+    }
+
+    /// When a turn must come for that.
+    pub fn deadline(&self) -> Time {
+        self.began.map_or(Time::NEVER, |began| began + Pacer::USUAL_TURN / 10)
+    }
+
+    /// Call it in each turn, before the work. A slow turn is followed by a rest of so many `times` its length, up to the `longest`.
+    pub fn advance(&mut self, now: Time, times: u32, longest: Duration) {
+        if let Some(took) = self.began.take().map(|began| now - began) {
+            let earlier = self.rests_until.filter(|&until| until > now);
+            self.rests_until = earlier.max((took > Pacer::USUAL_TURN).then(|| now + (times * took).min(longest)));
+        }
+    }
+
+    /// The end of its rest, which may have passed.
+    pub fn goes_on(&self) -> Time {
+        self.rests_until.unwrap_or_default()
+    }
 }
 
 /// Outside a poll nothing is rationed.

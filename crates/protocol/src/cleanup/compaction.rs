@@ -3,7 +3,7 @@
 //! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
 //! every document is done, but for large ones that have only grown a little. A *review* lists the work, and *steps* with pauses between them go through the list.
 
-use crate::allowance::Task;
+use crate::allowance::{Allowance, Pacer, Task};
 use crate::change::{DocId, Index};
 use crate::documents::{
     Documents, Metadata, VIEW_IDLE_AFTER, awaits_preparation, journal, may_compact, purge_view, review_views,
@@ -14,6 +14,7 @@ use crate::naming::is_hidden;
 use crate::store::Room;
 use crate::time::Time;
 use rand::Rng;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -43,6 +44,10 @@ const LONG_JOURNAL_BYTES: u64 = 128 << 10;
 const STEP_RUNS: usize = 20_000;
 /// After a step, so that edits get their turn.
 const PAUSE: Duration = Duration::from_millis(25);
+/// Under load, a slow turn with a step is followed by a pause of so many times its length. Otherwise all slow peers would spend all
+/// their time on the backlog that a removal frees, at the same moment.
+const PAUSES_AFTER_A_SLOW_TURN: u32 = 20;
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Under load, saves have a swamped disk to themselves.
 const SWAMPED_PAUSE: Duration = Duration::from_secs(2);
 
@@ -60,6 +65,7 @@ pub struct Compactor {
     started: Time,
     review_at: Time,
     step_at: Time,
+    pacer: Pacer,
     to_compact: Vec<DocId>,
     to_purge: Vec<DocId>,
     /// The markers that were compacted away stay in the store's log and layers until its next flush.
@@ -77,7 +83,17 @@ impl Compactor {
         let wait = if documents.catalog.iter().any(|(_, meta)| is_long(meta)) { START_WAIT } else { REVIEW_WAIT };
         let (review_at, step_at) = (started + wait, Time::NEVER);
         let (to_compact, to_purge, flush_after, was_busy, fruitless) = Default::default();
-        Compactor { started, review_at, step_at, to_compact, to_purge, flush_after, was_busy, fruitless }
+        Compactor {
+            started,
+            review_at,
+            step_at,
+            pacer: Pacer::default(),
+            to_compact,
+            to_purge,
+            flush_after,
+            was_busy,
+            fruitless,
+        }
     }
 
     /// When the next review or step is due.
@@ -134,6 +150,13 @@ impl Compactor {
         }
         self.fruitless.retain(|&doc, then| !is_quiet && levels(documents, doc) == *then);
         self.to_compact.retain(|doc| !self.fruitless.contains_key(doc));
+        if !is_quiet {
+            // The next review may come before the list is done, so the last have the most to gain.
+            self.to_compact.sort_by_key(|&doc| {
+                let meta = &documents.catalog[doc];
+                (meta.journal.bytes / env.thresholds.journal_bytes.max(1), Reverse(meta.dirty_since))
+            });
+        }
         self.flush_after |= is_quiet && !self.to_compact.is_empty();
         let patience = if is_quiet { Duration::ZERO } else { REVIEW_WAIT };
         let views = review_views(env, documents, patience);
@@ -152,11 +175,17 @@ impl Compactor {
 
     /// Does some of the listed work, if that is due.
     pub fn step(&mut self, env: &mut Env, documents: &mut Documents, large: LargeBases) {
+        self.pacer.advance(env.now, PAUSES_AFTER_A_SLOW_TURN, LONGEST_PAUSE);
+        if self.was_busy {
+            self.step_at = self.step_at.max(self.pacer.goes_on());
+        }
         if self.step_at > env.now {
             return;
         }
-        let mut is_first = true;
-        while std::mem::take(&mut is_first) || !env.allowance.is_spent(Task::Unawaited) {
+        // Its steps are few, so each has a count of its own.
+        let own = self.pacer.rests_until.map(|_| Allowance::of(env.thresholds.turn));
+        let mut has_worked = false;
+        while !has_worked || !own.as_ref().unwrap_or(&env.allowance).is_spent(Task::Unawaited) {
             if !self.to_compact.is_empty()
                 && env.chronicler.gauge().is_some_and(|it| it().holds_up_compaction(env.store.room))
             {
@@ -189,6 +218,10 @@ impl Compactor {
                 self.step_at = Time::NEVER;
                 return;
             }
+            has_worked = true;
+        }
+        if has_worked {
+            self.pacer.time(env.now);
         }
         self.step_at = env.now + PAUSE;
     }

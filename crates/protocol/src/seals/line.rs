@@ -64,7 +64,7 @@ struct Reader<'a> {
     ends: Vec<Id>,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     fn number(&mut self) -> Option<u64> {
         let mut number = 0;
         for shift in (0..u64::BITS).step_by(DIGIT_BITS as usize) {
@@ -91,12 +91,16 @@ impl Reader<'_> {
         (len > 0 && end.counter < COUNTER_LIMIT).then_some(ids)
     }
 
-    fn words(&mut self, len: u64) -> Option<String> {
-        (0..len).map(|_| self.words.next()).collect()
+    fn words(&mut self, len: u64) -> Option<&'a str> {
+        let rest = self.words.as_str();
+        (0..len).try_for_each(|_| self.words.next().map(drop))?;
+        Some(&rest[..rest.len() - self.words.as_str().len()])
     }
 
     fn several<T>(&mut self, mut one: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
-        (0..self.number()?).map(|_| one(self)).collect()
+        let count = usize::try_from(self.number()?).ok().filter(|&count| count <= self.digits.len())?;
+        let mut all = Vec::with_capacity(count);
+        (0..count).try_for_each(|_| one(self).map(|it| all.push(it))).map(|()| all)
     }
 
     fn runs(&mut self) -> Option<Vec<Run>> {
@@ -111,7 +115,7 @@ impl Reader<'_> {
     fn side(&mut self) -> Option<Side> {
         let author = self.number()?.checked_sub(1).map(|number| PeerId(number as u16));
         let head = self.number()?;
-        Some(Side { author, text: self.words(head / 2)?, is_partial: head % 2 == 1 })
+        Some(Side { author, text: self.words(head / 2)?.into(), is_partial: head % 2 == 1 })
     }
 }
 
@@ -180,7 +184,8 @@ pub fn write(seal: &Seal) -> String {
 pub fn read(line: &str) -> Option<Seal> {
     Step::SealRead.charge(1);
     let (digits, words) = line.split_once(' ')?;
-    let words = words.replace("\\n", "\n").replace("\\b", "\\");
+    let unescaped = words.contains('\\').then(|| words.replace("\\n", "\n").replace("\\b", "\\"));
+    let words = unescaped.as_deref().unwrap_or(words);
     let mut reader = Reader { digits: digits.bytes(), words: words.chars(), ends: Vec::new() };
     let head = reader.number()?;
     let demand = match head % 16 / 2 {

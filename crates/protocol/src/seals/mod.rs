@@ -54,6 +54,7 @@ mod reader;
 mod reopening;
 mod retyping;
 mod review;
+mod routine;
 mod seal;
 mod sealing;
 mod searching;

@@ -15,6 +15,7 @@ use super::kept::UNCUT;
 use super::published::{self, Editor, LONGEST_REST, Published, look_at};
 use super::reader::sealed_docs;
 use super::retyping::Gone;
+use super::routine::Routine;
 use super::seal::{Demand, Key, Seal, Verdict};
 use super::sealing::NEAR;
 use super::text::{Text, covers};
@@ -78,6 +79,7 @@ pub struct Reviews {
     yields_until: BTreeMap<DocId, Time>,
     /// Once it is spent, each document rests for longer while people are editing, but never until a rival's seal has gone.
     budget: Budget,
+    routine: Routine,
     /// When anything but seals last changed.
     pub last_edit: Option<Time>,
     /// Some review waits for the next such change, to remove seals that have served.
@@ -117,6 +119,13 @@ impl Reviews {
         self.next = self.next.min(review.due);
     }
 
+    /// The same, by a [routine](super::routine) change.
+    pub fn note_routine(&mut self, doc: DocId, now: Time) {
+        if !self.routine.puts_off(doc, now) {
+            self.note(doc, now);
+        }
+    }
+
     /// `notes` is the document that says which text was typed again. Any seal may be about that.
     pub fn note_retyped(&mut self, documents: &Documents, notes: Option<DocId>, now: Time) {
         let retyped = notes.map(|notes| (notes, documents.catalog[notes].revision));
@@ -135,11 +144,12 @@ impl Reviews {
     }
 
     pub fn forget(&mut self, doc: DocId) {
+        self.routine.forget(doc);
         self.docs.remove(&doc);
     }
 
     pub fn deadline(&self) -> Time {
-        self.next.max(self.goes_on)
+        self.next.max(self.goes_on).min(self.routine.deadline(self.last_edit.unwrap_or_default()))
     }
 
     /// How long to wait after each review. Zero ends a wait at once.
@@ -160,7 +170,15 @@ impl Reviews {
         renamer: impl Fn(&Identity) -> Option<PeerId>,
     ) {
         let now = editor.env.now;
-        if self.deadline() > now {
+        if let Some(doc) = self.routine.take_due(now, self.last_edit.unwrap_or_default()) {
+            editor.env.counts.bump("routine review put off");
+            self.note(doc, now);
+            // It has waited already, and the next one waits for what this one takes.
+            let due = self.rests_until.get(&doc).map_or(now, |&until| until.max(now));
+            self.docs.entry(doc).and_modify(|review| review.due = review.due.min(due));
+            self.next = self.next.min(due);
+        }
+        if self.next.max(self.goes_on) > now {
             return;
         }
         let busy_until = self.last_edit.map_or(now, |at| at + JUST_NOW);
@@ -174,6 +192,10 @@ impl Reviews {
             due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
         {
             self.goes_on = now + self.pause;
+            editor.env.counts.bump("seals reviewed");
+            if is_fresh(doc) && review.unfinished.is_none() {
+                self.routine.forget(doc);
+            }
             let mut published = Published::read(editor.env, editor.documents, doc);
             dormant::tidy(editor, &mut author.kept, &author.calendar, doc, &published.notes);
             let awaits_text = self.retyped.is_some_and(|(notes, _)| put_back::follow(editor, doc, &published, notes));
@@ -189,7 +211,9 @@ impl Reviews {
             }
             let rest = published::rest_after(editor.documents, doc, judged);
             self.budget.spend(now, rest);
-            self.yields_until.insert(doc, now + self.budget.wait(now).min(LONGEST_REST));
+            let wait = self.budget.wait(now).min(LONGEST_REST);
+            self.yields_until.insert(doc, now + wait);
+            self.routine.note_review(doc, now, rest, wait);
             let is_quiet = self.last_edit.is_some() && now >= busy_until && is_fresh(doc);
             let rests_until = now + if is_quiet { rest / QUICKER_AFTER_EDITS } else { rest };
             self.rests_until.retain(|_, until| *until > now);

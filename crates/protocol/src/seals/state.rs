@@ -1,11 +1,12 @@
 //! All that a peer keeps about seals.
 
 use super::author::Author;
+use super::line;
 use super::notes::Note;
 use super::reader::{Reader, sealed_docs};
 use super::review::Reviews;
 use super::stand_in::StandIn;
-use crate::change::DocId;
+use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
@@ -101,7 +102,20 @@ impl Seals {
             return;
         }
         if is_own || self.author.kept.has_after(doc, Default::default()) {
-            self.reviews.note(doc, now);
+            match change {
+                Some(change) if !is_own && !self.may_have_crossed(doc, change) => self.reviews.note_routine(doc, now),
+                _ => self.reviews.note(doc, now),
+            }
         }
+    }
+
+    /// Whether this `change` to the companion of `doc` adds a seal whose author may not have seen all of this peer's edits there.
+    fn may_have_crossed(&self, doc: DocId, change: &Change) -> bool {
+        let is_rival = |line: &str| line::read(line).is_none_or(|seal| self.author.kept.has_after(doc, seal.seen));
+        let adds_one = |edit: &Edit| match edit {
+            Edit::Insert { text, .. } => text.split_terminator('\n').any(|line| !Note::begins(line) && is_rival(line)),
+            Edit::Delete { .. } => false,
+        };
+        self.author.has_pending(doc) || change.edits.iter().any(adds_one)
     }
 }

@@ -14,6 +14,7 @@ mod logs;
 mod marks;
 mod moves;
 mod neighbours;
+mod routine;
 mod sides;
 
 use driftline_lab::fleet::{Crash, Fleet};

@@ -116,4 +116,23 @@ mod tests {
         assert_eq!(steps_of_a_backlog(Duration::from_millis(500)), 0);
         assert!((100..100_000).contains(&steps_of_a_backlog(Duration::from_secs(4))));
     }
+
+    /// Of an hour in which there is always more to do.
+    fn seconds_of_work(turn: Duration) -> u64 {
+        let (mut pacer, mut now, mut worked) = (Pacer::default(), Time::default(), Duration::ZERO);
+        while now - Time::default() < Duration::from_secs(3600) {
+            pacer.advance(now, 20, Duration::from_secs(60));
+            if pacer.goes_on() <= now {
+                pacer.time(now);
+                worked += turn;
+            }
+            now = now + turn;
+        }
+        worked.as_secs()
+    }
+
+    #[test]
+    fn work_that_can_wait_gets_a_small_share_of_a_slow_processor_and_is_not_held_up_on_a_quick_one() {
+        assert_eq!([100, 1000].map(Duration::from_millis).map(seconds_of_work), [3600, 172]);
+    }
 }

@@ -176,8 +176,9 @@ impl Compactor {
     /// Does some of the listed work, if that is due.
     pub fn step(&mut self, env: &mut Env, documents: &mut Documents, large: LargeBases) {
         self.pacer.advance(env.now, PAUSES_AFTER_A_SLOW_TURN, LONGEST_PAUSE);
-        if self.was_busy {
-            self.step_at = self.step_at.max(self.pacer.goes_on());
+        if self.was_busy && self.step_at < self.pacer.goes_on() {
+            env.counts.bump("compaction rests after a slow turn");
+            self.step_at = self.pacer.goes_on();
         }
         if self.step_at > env.now {
             return;

@@ -77,6 +77,6 @@ impl Routine {
         }
         let (&doc, &first) = self.waiting.iter().min_by_key(|(_, until)| **until)?;
         self.first = first;
-        (self.due_at(last_edit) <= now).then(|| self.forget(doc)).map(|()| doc)
+        (self.due_at(last_edit) <= now).then_some(doc).inspect(|&doc| self.forget(doc))
     }
 }

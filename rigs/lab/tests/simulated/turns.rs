@@ -42,6 +42,30 @@ fn a_flood_of_backlogs_makes_no_long_turn_and_takes_the_same_time_in_every_repla
     assert!(serde_json::to_string(&one).unwrap() == serde_json::to_string(&many).unwrap());
 }
 
+/// A removal frees two hours' markers in hundreds of documents, while people go on editing.
+const REMOVAL: &str = r#"
+seed = 1
+duration = "150m"
+settle = "30m"
+events = [
+  { at = "1m", do = "power_loss", who = ["ship"] },
+  { at = "130m", do = "remove", who = ["ship"] },
+]
+sites = [
+  { name = "hub", peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms", speed = 0.002 },
+  { name = "station", count = 2, peers = 1 },
+  { name = "ship", peers = 1 },
+]
+documents = { count = 300, median = 100000 }
+load = { rate = 1, skew = 0 }
+"#;
+
+#[test]
+fn a_slow_peer_rests_between_the_compactions_that_a_removal_allows_and_finishes_them() {
+    let report = run(REMOVAL, 2);
+    assert!(report.notes["counts"]["compaction rests after a slow turn"].as_u64() > Some(5), "{report}");
+}
+
 #[test]
 fn slow_fleets_come_to_rest_after_blackouts() {
     let tally = fuzz::run(0..4, fuzz::run_loads, &AtomicU64::new(0));

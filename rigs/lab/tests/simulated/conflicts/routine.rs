@@ -39,7 +39,9 @@ fn import_lines(fleet: &mut Fleet, seconds: u32) {
 #[test]
 fn a_past_author_seldom_reviews_a_busy_document_for_seals_that_have_seen_its_edits() {
     let mut fleet = fleet_with_old_conflicts();
-    let reviews = |fleet: &mut Fleet| fleet.inspect(READER, |it| BTreeMap::from_iter(it.health().counts)["seals reviewed"]).unwrap();
+    let reviews = |fleet: &mut Fleet| {
+        fleet.inspect(READER, |it| BTreeMap::from_iter(it.health().counts)["seals reviewed"]).unwrap()
+    };
     let before = reviews(&mut fleet);
     import_lines(&mut fleet, 600);
     let count = reviews(&mut fleet) - before;

@@ -37,6 +37,8 @@ const PACKETS_PER_TALLY: u32 = 24;
 const HEAVY_LOSS: u32 = 125;
 /// More than this is never taken for usual. Else a session that sends three times what its link carries would get used to that.
 const MOST_USUAL_LOSS: u32 = 150;
+/// A sender with such a lag is starved. A greater one than the second excuses no longer a queue.
+const STARVED_LAGS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(8)];
 
 /// What happens during about one round trip.
 #[derive(Default)]
@@ -104,6 +106,9 @@ struct Trial {
 pub struct Congestion {
     pub pacer: Pacer,
     pub turn: TurnLength,
+    /// Zero unless this peer is starved. Its packets then leave up to so much later than they are stamped, which looks like a queue.
+    /// And it sends for only a part of each turn, so what arrives is far less than the link would carry.
+    lag: Duration,
     cap: u64,
     /// What the link was last seen to carry. A reduction that had no backlog to measure by leaves it alone.
     capacity: u64,
@@ -138,6 +143,7 @@ impl Congestion {
             capacity: pacer.bytes_per_second(),
             pacer,
             turn: TurnLength::default(),
+            lag: Duration::ZERO,
             cap,
             trusted_rate: if is_local { cap } else { ordinary },
             first_window_bytes: if is_local || cap <= ordinary { u64::MAX } else { FIRST_WINDOW_BYTES },
@@ -153,6 +159,11 @@ impl Congestion {
             trial: None,
             queueing_sessions: 1,
         }
+    }
+
+    /// This peer's own turns may run so late.
+    pub fn allow_for(&mut self, lag: Duration) {
+        self.lag = if lag >= STARVED_LAGS[0] { lag.min(STARVED_LAGS[1]) } else { Duration::ZERO };
     }
 
     /// What the link is taken to carry. It changes less often than the rate does.
@@ -188,6 +199,11 @@ impl Congestion {
 
     fn tolerated_queue(&self) -> Duration {
         (2 * self.pacer.burst()).max(self.path.others_queue() / self.queueing_sessions) + self.noise()
+    }
+
+    /// As much of the last sample's wait as was surely on the link.
+    fn own_queue(&self) -> Duration {
+        self.path.queue().saturating_sub(self.lag)
     }
 
     fn is_shared(&self) -> bool {
@@ -249,7 +265,7 @@ impl Congestion {
         self.round.delivered_bytes += feedback.delivered_bytes;
         self.round.delivered_packets += feedback.delivered_packets;
         self.round.lost_packets += feedback.lost_packets;
-        if let Some(delivery_rate) = self.collapse.observe(&sample, &self.pacer, self.path.others_queue()) {
+        if let Some(delivery_rate) = self.collapse.observe(&sample, &self.pacer, self.path.others_queue(), self.lag) {
             self.start_over(delivery_rate);
         } else if self.trial.is_some() {
             self.judge_trial(now, &sample, feedback);
@@ -274,7 +290,7 @@ impl Congestion {
 
     /// A reason to reduce the rate. With it go a time, and the rate at which the packets sent since then have arrived.
     fn find_signal(&mut self, sample: &Sample, feedback: &Feedback) -> Option<(Signal, Time, u64)> {
-        let queue = self.path.queue();
+        let queue = self.own_queue();
         self.queued_since = (queue > self.tolerated_queue()).then(|| self.queued_since.unwrap_or(*sample));
         let is_lasting = |first: &Sample| sample.time_since(first) >= SHORTEST_ROUND + self.path.jitter();
         if let Some(first) = self.queued_since.filter(is_lasting) {
@@ -301,7 +317,7 @@ impl Congestion {
     fn reduce(&mut self, now: Time, signal: Signal, since: Time, delivery_rate: u64) {
         // A configured rate may be far out, and one that was found may be from before a failover.
         let rate = self.pacer.bytes_per_second().min(self.trusted_rate.max(delivery_rate * 9 / 8));
-        let is_measured = self.was_backlogged_at(since);
+        let is_measured = self.was_backlogged_at(since) && self.lag.is_zero();
         let before = (if is_measured { rate.min(2 * delivery_rate) } else { rate }, self.capacity);
         self.set_rate(match signal {
             Signal::Overflow if self.last_round.was_mostly_lost => (rate * 7 / 10).min(2 * delivery_rate),
@@ -350,7 +366,7 @@ impl Congestion {
     fn judge_trial(&mut self, now: Time, sample: &Sample, feedback: &Feedback) {
         let Some(trial) = self.trial.as_ref().filter(|trial| sample.sent_at >= trial.resumes_at) else { return };
         // On a thin link, a full packet takes seconds longer than a ping with no queue at all.
-        let residue = self.path.queue().saturating_sub(self.pacer.time_for(FULL_PACKET_BYTES));
+        let residue = self.own_queue().saturating_sub(self.pacer.time_for(FULL_PACKET_BYTES));
         let has_helped = match trial.signal {
             Signal::Queue(queue) => residue < queue / 2,
             Signal::Overflow => true,
@@ -380,7 +396,7 @@ impl Congestion {
 
     /// Ends a round.
     fn grow(&mut self, now: Time) {
-        let (rate, queue) = (self.pacer.bytes_per_second(), self.path.queue());
+        let (rate, queue) = (self.pacer.bytes_per_second(), self.own_queue());
         if queue > self.slight_queue() {
             self.growth.slow_down();
         }
@@ -398,7 +414,8 @@ impl Congestion {
                 next = next.min(self.growth.most_in_short_queue(rate, self.path.clear_rtt()));
             }
             // A rate that something else keeps from being used is not known to be there.
-            self.set_rate(next.min(rate.max(3 * self.last_round.delivery_rate)));
+            let likely = if self.lag.is_zero() { 0 } else { self.capacity.max(self.trusted_rate) };
+            self.set_rate(next.min(rate.max(3 * self.last_round.delivery_rate).max(likely)));
             self.capacity = self.capacity.max(rate);
         } else {
             self.set_rate((rate + rate / 8).min(rate.max(self.capacity)));

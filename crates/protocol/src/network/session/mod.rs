@@ -392,6 +392,7 @@ impl Session {
             rtt.into_iter().for_each(|rtt| self.rtt.sample(now, rtt));
             // Nor does what the outage swallowed say anything about the link's rate.
             let measured = if was_stalled { Feedback { lost_packets: 0, ..feedback } } else { feedback };
+            self.congestion.allow_for(self.our_lag);
             self.congestion.observe(now, &measured, segment.ack.arrival, rtt);
             if self.mtu.observe(now, &feedback) {
                 self.congestion.forget_losses(now);

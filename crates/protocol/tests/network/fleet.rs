@@ -55,6 +55,7 @@ pub fn polar() -> Vec<Site> {
 
 enum Happening {
     Wake(usize),
+    Departure { from: usize, to: usize, bytes: Vec<u8> },
     AtCore { from: usize, to: usize, bytes: Vec<u8> },
     Arrival { from: usize, to: usize, bytes: Vec<u8> },
 }
@@ -64,6 +65,8 @@ enum Happening {
 struct Slowness {
     share: f64,
     longest_turn: Duration,
+    /// The packets of a turn leave one after another, within so long of its end.
+    longest_sending: Duration,
     free_at: Time,
 }
 
@@ -207,7 +210,12 @@ impl Fleet {
 
     /// Packets wait for their turns, as in a socket.
     pub fn set_slow(&mut self, peers: Range<usize>, share: f64, longest_turn: Duration) {
-        self.slowness[peers].fill(Slowness { share, longest_turn, free_at: self.now });
+        self.slowness[peers].fill(Slowness { share, longest_turn, free_at: self.now, ..Slowness::default() });
+    }
+
+    /// It must follow [`Fleet::set_slow`].
+    pub fn delay_sending(&mut self, peer: usize, longest: Duration) {
+        self.slowness[peer].longest_sending = longest;
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -264,7 +272,7 @@ impl Fleet {
     }
 
     fn poll(&mut self, peer: usize) {
-        let Slowness { share, longest_turn, free_at } = self.slowness[peer];
+        let Slowness { share, longest_turn, longest_sending, free_at } = self.slowness[peer];
         if self.now < free_at {
             return self.wake(peer, free_at);
         } else if share > 0.0 && self.rng.random_bool(share) {
@@ -273,7 +281,16 @@ impl Fleet {
         let Some(node) = self.nodes[peer].as_mut().filter(|_| !self.paused[peer]) else { return };
         let mut packets = Vec::new();
         let deadline = node.poll(self.now, self.load, |to, bytes| packets.push((peer_of(to), bytes)));
-        packets.into_iter().for_each(|(to, bytes)| self.send(peer, to, bytes));
+        if longest_sending.is_zero() {
+            packets.into_iter().for_each(|(to, bytes)| self.send(peer, to, bytes));
+        } else {
+            let busy = self.slowness[peer].free_at - self.now;
+            let (gap, mut at) = (busy.min(longest_sending) / packets.len().max(1) as u32, self.now);
+            for (to, bytes) in packets {
+                at = at + gap;
+                self.schedule(at, Happening::Departure { from: peer, to, bytes });
+            }
+        }
         self.wake(peer, deadline);
     }
 
@@ -290,6 +307,7 @@ impl Fleet {
                     self.poll(peer);
                 }
                 Happening::Wake(_) => {}
+                Happening::Departure { from, to, bytes } => self.send(from, to, bytes),
                 Happening::AtCore { from, to, bytes } => {
                     if let Some(micros) =
                         self.fabric.descend(at.micros, to, bytes.len() + OVERHEAD_BYTES - HEADER_BYTES)

@@ -1,7 +1,7 @@
 //! A peer that is overloaded costs time, and does not make more work for itself or for others.
 
 use crate::figures::PEAK;
-use crate::fleet::{BASE, Fleet, STATION, ms, secs};
+use crate::fleet::{BASE, Fleet, STATION, Site, ms, secs};
 use crate::node::Load;
 use crate::tree::{children_of, small};
 use std::time::Duration;
@@ -136,4 +136,32 @@ fn a_hub_with_slow_turns_still_fills_its_links() {
     let kbit = (1..25).map(|peer| fleet.node(peer).received_bytes).min().unwrap() / 60 / 125;
     assert!(kbit > 250, "{kbit}");
     assert_eq!(fleet.fabric.traffic().overflows, 0);
+}
+
+/// Twelve stations have been fed for an hour by a hub whose packets leave up to two seconds after they are stamped.
+/// It gives the fewest bytes a second that one then gets of a backlog, and how many packets overflow their links meanwhile.
+fn backlog_from_a_starved_hub(station: Site) -> (usize, u64) {
+    let mut fleet = Fleet::formed(1, &[vec![BASE.of(1)], vec![station.of(1); 12]].concat(), Load::Stream(100));
+    fleet.set_slow(0..13, 0.3, secs(4));
+    fleet.delay_sending(0, secs(2));
+    fleet.run(secs(3600));
+    fleet.set_load(Load::Backlog);
+    let received = |fleet: &Fleet| Vec::from_iter((1..13).map(|peer| fleet.node(peer).received_bytes));
+    let (before, overflows) = (received(&fleet), fleet.fabric.traffic().overflows);
+    fleet.run(secs(600));
+    let bytes = std::iter::zip(received(&fleet), before).map(|(after, before)| (after - before) / 600);
+    (bytes.min().unwrap(), fleet.fabric.traffic().overflows - overflows)
+}
+
+#[test]
+fn a_starved_hub_does_not_take_its_own_delays_for_slow_links() {
+    let (bytes, overflows) = backlog_from_a_starved_hub(STATION);
+    assert!(bytes > 3000 && overflows == 0, "{bytes}, {overflows}");
+}
+
+/// Their queues are shorter than its lag, so it goes by losses alone. Each link carries 1,000 packets in that time.
+#[test]
+fn a_starved_hub_sends_at_most_twice_what_a_truly_slow_link_carries() {
+    let (bytes, overflows) = backlog_from_a_starved_hub(Site { configured_kbit: 352, ..Site::new(16, 700, 0.005) });
+    assert!(bytes > 1000 && overflows < 12 * 1000, "{bytes}, {overflows}");
 }

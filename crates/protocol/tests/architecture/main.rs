@@ -26,8 +26,8 @@ const LAYERS: &[&[&str]] = &[
     &["store", "codec"],
     &["common", "config", "lulls"],
     &["selection"],
-    &["naming"],
-    &["allowance", "change", "counts", "first", "identity", "job", "time"],
+    &["allowance", "naming"],
+    &["change", "counts", "first", "identity", "job", "time"],
 ];
 
 /// A type with more than this is sure to hold several ideas.

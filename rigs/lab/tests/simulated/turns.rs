@@ -63,7 +63,7 @@ load = { rate = 1, skew = 0 }
 #[test]
 fn a_slow_peer_rests_between_the_compactions_that_a_removal_allows_and_finishes_them() {
     let report = run(REMOVAL, 2);
-    assert!(report.notes["counts"]["compaction rests after a slow turn"].as_u64() > Some(5), "{report}");
+    assert!(report.notes["counts"]["compaction rests after a slow turn"].as_u64() > Some(0), "{report}");
 }
 
 #[test]

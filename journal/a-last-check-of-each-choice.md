@@ -29,6 +29,18 @@ A side that has deleted everything must be exempt, or a moved line could not be 
 **Guards.** Six older ones were switched off in turn, under the scripted tests. Only that against tearing a line at the passage's edge was missed.
 But the check implies just one of the other five, which withheld a choice when a partial rival had a line of its own. That one is deleted. The other four concern text that was edited since, where the check asks less, so they stay.
 
+## Who changed what
+
+The fourth question only counted, so [any sentence could pay for one that went](bugs/a-choice-took-a-line-that-nobody-disputed.md), and nothing asked what came back.
+`seals/undisputed.rs` now compares the chosen side with each rival by ids. A letter that stands and that one side lacks was added by the other, and one that is gone was deleted by the side that lacks it.
+
+| It demands | Which catches |
+|---|---|
+| A sentence comes back only if the chosen side is known to have changed it | An undone correction, delete or move |
+| A rival's sentence goes only if the chosen side has deleted from it, or has changed a version of it | A line that only the rival added |
+| Two sentences that share no id are versions only in one place, and if no other there is as much like either | Rows and steps that look alike |
+| No word passes one that was there before | A line that is put elsewhere |
+
 ## Text that was just typed
 
 The false sides had another root. A pending seal grows while its author edits in it, until a checkpoint has the last key. In an outage it is then published whole, though the rival had had nearly all of it.

@@ -6,11 +6,12 @@
 //! the result passes a [last check](super::proof).
 
 use super::letters::{self, Letter, Place, Word, line_breaks, spell};
-use super::proof::{self, Evidence};
+use super::proof::{self, Evidence, Party};
 use super::seal::{Demand, Seal};
 use super::sentences::{self, Sentence};
 use super::since::Since;
 use super::text::{Text, covers, touch};
+use super::undisputed;
 use super::wording::Wording;
 use crate::api::Side;
 use crate::identity::PeerId;
@@ -22,6 +23,8 @@ use std::ops::Range;
 pub const LONGEST_PASSAGE: usize = 200_000;
 /// Enough of the text around a passage to see whether a sentence ends there.
 const MARGIN: usize = 16;
+/// How far from a passage a line is looked for that may have been moved out of it.
+const FARTHEST_MOVE: usize = 5000;
 
 /// What one author had in place of a conflict's passage.
 pub struct Quotation {
@@ -111,16 +114,18 @@ fn runs(words: &[Word], test: impl Fn(&Word) -> bool) -> Vec<Range<usize>> {
 
 /// The passage as it reads, and each side's letters in it.
 struct Merged<'a> {
+    text: Text<'a>,
+    extent: Range<usize>,
     letters: Vec<Letter>,
     /// For each of those, whether a seal of the conflict names it.
     is_named: Vec<bool>,
     /// And whether a dispute does. Its passage has only its sides, and what merging made of them.
     is_disputed: Vec<bool>,
     ids: Vec<Id>,
-    /// The id that follows that of the character before the passage.
-    first_due: Option<Id>,
+    /// Those of the characters before and after the passage.
+    neighbours: [Option<Id>; 2],
     /// The first letter and the last, if it was written in one piece with the word beyond. No choice may tear that apart.
-    cut_at: Vec<usize>,
+    cut_at: [Option<usize>; 2],
     /// By any seal's author.
     added: Version,
     /// For each side, all that the passages of its author's seals name.
@@ -152,14 +157,15 @@ enum Source {
 }
 
 impl<'a> Merged<'a> {
-    fn read(text: Text, extent: Range<usize>, seals: &[&Seal], quotations: &'a [Quotation]) -> Merged<'a> {
+    fn read(text: Text<'a>, extent: Range<usize>, seals: &[&Seal], quotations: &'a [Quotation]) -> Merged<'a> {
         // A bare mark names later text too.
         let seals = Vec::from_iter(seals.iter().copied().filter(|seal| !seal.only_marks()));
         let passage = text.slice(extent.clone());
         let letters = Vec::from_iter(passage.chars().enumerate().map(|(at, c)| Letter { c, place: Place::At(at) }));
         let ids = text.ids(extent.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));
         let ids = Vec::from_iter(ids);
-        let first_due = text.ids(extent.start.saturating_sub(1)..extent.start).pop().map(|ids| ids.end());
+        let neighbours = [extent.start.saturating_sub(1)..extent.start, extent.end..extent.end + 1];
+        let neighbours = neighbours.map(|at| text.ids(at).pop().map(|ids| ids.start));
         let among = |named: Version| Vec::from_iter(ids.iter().map(|&id| named.contains(id)));
         let named_by = |seal: &&Seal| Vec::from_iter(seal.passage.all_runs().map(|run| run.ids));
         let is_named = among(seals.iter().flat_map(named_by).collect());
@@ -185,9 +191,8 @@ impl<'a> Merged<'a> {
             at.end <= text.len() && text.ids(at.clone()).len() == 1 && !text.slice(at).contains('\n')
         };
         let cuts = [(0, extent.start.checked_sub(2)), (ids.len().saturating_sub(1), extent.end.checked_sub(1))];
-        let cuts =
-            cuts.into_iter().filter(|(_, from)| !ids.is_empty() && from.is_some_and(|it| is_one_piece(it..it + 3)));
-        let cut_at = cuts.map(|(at, _)| at).filter(|&at| !letters[at].c.is_whitespace()).collect();
+        let is_in_a_word = |at: usize| letters.get(at).is_some_and(|it| !it.c.is_whitespace());
+        let cut_at = cuts.map(|(at, from)| from.filter(|&it| is_in_a_word(at) && is_one_piece(it..it + 3)).map(|_| at));
         let edges = [extent.start, extent.end];
         let is_open = edges.map(|at| {
             let before = text.slice(at.saturating_sub(MARGIN)..at);
@@ -202,7 +207,7 @@ impl<'a> Merged<'a> {
             is_named,
             is_disputed,
             ids,
-            first_due,
+            neighbours,
             cut_at,
             added,
             sealed,
@@ -212,6 +217,8 @@ impl<'a> Merged<'a> {
             is_surely_corrected: corrected.iter().any(|seal| !seal.bounds.may_be_known),
             is_open,
             begins_a_line: text.is_line_start(extent.start),
+            text,
+            extent,
         }
     }
 
@@ -237,13 +244,13 @@ impl<'a> Merged<'a> {
         let result = self.with_undisputed(side, &own_words, &mut may_go)?;
         let result = self.with_later(result, &all, &may_go, self.is_corrected || is_a_rival_partial)?;
         let stays = BTreeSet::from_iter(result.iter().flat_map(|it| it.word.places()));
-        let later = all.iter().flat_map(Word::places).filter(|&at| since.added.contains(self.ids[at]));
+        let mut later = all.iter().flat_map(Word::places).filter(|&at| since.added.contains(self.ids[at]));
         let undoes_a_delete = |it: &Letter| match it.place {
             Place::Deleted(Some(id)) => since.outlasted.contains(id) || self.may_be_unseen(side, id),
             _ => false,
         };
         if since.has_a_side
-            || !self.cut_at.iter().copied().chain(later).all(|at| stays.contains(&at))
+            || !later.all(|at| stays.contains(&at))
             || result.iter().flat_map(|it| it.word.letters).any(undoes_a_delete)
         {
             return None;
@@ -258,20 +265,75 @@ impl<'a> Merged<'a> {
             return None;
         }
         let text = self.spell_out(&result, &own);
-        let rivals = Vec::from_iter(self.rivals(side).map(|it| self.without_later_deletes(it)));
+        if !self.fits_its_lines(&result, &text) {
+            return None;
+        }
+        let rivals = Vec::from_iter(self.rivals(side).map(|it| (it, self.without_later_deletes(it))));
+        let parties = [(side, &own)].into_iter().chain(rivals.iter().map(|(at, letters)| (*at, letters)));
+        let parties = parties.map(|(at, letters)| {
+            let Quotation { wording, only_adds, .. } = &self.quotations[at];
+            let (words, has_ids) = (letters::words(letters), wording.pieces.is_some());
+            let is_whole = has_ids && !wording.is_partial;
+            Party { letters, words, named: &self.sealed[at], has_ids, is_whole, only_adds: *only_adds }
+        });
         let evidence = Evidence {
             merged: &all,
             ids: &self.ids,
-            sides: &Vec::from_iter([own_words].into_iter().chain(rivals.iter().map(|it| letters::words(it)))),
+            neighbours: self.neighbours,
+            parties: &Vec::from_iter(parties),
             is_a_rival_partial,
             added: &self.added,
-            named: &self.sealed,
+            may_have_been_moved: &|sentence| self.may_have_been_moved(side, sentence),
             is_open: self.is_open,
             is_corrected: self.is_surely_corrected,
         };
         let is_later = |it: &Placed| it.source == Source::Later && it.word.places().any(|at| !self.is_named[at]);
         let (words, are_later): (Vec<_>, Vec<_>) = result.iter().map(|it| (it.word, is_later(it))).unzip();
-        proof::holds(&evidence, &text, &words, &are_later).then_some(text)
+        (proof::holds(&evidence, &text, &words, &are_later) && undisputed::are_spared(&evidence, &words))
+            .then_some(text)
+    }
+
+    /// Whether a `result`, spelt as this `text`, tears no line at the passage's edges, and does not end one that has an end.
+    fn fits_its_lines(&self, result: &[Placed], text: &str) -> bool {
+        let has = |word: Option<&Placed>, at: usize| word.is_some_and(|it| it.word.places().any(|it| it == at));
+        let last = result.last().filter(|it| it.source != Source::Chosen);
+        let is_ended_twice = text.ends_with('\n')
+            && has(last, self.letters.len().saturating_sub(1))
+            && self.neighbours[1].is_some()
+            && self.text.is_line_end(self.extent.end);
+        let mut edges = self.cut_at.into_iter().zip([result.first(), result.last()]);
+        !is_ended_twice && edges.all(|(at, word)| at.is_none_or(|at| has(word, at)))
+    }
+
+    /// Whether a rival of this `side` has typed a line near the passage that has all which is gone of its `sentence`.
+    fn may_have_been_moved(&self, side: usize, sentence: &[Word]) -> bool {
+        let all = Vec::from_iter(sentence.iter().flat_map(|word| word.letters.iter().chain(word.after)).copied());
+        let gone = all.chunk_by(|a, b| a.at().is_none() == b.at().is_none()).filter(|it| it[0].at().is_none());
+        let Some(old) = gone.clone().find_map(|it| self.id(&it[0])) else { return false };
+        let pieces = Vec::from_iter(gone.map(spell));
+        if !pieces.concat().contains(char::is_alphanumeric) {
+            return false;
+        }
+        let Range { start, end } = self.extent;
+        let is_a_rivals = |at: usize| {
+            let is_new = |id: Id| id.stream != old.stream || id > old;
+            let is_by = |id: Id, rival: usize| self.quotations[rival].author == Some(PeerId::author_of(id.stream));
+            // The text in which the sentence stood goes on there.
+            let is_of_its_run =
+                || self.text.ids(end.min(at + 1)..at + 1).iter().map(|it| it.start.stream).eq([old.stream]);
+            let id = self.text.ids(at..at + 1).pop().map(|ids| ids.start);
+            id.is_some_and(|id| is_new(id) && self.rivals(side).any(|rival| is_by(id, rival))) && !is_of_its_run()
+        };
+        let around = [start.saturating_sub(FARTHEST_MOVE)..start, end..end + FARTHEST_MOVE];
+        around.into_iter().any(|range| {
+            let mut next = range.start;
+            self.text.slice(range).split_inclusive('\n').any(|line| {
+                let (at, len) = (next, line.chars().count());
+                next += len;
+                let rest = pieces.iter().try_fold(line, |rest, piece| Some(rest.split_once(piece.trim())?.1));
+                rest.is_some() && is_a_rivals(at + len / 2)
+            })
+        })
     }
 
     /// Whether a `side`'s author wrote this letter, and no rival names it or a later one. Then no rival need have deleted it.
@@ -341,7 +403,7 @@ impl<'a> Merged<'a> {
             let is_explained = all.iter().any(|it| differs(it) || is_reworded(it));
             let unpaired = Vec::from_iter(all.iter().filter(|it| it.ours.is_none()));
             // If no sentence has two versions, the rival may have replaced one with another that has no word in common with it.
-            let odd = sentences::odd_one(own, &all, !self.is_open[0]);
+            let odd = sentences::odd_one(own, &all, !self.is_open[0]).map(|it| &own[it]);
             let has_no_ids = self.quotations[side].wording.pieces.is_none();
             let is_the_wording = match unpaired[..] {
                 [_] if has_no_ids && odd.is_some_and(|it| it.iter().flat_map(Word::places).next().is_none()) => true,
@@ -409,11 +471,7 @@ impl<'a> Merged<'a> {
     }
 
     fn id(&self, letter: &Letter) -> Option<Id> {
-        match letter.place {
-            Place::At(at) => Some(self.ids[at]),
-            Place::Deleted(id) => id,
-            Place::Unknown => None,
-        }
+        letter.id(&self.ids)
     }
 
     /// Whether this `side` is known not to have changed this `sentence` of its own: it lies outside its seals' passages, or it
@@ -424,7 +482,7 @@ impl<'a> Merged<'a> {
         let all =
             before.last().into_iter().chain(inner[..inner.len() - after.len()].iter().copied()).chain(after.first());
         let Some(all) = all.map(|it| Some((self.id(it)?, it.c))).collect::<Option<Vec<_>>>() else { return false };
-        let has_its_start = !before.is_empty() || self.first_due == Some(all[0].0);
+        let has_its_start = !before.is_empty() || self.neighbours[0].is_some_and(|id| id.plus(1) == all[0].0);
         let is_in_one_piece = has_its_start && !after.is_empty() && all.is_sorted_by(|a, b| a.0.plus(1) == b.0);
         let mut ids = all.iter().filter(|it| it.1 != '\n').map(|it| it.0);
         self.quotations[side].wording.pieces.is_some()

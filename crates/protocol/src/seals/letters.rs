@@ -31,6 +31,15 @@ impl Letter {
         self.c != UNKNOWN || matches!(self.place, Place::At(_) | Place::Deleted(None))
     }
 
+    /// The passage has these `ids`.
+    pub fn id(&self, ids: &[Id]) -> Option<Id> {
+        match self.place {
+            Place::At(at) => Some(ids[at]),
+            Place::Deleted(id) => id,
+            Place::Unknown => None,
+        }
+    }
+
     pub fn at(&self) -> Option<usize> {
         if let Place::At(at) = self.place { Some(at) } else { None }
     }

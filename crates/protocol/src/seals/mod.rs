@@ -73,6 +73,7 @@ mod suspects;
 mod tests;
 mod text;
 mod twins;
+mod undisputed;
 mod verdicts;
 mod wording;
 

@@ -122,7 +122,9 @@ pub fn disputes(
         ours == left
             && theirs.passage.added().next().is_none()
             && matches!(theirs.judge(text), Verdict::Intact(_))
-            && swap.passage.right.iter().all(|run| text.has_all(run.ids))
+            // One that has been mended looks the same, unless it has cut a line or names several.
+            && theirs.passage.runs.iter().all(|run| run.text.as_ref().is_some_and(|it| !it.contains('\n')))
+            && swap.passage.right.as_ref().is_some_and(|run| text.has_all(run.ids))
     };
     let over = |place: &Range<usize>, id: Id, other: Side| {
         let own =

@@ -115,11 +115,9 @@ impl<'a> Gone<'a> {
             (Clash { extent: place.clone(), seals: vec![0] }).sides(text, &[&own])
         {
             let is_outdated = !is_partial && (!own.passage.still_stands(text) || has_later_text);
-            sides.push(Side {
-                author,
-                text: words + if is_outdated { "…" } else { "" },
-                is_partial: is_partial || is_outdated,
-            });
+            // No check has passed it, so to choose it may change nothing.
+            let is_partial = is_partial || is_outdated || words != text.slice(place.clone());
+            sides.push(Side { author, text: words + if is_outdated { "…" } else { "" }, is_partial });
         }
         Some(dispute(text, place.clone(), sides, anew.edit, UNCUT).brief())
     }

@@ -60,19 +60,24 @@ pub fn pair(ours: &[Word], theirs: &[Word], is_open: [bool; 2]) -> Vec<Sentence>
 }
 
 /// The only sentence of `ours` that has no pair among `theirs`.
-pub fn odd_one<'a>(ours: &'a [Word<'a>], theirs: &[Sentence], begins_a_sentence: bool) -> Option<&'a [Word<'a>]> {
+pub fn odd_one(ours: &[Word], theirs: &[Sentence], begins_a_sentence: bool) -> Option<Range<usize>> {
     let mut odd = split(ours, begins_a_sentence);
     let paired = BTreeSet::from_iter(theirs.iter().filter_map(|it| Some(it.ours.as_ref()?.start)));
     odd.retain(|it| !paired.contains(&it.start));
-    if let [only] = &odd[..] { Some(&ours[only.clone()]) } else { None }
+    if let [only] = &odd[..] { Some(only.clone()) } else { None }
 }
 
 pub fn share_a_word(ours: &[Word], theirs: &[Word]) -> bool {
     !terms(ours).is_disjoint(&terms(theirs))
 }
 
+/// How many of their [`terms`] two sentences have in common, in per cent.
+pub fn likeness(ours: &BTreeSet<String>, theirs: &BTreeSet<String>) -> usize {
+    200 * ours.intersection(theirs).count() / (ours.len() + theirs.len())
+}
+
 /// Without the marks of lists, tables and headings, unless it has nothing else.
-fn terms(sentence: &[Word]) -> BTreeSet<String> {
+pub fn terms(sentence: &[Word]) -> BTreeSet<String> {
     let words = Vec::from_iter(sentence.iter().map(Word::text));
     let cells = words.iter().flat_map(|it| it.split([',', ';', '|']));
     let bare = cells.map(|it| it.trim_matches(|c: char| !c.is_alphanumeric()).to_lowercase());

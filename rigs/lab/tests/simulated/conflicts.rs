@@ -16,6 +16,7 @@ mod moves;
 mod neighbours;
 mod routine;
 mod sides;
+mod whole_lines;
 
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::fuzz;

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-952 mended, 70 partly mended, 53 open, and 8 that no program can mend.
+953 mended, 70 partly mended, 53 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -142,6 +142,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [Under `mirror`, an older text passed for a choice between wordings](a-checkout-passed-for-a-choice-of-wording.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [Under `mirror`, a change that is repeated on an older text can pass for a choice of wording](a-cherry-pick-passes-for-a-choice-of-wording.md) | lost | mended | `an_editor_that_had_only_one_wording_does_not_choose_it` |
+| [A choice deleted, doubled or brought back a line that only one side had changed](a-choice-took-a-line-that-nobody-disputed.md) | lost | mended | `no_choice_touches_a_line_that_nobody_disputes` |
 | [Choosing a side undoes a later correction inside the conflict](a-choice-undoes-a-later-correction.md) | lost | mended | `a_line_that_is_added_within_a_conflict_and_corrected_by_another_outlasts_either_choice` |
 | [A zeroed, cut or half-written file replaced a sound attachment](a-damaged-file-replaced-a-sound-attachment.md) | lost | mended | `a_zeroed_cut_or_unfinished_file_replaces_no_attachment` |
 | [A stale save of a dated file passed for a rotation, and deleted a logger's lines](a-dated-file-passed-for-the-oldest-archive.md) | lost | mended | `a_stale_save_of_a_dated_file_keeps_a_loggers_lines` |

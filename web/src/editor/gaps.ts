@@ -17,7 +17,7 @@ export interface Gap extends Range {
   edits: symbol[];
   /** `byOthers` came while the user had nothing there, and so stands in the place of the deleted text. */
   isFilled: boolean;
-  /** Others have changed what the user typed there, or the word from which the text was deleted. */
+  /** Others have changed what the user typed there, or the word from which the text was deleted, or have deleted its line. */
   isRewritten: boolean;
   /** The user's last change to it was an undo. */
   isUndone: boolean;
@@ -146,6 +146,9 @@ function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transac
     const sides = [part.from - 1, part.from];
     return !gap.isFilled && (sides.every(isInWord) || (!touch(part, gap) && sides.some(joinsANumber)));
   }
+  // Words have no place to go back to once the rest of their line has gone.
+  const line = { from: doc.lineAt(gap.from).from, to: doc.lineAt(gap.to).to };
+  if (!gap.deleted.includes("\n") && part.from <= line.from && line.to <= part.to) Object.assign(word, line);
   // The first deleted character of it that is not one of theirs. Their ranges can overlap.
   let first = Math.max(word.from, part.from);
   for (const { from, to } of gap.byOthers.toSorted((a, b) => a.from - b.from))

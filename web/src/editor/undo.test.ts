@@ -213,3 +213,12 @@ test.each([
 test("a redo does not double the line break that its undo has left", () => {
   expect(after("", ["me|0|0|Fog\n", "bo|0|0|Ice. ", "undo", "redo"])).toBe("Ice. Fog\n");
 });
+
+test.each([
+  ["deleted", "bo|0|6|", "Drain it.\n"],
+  ["deleted key by key", "bo|4|5|,bo|3|4|,bo|2|3|,bo|1|2|,bo|0|1|,bo|0|1|", "Drain it.\n"],
+  ["moved", "bo|0|6|,bo|10|10|vent.\n", "Drain it.\nvent.\n"],
+  ["left alone", "bo|6|16|", "Never vent.\n"],
+])("undo puts a word into no other line if its own was %s", (_, steps, text) => {
+  expect(after("Never vent.\nDrain it.\n", `me|0|6|,${steps},undo`.split(","))).toBe(text);
+});

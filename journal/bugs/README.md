@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-953 mended, 70 partly mended, 53 open, and 8 that no program can mend.
+954 mended, 70 partly mended, 53 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -657,6 +657,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
 | [Undo made "45." of a colleague's "5.5"](undo-ignored-a-typed-correction.md) | wrong | mended | `undo and redo put nothing beside %s` |
 | [Undo put a number back beside the one that had replaced it](undo-joined-two-numbers.md) | wrong | mended | `undo and redo put nothing beside %s` |
+| [On the page, an undo put a deleted word at the head of another line](undo-put-a-word-into-another-line.md) | wrong | mended | `undo puts a word into no other line if its own was %s` |
 | [Undo takes a word out of a colleague's sentence, if their paste kept it](undo-takes-a-word-that-a-paste-kept.md) | wrong | mended | `of a sentence that a colleague has reworded, undo leaves %s` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
 | [`unpack` calls sound mails damaged](unpack-calls-sound-mail-damaged.md) | wrong | mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |

@@ -1,7 +1,7 @@
 //! What each thing that a person can do to attachments does to the tables.
 
 use super::departures::Mark;
-use super::emptyings::{copy_line, order_line};
+use super::emptyings::{copy_line, order_line, replacement_line};
 use super::lineage::Lineage;
 use super::moves::{Move, Moves, Seen};
 use super::{Catalog, Contents, Entry, File, Line, Receipt, Stamp, State, TABLE, number_of};
@@ -340,6 +340,15 @@ impl<'a> Changes<'a> {
         };
         self.list_at(file, &to);
         Ok(to)
+    }
+
+    /// Says that this peer runs on the copy of its folder that has this number, and may lack what the earlier one had. The ledger
+    /// will say so too, but only if the council works.
+    pub fn note_replacement(&mut self, folder: u64) {
+        let by = self.stamp.by;
+        if !self.catalog.replacements().contains(&(by, folder)) {
+            self.fleets_table().add.push(replacement_line(by, folder));
+        }
     }
 
     /// Tells its sender that a parcel has brought it here. Of what is known to be only a preview, nobody need hear.

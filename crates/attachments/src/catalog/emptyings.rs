@@ -3,7 +3,7 @@
 //! An operator's *order* names the blobs of an entry that it has emptied the trash of. That deletes nothing, since another line may
 //! have them. A *proof* says that none had, once the order was stable. [`Changes::tidy`](super::Changes::tidy) writes it.
 //!
-//! It also says who has unpacked a blob from a parcel, since a site with no link can ask nobody.
+//! It also says who has unpacked a blob from a parcel, since a site with no link can ask nobody, and whose folder has been put back.
 //! And it has the [offers](super::Changes::offer) of authors that cannot see whether their files are still listed.
 
 use super::{Entry, Line, Row};
@@ -45,6 +45,11 @@ pub(super) fn copy_line(peer: PeerId, blob: Blob, replacements: usize) -> String
     format!("C\t{}\t{}{rest}", peer.0, blob.tag)
 }
 
+/// `R PEER FOLDER`, with tabs. The second is the number that a copy of that peer's folder has taken.
+pub(super) fn replacement_line(peer: PeerId, folder: u64) -> String {
+    format!("R\t{}\t{folder:x}", peer.0)
+}
+
 /// Then the entry's line follows.
 pub(super) const OFFER: &str = "A\t";
 
@@ -55,6 +60,7 @@ pub(super) struct Emptyings {
     proofs: BTreeMap<(Tag, u64), Firmness>,
     numbers: BTreeSet<u64>,
     pub copies: BTreeSet<(Tag, PeerId, usize)>,
+    pub replacements: BTreeSet<(PeerId, u64)>,
     /// By their lines.
     pub offers: BTreeMap<String, Entry>,
 }
@@ -82,6 +88,7 @@ impl Emptyings {
                 let replacements = rest.first().and_then(|it| it.parse().ok()).unwrap_or(0);
                 self.copies.insert((Tag::parse(tag)?, PeerId(peer.parse().ok()?), replacements));
             }
+            ["R", peer, folder, ..] => _ = self.replacements.insert((PeerId(peer.parse().ok()?), hex(folder)?)),
             ["A", ..] => _ = self.offers.insert(text.clone(), Entry::parse(text.strip_prefix(OFFER)?)?),
             _ => {}
         }

@@ -343,6 +343,11 @@ impl Catalog {
         copies.map(|&(_, peer, replacements)| (peer, replacements))
     }
 
+    /// See [`Changes::note_replacement`].
+    pub fn replacements(&self) -> &BTreeSet<(PeerId, u64)> {
+        &self.emptyings.replacements
+    }
+
     /// Those that have been emptied, and that a line still has.
     pub(crate) fn kept_and_emptied(&self) -> impl Iterator<Item = Blob> {
         let kept = |&tag| self.uses.range(Blob::tagged(tag)).chain(self.old_uses.range(Blob::tagged(tag)));

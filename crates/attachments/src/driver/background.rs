@@ -68,7 +68,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
                 (reads, follow_at) = (true, None);
             }
             Some(()) = due(tidy_at) => {
-                let _or_next_time = attachments.tidy().await;
+                let _or_next_time = (attachments.tidy().await, attachments.tell_of_replacement().await);
                 (reads, tidy_at, tidy_gap) = (true, None, tidy_gap.mul_f64(1.1).min(AWAIT_CHECKPOINT.end));
             }
             Some(()) = due(list_again_at) => {
@@ -101,6 +101,7 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             };
             follow_at = (!authors.is_empty()).then(|| after(wait));
         }
+        let copy = standing.as_ref().filter(|it| it.has_tables).and_then(|it| Some((it.stamp.by, it.unrecorded_copy?)));
         let operator = standing.filter(|it| it.is_operator).map(|it| it.stamp.by);
         let (news, share) = (std::mem::take(&mut news), first_share.filter(|_| scrubs));
         let step = attachments.step(move |State { keeper, arrivals, .. }| {
@@ -115,7 +116,8 @@ pub async fn run(attachments: Attachments, mut listener: UnboundedReceiver<Backg
             let unlisted = surveys.then(|| own().chain(arrivals.orphans().map(|it| it.0)));
             let unlisted = unlisted.map(|entries| BTreeSet::from_iter(entries.map(|it| it.id)));
             let is_untold = || operator.is_some_and(|me| keeper.catalog().has_untold_emptyings(me));
-            let waits = surveys && (keeper.awaits_checkpoint() || is_untold());
+            let is_an_untold_copy = copy.is_some_and(|it| !keeper.catalog().replacements().contains(&it));
+            let waits = surveys && (keeper.awaits_checkpoint() || is_untold() || is_an_untold_copy);
             (has_more_to_scrub, !keeper.store().blobs().is_empty(), unlisted, waits)
         });
         let (has_more_to_scrub, has_blobs, now_unlisted, waits) = step.await;

@@ -25,7 +25,7 @@ use driftline_node::Folder;
 use driftline_node::engine::{Engine, Handle, NodeView};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::{Filing, FolderMove, Known, Reply, Request, Rewrite, Table};
-use driftline_protocol::identity::PeerId;
+use driftline_protocol::identity::{Instance, PeerId};
 use driftline_protocol::naming::composed;
 use driftline_protocol::selection::{Selection, folder_of};
 use driftline_protocol::{Folders, Tables, record_of_rename};
@@ -111,6 +111,8 @@ pub struct Standing {
     is_to_tidy: bool,
     is_silent: bool,
     setbacks: u64,
+    /// The number of this copy of the peer's folder, while the roster names another.
+    unrecorded_copy: Option<u64>,
 }
 
 impl Standing {
@@ -126,6 +128,10 @@ impl Standing {
             is_to_tidy: tables::is_to_tidy(node, &bookmark.vantage),
             is_silent: node.silence.is_some(),
             setbacks: bookmark.vantage.setbacks,
+            unrecorded_copy: match node.peer.council().instance() {
+                own @ Instance::Copy(number) if me.is_some_and(|me| me.profile.instance != own) => Some(number),
+                _ => None,
+            },
             is_joining: Tables(&mut node.peer).are_arriving(),
         }
     }
@@ -378,6 +384,17 @@ impl Attachments {
         self.rewrite(rewrites, false).await?;
         let noted = self.step(move |state| offered.iter().try_for_each(|it| state.keeper.note_offered(it, setbacks)));
         noted.await.map_err(disk_problem)
+    }
+
+    /// Has the other sites stop counting on what this peer had, if its folder is a copy and the council has yet to say so.
+    async fn tell_of_replacement(&self) -> Result<(), Problem> {
+        let standing = self.refresh().await?;
+        let Some(folder) = standing.unrecorded_copy.filter(|_| standing.has_tables) else { return Ok(()) };
+        let plan = move |changes: &mut Changes, _: &Catalog| {
+            changes.note_replacement(folder);
+            Ok(())
+        };
+        self.change(false, plan).await
     }
 
     /// Writes what has been waiting for a checkpoint to be stable, if that falls to this peer.

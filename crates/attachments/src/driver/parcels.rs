@@ -36,6 +36,7 @@ impl Attachments {
     /// What a pack for that site is to have besides text.
     pub async fn enclosures_for(&self, site: &str) -> Result<(Enclosures, LeftBehind), Problem> {
         self.refresh().await?;
+        let _or_with_the_next_pack = self.tell_of_replacement().await;
         let site = site.to_owned();
         let look = self.0.engine.inspect(move |node| {
             let roster = node.peer.ledger().into_iter().flat_map(|it| it.roster().iter());

@@ -49,8 +49,26 @@ impl<D: Disk> Keeper<D> {
     /// Sums up whatever may have taken the copies of other sites. It is zero if nothing has.
     pub(super) fn doubts(&self, blob: Blob) -> u64 {
         let orders = self.catalog.orders(blob).iter().map(|it| it.number.rotate_left(it.proof.is_some().into()));
-        let departures = Some(self.crew.departures()).filter(|&it| it > 0 && !self.has_a_known_holder(blob));
-        orders.fold(departures.unwrap_or(0) as u64, u64::wrapping_add)
+        let departures = Some(self.departures()).filter(|&it| it > 0 && !self.has_a_known_holder(blob));
+        orders.fold(departures.unwrap_or(0), u64::wrapping_add)
+    }
+
+    /// It rises whenever the fleet has lost a disk, and is zero until then.
+    fn departures(&self) -> u64 {
+        let replacements = self.crew.replacements.values().sum::<usize>() + self.catalog.replacements().len();
+        // They are counted apart, since a revocation can take a line away.
+        self.crew.gone.len() as u64 + ((replacements as u64) << u32::BITS)
+    }
+
+    /// It rises whenever another folder takes that peer's place: once when the ledger says so, and once if the peer does.
+    pub fn replacements_of(&self, peer: PeerId) -> usize {
+        let told = self.catalog.replacements().range((peer, 0)..=(peer, u64::MAX)).count();
+        told + self.crew.replacements.get(&peer).unwrap_or(&0)
+    }
+
+    /// Whether it can be counted on for the bytes that it has added.
+    pub(super) fn has_its_first_disk(&self, peer: PeerId) -> bool {
+        !self.crew.gone.contains(&peer) && self.replacements_of(peer) == 0
     }
 
     /// Whoever added it is a member at another site. No note says who gave an answer, so that may be any peer that has gone.
@@ -59,7 +77,7 @@ impl<D: Disk> Keeper<D> {
         let mut adders = self.catalog.adders(blob).peekable();
         // What no table here lists has only been passed on, unless it has a note.
         adders.peek().is_none() && !self.store.notes(blob).any(is_ours)
-            || adders.any(|(by, _)| self.crew.is_elsewhere(by) && self.crew.has_its_first_disk(by))
+            || adders.any(|(by, _)| self.crew.is_elsewhere(by) && self.has_its_first_disk(by))
     }
 
     /// Returns whether the disk has taken that.
@@ -92,7 +110,7 @@ impl<D: Disk> Keeper<D> {
 
     /// Those that have said so from the folder that they have now.
     pub(super) fn unpackers(&self, blob: Blob) -> impl Iterator<Item = PeerId> {
-        let still_count = self.catalog.unpackers(blob).filter(|&(by, then)| then >= self.crew.replacements_of(by));
+        let still_count = self.catalog.unpackers(blob).filter(|&(by, then)| then >= self.replacements_of(by));
         still_count.map(|(by, _)| by)
     }
 

@@ -65,25 +65,11 @@ pub struct Crew {
     pub gone: BTreeSet<PeerId>,
     /// Those of them that are revoked.
     pub revoked: BTreeSet<PeerId>,
-    /// How often each has had another folder take its place, such as a backup. That may lack what the earlier one had.
+    /// How often each has had another folder take its place, such as a backup, by the ledger. That may lack what the earlier one had.
     pub replacements: BTreeMap<PeerId, usize>,
 }
 
 impl Crew {
-    fn replacements_of(&self, peer: PeerId) -> usize {
-        self.replacements.get(&peer).copied().unwrap_or(0)
-    }
-
-    /// How many disks the fleet has lost. It only rises.
-    fn departures(&self) -> usize {
-        self.gone.len() + self.replacements.values().sum::<usize>()
-    }
-
-    /// Whether it can be counted on for the bytes that it has added.
-    fn has_its_first_disk(&self, peer: PeerId) -> bool {
-        !self.gone.contains(&peer) && self.replacements_of(peer) == 0
-    }
-
     fn is_elsewhere(&self, peer: PeerId) -> bool {
         !self.here.contains(&peer) && !self.gone.contains(&peer)
     }

@@ -88,17 +88,12 @@ impl<D: Disk> Keeper<D> {
     pub fn copies_to_tell(&self, awaited: &Awaited, its_peers: &BTreeSet<PeerId>) -> Vec<Blob> {
         let Crew { here, gone, .. } = &self.crew;
         let is_due = |&blob: &Blob| {
-            self.catalog.adders(blob).any(|(by, _)| its_peers.contains(&by) || !self.crew.has_its_first_disk(by))
+            self.catalog.adders(blob).any(|(by, _)| its_peers.contains(&by) || !self.has_its_first_disk(by))
                 && self.catalog.orders(blob).is_empty()
                 && !self.unpackers(blob).any(|it| here.contains(&it) && !gone.contains(&it))
         };
         let is_asked = awaited.wishes.contains(&WHAT_DO_YOU_HAVE);
         self.store.blobs().iter().copied().take_while(|_| is_asked).filter(is_due).collect()
-    }
-
-    /// For [`Changes::note_copy`](crate::catalog::Changes::note_copy).
-    pub fn replacements_of(&self, peer: PeerId) -> usize {
-        self.crew.replacements_of(peer)
     }
 
     /// The previews of the files that a site has not heard of, and whatever it has asked for.

@@ -1,6 +1,7 @@
 //! What peers say of attachments, and where links to them lead, on real peers.
 
 use crate::attachments::{gets, lists, make, on_disk, paths, put};
+use crate::files::{keep_a_copy, put_the_copy_back};
 use crate::fleet::place;
 use crate::hostile::http;
 use crate::station::{Station, fleet, until};
@@ -53,6 +54,30 @@ async fn every_holder_of_a_file_that_has_not_left_says_so() {
     for station in [bo, mate] {
         station.reaches("all is safe", |it| it.reach_with_files == Reach::Everyone && it.warnings.is_empty()).await;
     }
+}
+
+#[tokio::test]
+async fn a_restored_laptop_is_no_copy_even_if_it_was_the_whole_council() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "").await;
+    ada.says("voters ada");
+    keep_a_copy(&mut ada).await;
+    make(&ada, "small", 100);
+    make(&ada, "original", 50_000);
+    let [small, full] = ["small", "original"].map(|it| fs::File::open(ada.path(it)).unwrap());
+    driftline::attachments::upload_shrunk(&ada.client(), "ice/a.jpg", small, Some(full), IfTaken::Refuse)
+        .await
+        .unwrap();
+    lists(&bo, "ice/a.jpg", |it| it.original.as_ref().unwrap().here).await;
+    // It fetches no original back over a metered link.
+    bo.says("budget 500MB");
+    let only_here =
+        |count| move |it: &driftline::http::status::Status| it.files.as_ref().is_some_and(|it| it.only_here == count);
+    bo.reaches("ada has all", only_here(0)).await;
+    put_the_copy_back(&mut ada).await;
+    bo.reaches("it may have the last copy", |it| it.files.as_ref().is_some_and(|it| it.only_here > 0)).await;
+    lists(&ada, "ice/a.jpg", |_| true).await;
+    ada.says("files fetch ice/a.jpg --original --no-wait");
+    bo.reaches("ada has all again", only_here(0)).await;
 }
 
 #[tokio::test]

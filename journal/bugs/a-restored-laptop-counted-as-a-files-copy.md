@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the operator's tools
 - Cases: none
-- Test: `a_laptop_that_is_put_back_is_no_copy_of_what_it_had`, `a_site_on_parcels_that_is_put_back_is_no_copy_until_it_has_the_file_again`, `a_restored_laptop_is_no_copy_even_if_it_was_the_whole_council`
+- Test: `a_laptop_that_is_put_back_is_no_copy_of_what_it_had`, `a_site_on_parcels_that_is_put_back_is_no_copy_until_it_has_the_file_again`, `a_restored_laptop_is_no_copy_of_its_own_file_until_it_has_that_again`, `a_restored_laptop_is_no_copy_even_if_it_was_the_whole_council`
 
 **How it showed.** A metered camp attached a file, and its folder was put back from before that. The base had the only copy, said that every member had it, and was retired. So it was with a base that had got a file by parcel.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the fixes
 - Cases: none
-- Test: `a_slow_clock_brings_no_old_address_back`, `one_that_a_wrong_clock_has_made_goes_with_the_right_time`
+- Test: `a_certificate_that_lan_on_makes_under_a_slow_clock_goes_with_the_right_time`, `a_slow_clock_brings_no_old_address_back`, `one_that_a_wrong_clock_has_made_goes_with_the_right_time`
 
 **How it shows.** The manual says that if a wrong clock was the reason for a new certificate, the old one comes back with the right time. In two cases a client that had installed it is refused after the clock is right, and `lan` names no problem.
 

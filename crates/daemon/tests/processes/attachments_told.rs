@@ -57,7 +57,7 @@ async fn every_holder_of_a_file_that_has_not_left_says_so() {
 }
 
 #[tokio::test]
-async fn a_restored_laptop_is_no_copy_even_if_it_was_the_whole_council() {
+async fn a_restored_laptop_is_no_copy_of_its_own_file_until_it_has_that_again() {
     let [mut ada, bo] = fleet(["ada", "bo"], "").await;
     ada.says("voters ada");
     keep_a_copy(&mut ada).await;

@@ -2,6 +2,7 @@
 
 use crate::attachments::{lists, make, put};
 use crate::council::hears_of;
+use crate::files::{keep_a_copy, put_the_copy_back};
 use crate::fleet::place;
 use crate::hostile::http;
 use crate::station::{Station, fleet, until};
@@ -247,6 +248,26 @@ fn carry(from: &Station, to: &Station, options: &str) -> (String, u64) {
 async fn add_file(station: &Station, path: &str, size: usize) {
     make(station, "upload", size);
     put(station, path, "upload", IfTaken::Refuse).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_laptop_is_no_copy_even_if_it_was_the_whole_council() {
+    let [mut ada, mut camp] = fleet(["ada", "camp"], "").await;
+    ada.says("voters ada");
+    hears_of(&camp, &["ada"]).await;
+    camp.stop();
+    camp.start_at_sea(["ada"]).await;
+    keep_a_copy(&mut ada).await;
+    add_file(&camp, "ice/core.pdf", 1000).await;
+    let only_here = async |count| camp.status().await.files.is_some_and(|it| it.only_here == count);
+    let fetch = async |ada: &Station| {
+        let asks = async || ada.output("files fetch ice/core.pdf --no-wait", "").status.success() && only_here(0).await;
+        Post(0).exchange_until("the camp knows that it has come", [ada, &camp], asks).await;
+    };
+    fetch(&ada).await;
+    put_the_copy_back(&mut ada).await;
+    Post(0).exchange_until("the camp warns again", [&ada, &camp], async || only_here(1).await).await;
+    fetch(&ada).await;
 }
 
 #[tokio::test]

@@ -418,3 +418,17 @@ async fn the_certificate_outlasts_a_wrong_clock_and_is_renewed_while_the_peer_ru
     move_the_clock(&mut ada, 800 * DAY - age - 5).await;
     until("it serves a new one", async || (is_served(&authority(&ada)) && !is_served(&installed)).then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_certificate_that_lan_on_makes_under_a_slow_clock_goes_with_the_right_time() {
+    const YEAR: i64 = 365 * 86_400;
+    let [mut ada] = fleet(["ada"], "").await;
+    ada.says(&format!("lan on --listen {}", SocketAddr::new(ada.settings.http.ip(), 17743)));
+    let served = async |ada: &Station| ada.client().get::<Lan>("/v1/lan").await.unwrap().fingerprint;
+    let installed = served(&ada).await;
+    move_the_clock(&mut ada, -YEAR).await;
+    ada.says("lan on");
+    assert_ne!(served(&ada).await, installed);
+    move_the_clock(&mut ada, YEAR).await;
+    until("the first is back", async || (served(&ada).await == installed).then_some(())).await;
+}

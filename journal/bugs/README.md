@@ -1069,7 +1069,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
 | [`pack --text` writes files of over 8 MiB](text-parcels-pass-their-bound.md) | promise | mended | `a_file_that_is_no_longer_asked_for_leaves_the_packs_and_no_mail_passes_8_mib` |
-| [The tablets' certificate does not always come back after a slow clock](the-certificate-does-not-come-back-after-a-slow-clock.md) | promise | mended | `a_slow_clock_brings_no_old_address_back` |
+| [The tablets' certificate does not always come back after a slow clock](the-certificate-does-not-come-back-after-a-slow-clock.md) | promise | mended | `a_certificate_that_lan_on_makes_under_a_slow_clock_goes_with_the_right_time` |
 | [A wrong clock destroyed the tablets' certificate, and a running peer let it expire](the-certificate-is-renewed-at-the-wrong-times.md) | promise | mended | `the_certificate_outlasts_a_wrong_clock_and_is_renewed_while_the_peer_runs` |
 | [Cleanup cost a thin link 31 B/s, against a limit of 30](thin-link-sat-on-its-limit.md) | promise | mended | `a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work` |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |

@@ -117,6 +117,8 @@ pub struct Thresholds {
     pub subscription_holes: usize,
     /// With more spans than this to claim, a return counts as large: see `recovery/large_returns.rs`.
     pub claim_spans: usize,
+    /// A document with more stranded text than this is issued again over several polls, or it would be in memory four times.
+    pub reissue_bytes: usize,
     /// Once the newest group of streams has so many in a cut, new streams go into the next. So many also go into the
     /// archive together, and into one answer on a link.
     pub group_streams: usize,
@@ -194,6 +196,7 @@ impl Thresholds {
         restart_changes: 100_000,
         subscription_holes: 500,
         claim_spans: 200,
+        reissue_bytes: 16 << 20,
         group_streams: 256,
         prioritised_docs: 8,
         crowded_seals: 64,
@@ -228,6 +231,7 @@ impl Thresholds {
         restart_changes: 30,
         subscription_holes: 1,
         claim_spans: 4,
+        reissue_bytes: 16 << 20,
         group_streams: 2,
         prioritised_docs: 1,
         crowded_seals: 3,

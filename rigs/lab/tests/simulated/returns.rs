@@ -1,6 +1,6 @@
 //! What a returned ship has open comes home first, however much else it has to fetch.
 
-use driftline_lab::fleet::{Crowding, Fleet, Plan};
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Rejection, Request, State};
 use driftline_protocol::change::Index;
@@ -595,4 +595,30 @@ fn to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_
 #[should_panic(expected = "the removal frees no markers")]
 fn known_issue_a_removal_frees_no_markers_while_a_second_member_is_silent() {
     assert_eq!(remove_one_of_two_silent_members(true).0, 0, "the removal frees no markers");
+}
+
+#[test]
+fn a_return_that_is_issued_in_parts_keeps_its_text_through_a_power_cut_after_any_part() {
+    for parts_before_the_cut in 1..=4 {
+        let thresholds = Thresholds { reissue_bytes: 16, ..Thresholds::USUAL };
+        let (mut fleet, ship) = (Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1], "Fog. Day 1.") }), 1);
+        fleet.seat(BASE, &[BASE]);
+        fleet.isolate(&[ship]);
+        fleet.delete(BASE, "Fog. ");
+        fleet.agree(BASE, Order::Remove(vec![ship]));
+        fleet.settle();
+        for hour in 10..22 {
+            fleet.insert_after(ship, if hour % 3 == 0 { "Day" } else { "Fog." }, &format!("<{hour}:00>"));
+        }
+        fleet.delete(ship, "<11:00>");
+        let due = fleet.text(ship).replace("Fog.", "").replacen(' ', "", 1);
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| fleet.counts().get("issued again in part") >= Some(&parts_before_the_cut));
+        fleet.crash(ship, Crash::PowerLoss);
+        fleet.start(ship);
+        fleet.settle();
+        assert_eq!([fleet.text(BASE), fleet.text(ship)], [due.as_str(); 2]);
+        assert_eq!(fleet.reports(ship).len(), 13);
+        fleet.assert_promises_kept();
+    }
 }

@@ -1261,3 +1261,13 @@ By a reader who wrote none of the product. Release builds, with the folders in m
 | Not set up, with C1, F3, S7 and in two W3 | `upgrade` from 5d386a62, all three | The story does not fit. It demands that the two programs refuse each other, and records them as cut off, while these two talk. |
 
 The copy, which is not kept, records no such cut and leaves out the demands that versions be named. It demands delivery between the old and the new instead.
+
+## At dc5297b0
+
+Every story once, from seed 259269905, with a release build under a load of 15 to 55 on 32 cores: 63 runs and 97,562 saved edits. Four failed, and none lost or doubled an edit.
+
+| Broken | In | Whose fault |
+|---|---|---|
+| T4 | `camps_and_a_write_off` (101 times), `no_council`, `removed_by_parcel` | [Known](bugs/bystander-waits-for-a-claim.md) |
+| B4 | `removed_by_parcel` | [Known](bugs/a-camp-that-types-needs-more-exchanges.md) |
+| W1 | `lost_cut` 259269910 | [The story's](changed-checks/since-03fe1e42.md): it looked while the third voter was being seated. |

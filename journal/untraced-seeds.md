@@ -10,6 +10,7 @@ A change to the protocol gives each seed a new history. So these replay only on 
 | Shortly before 9527ebd2 | 781252, with `--folders` | After `restore-council`, the voter read a child no further, as untrusted. That child got no ledger for 10 minutes. |
 | Shortly before 4d5fa6cd | 319912398, with `--folders` | A lone voter that held only some folders could not restore the council. |
 | Shortly before bfdb181a | 790500, with `--folders` | Two trees never met. |
+| dc5297b0 | 9140007, with `--folders` | A member said that a returning camp was out of contact. The two had a link for 20 s in every 140, and no other peer in reach. Whether the link should have stayed is not known. |
 | Shortly before 3a68a2c3 | 1635057584 and 1635058246, by the threads' stacks | Each had not ended after about 16 minutes of processor. Both were saving an edit: one in `Clash::read_sides`, one in `published::rewrite`. |
 
 Also untraced: of 20 soaks of real peers near 06d3cf54, four had a line doubled by `import` or `mirror`, one a garbled line, and four a text called fresh while cut off.

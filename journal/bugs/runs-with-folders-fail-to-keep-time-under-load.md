@@ -14,3 +14,7 @@ They are like [a slow return](mass-return-does-not-come-to-rest.md) and [a crowd
 **Measured since,** in 216 simulated fleets whose syncs suddenly take 3 to 70 s. A motion is decided after 12 syncs' time at the median with syncs of 3 or 11 s, after 25 with 22 s and after 40 with 33 s.
 With 44 s, a third decide nothing within an hour. Links fail before their ends have learnt their lags, and the tree forms again and again. A lag that jumps to its full length at the second stall, instead of doubling,
 changed those times by 10 to 20% either way, and was not kept. A peer whose packets wait for its disk would have to go on acknowledging.
+
+**Again at dc5297b0,** in 2 of 20 runs from 914000, on a load of up to 110. In 914004 all five voters were copies, and in 914015 the only voter was. In both, `restore-council` had not ended after 90 real seconds, which is half an hour on the peers' clocks.
+The record has no `waits`, so the cause is by reading. Each of its nine rounds of listening lasts three times the worst slowness that any member has lately shown. That gives half an hour for a stall of three real seconds, and 914015 had pauses and slow disks throughout.
+It is [the known cost](restored-beside-slow-voters.md) of not giving up a living council. To shorten the rounds when every voter has answered was not built: a copy's roster may lack the voters that are starved, and the fleet would fork.

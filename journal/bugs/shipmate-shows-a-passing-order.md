@@ -21,3 +21,8 @@ Both still fail at 1c7febd1. In each, the turn comes when a peer merges an old c
 That fits [the swaps among old copies](members-edits-change-sides-in-old-copies.md), where what is typed on a passage follows it past others. Which placement first turned the two was not found.
 
 Both seeds pass at 0.13.0, where they have other histories. Nothing was changed for them, and one of 200 fresh voyages, 8500018, turned two passages in a merge likewise.
+
+**8500018 is traced.** It still fails at dc5297b0. Laptop 1 had typed at sea beside a character that the fleet then deleted and purged, and the fleet typed there too. So neither order of the two passages is the true one.
+Laptop 1 placed its passage before the fleet's by its own refresh, and laptop 4 had placed it after. Laptop 4 then typed on it. When they merged, 4's order prevailed, and 1 showed the turn, with a notice and a report of its own edit.
+The checker asks for a report of 4's edit too, which never changed sides on 4. That is [the turn on a third peer](stranded-inserts-change-sides-on-a-third-peer.md), whose test is expected to fail.
+Why the two placements differed was not found. Both would have to follow from the changes alone, and not from the old copy that each had.

@@ -267,3 +267,9 @@ test("a PDF is linked to at its page, and a picture of another top folder stands
   expect(inHandbook("![[plan.pdf#page=3]]")).toContain('href="#/file?path=m%2Fa%2Fplan.pdf&amp;page=3">plan.pdf<');
   expect(inHandbook("![](other.png)")).not.toContain("attached-picture");
 });
+
+test.fails.each([
+  ['---\nclass: "[[Pump]]"\n---\nGo', "<a href="],
+  ["Press ++enter++", "<kbd>"],
+  ["> [!abstract] Related\n> -", 'class="box'],
+])("known issue: the mark in %j is drawn", (text, html) => expect(inHandbook(text)).toContain(html));

@@ -10,13 +10,15 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from runner import CONTROL, TRIGGER, case, main
+from runner import CASES, CONTROL, TRIGGER, case, main, say
 
 # isort: split
+from edits import processor_seconds
 from laptop import Refused, soon
 from peers import expect, until
 from relayed import Fleet, Peer
 
+CASES.clear()
 MIB = 1 << 20
 
 
@@ -118,7 +120,7 @@ def a_correction_beside_a_moved_line_is_marked() -> None:
         ada.write("log.txt", first)
         fleet.settle(ada, sam)
         for peer in ada, sam:
-            mirror = subprocess.Popen(peer.line("mirror", fleet.root / peer.name), stderr=subprocess.DEVNULL)
+            mirror = subprocess.Popen(peer.line("mirror", fleet.root / peer.name), stdout=subprocess.DEVNULL)
             mirrors.callback(mirror.kill)
         ours, theirs = (fleet.root / it.name / "log.txt" for it in (ada, sam))
         until("both have the file", lambda: ours.read_text() == theirs.read_text() == first)
@@ -190,19 +192,23 @@ def a_laptop_that_was_off_sends_from_a_paused_site() -> None:
 
 @case
 def a_volume_without_holes_is_full_too_soon() -> None:
-    """Text is pasted on 96 MiB of exFAT until it is refused, which must come before a commit fails. Control: ext4."""
+    """75 MB are pasted on exFAT, where room is made so that 30 MiB stay free. Control: ext4."""
     with Fleet() as fleet:
         image = fleet.root / "image"
-        subprocess.run(["truncate", "--size=96M", image], check=True)
+        subprocess.run(["truncate", "--size=256M", image], check=True)
         subprocess.run(["mkfs.exfat" if TRIGGER else "mkfs.ext4", image], check=True, capture_output=True)
         kind = "exfat-fuse" if TRIGGER else "ext4"
         with mounted(disk := fleet.root / "disk", "mount", "-t", kind, "-o", "loop", image):
             ada, rng = found_on(fleet, disk), random.Random(1)
-            with suppress(Refused, OSError):
-                for number in range(400):
+            (ballast := disk / "ballast").write_bytes(bytes(shutil.disk_usage(disk).free - 30 * MIB))
+            for number in range(150):
+                if "cannot save anything" in ada.log():
+                    break
+                lacking = max(0, 30 * MIB - shutil.disk_usage(disk).free)
+                os.truncate(ballast, max(0, ballast.stat().st_size - lacking))
+                with suppress(Refused, OSError):
                     ada.write(f"dump/{number}", rng.randbytes(250_000).hex())
-                    time.sleep(0.3)
-            time.sleep(3)
+                time.sleep(0.3)
             free = shutil.disk_usage(disk).free // MIB
             ada.stop()
         expect("cannot save anything" not in ada.log(), f"a commit failed with {free} MiB free")
@@ -236,6 +242,44 @@ def a_thiefs_delete_comes_home_after_32_mib() -> None:
         until("the warning comes home", lambda: "open" in ada.text(), 300)
         time.sleep(10)
         expect("not" in ada.text() or ada.call("/v1/conflicts"), f"no conflict in {ada.text()!r}")
+
+
+def longest_stall(peer: Peer, seconds: float) -> float:
+    """Of a read of another document, in the peer's processor time, so that a busy machine does not count."""
+    longest, end = 0.0, time.monotonic() + seconds
+    while time.monotonic() < end:
+        began, used = time.monotonic(), processor_seconds(peer)
+        peer.text("other")
+        longest = max(longest, min(time.monotonic() - began, processor_seconds(peer) - used))
+        time.sleep(0.2)
+    return longest
+
+
+@case
+def a_restore_of_a_large_crossed_text_stalls_a_bystander() -> None:
+    """Apart, both make thousands of corrections in 3 MB. The ship then restores. Control: it has corrected nothing."""
+    with Fleet(scale=5) as fleet:
+        peers = ada, bo, cy = fleet.found("ada:base bo:ship cy:town", voters="ada")
+        rng = random.Random(23)
+        ada.write("other", "x\n")
+        ada.write("log", first := "".join("".join(rng.choices("acgt", k=60)) + "\n" for _ in range(49_000)))
+        fleet.settle(*peers)
+        fleet.split([bo])
+        time.sleep(24)
+        ada.edit("log", *[(at, 1, "") for at in sorted(rng.sample(range(len(first)), 9000), reverse=True)])
+        for _ in range(9000 * TRIGGER):
+            bo.edit("log", (rng.randrange(len(first)), 1, rng.choice("123")))
+        ada.edit("log", *[(at, 1, rng.choice("XYZ")) for at in range(45_000, 0, -5)])
+        fleet.heal()
+        fleet.cleanup_passes(*peers)
+        versions = bo.call("/v1/docs/log/versions")
+        version = versions[len(versions) // 2]["id"]
+        ends = [at for at, letter in enumerate(cy.text()) if letter == "\n"][:9000]
+        cy.edit("log", *[(at, 0, f",{rng.randrange(99)}") for at in reversed(ends)])
+        bo.call("/v1/docs/log/restore", {"id": "restore", "version": version})
+        stall = longest_stall(ada, 90)
+        say(stall)
+        expect(stall < 3, f"a read of another document waited for {stall:.1f} s of work")
 
 
 if __name__ == "__main__":

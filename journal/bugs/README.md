@@ -9,29 +9,29 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | see its file |
+| [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | `only_a_camp_lists_a_collision` |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
-| [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | see its file |
+| [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | `a_lagging_peer_is_said_to_lack_an_anchor` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
-| [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | see its file |
+| [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | `only_a_camp_lists_a_collision` |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
-| [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | see its file |
-| [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | see its file |
+| [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | `a_shipmate_turns_two_passages` |
+| [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | `known_issue_a_time_can_go_unanswered_though_an_answer_is_owed` |
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
-| [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | see its file |
+| [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | `a_volume_without_holes_is_full_too_soon` |
 | [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | hang | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | hang | open | see its file |
-| [On a FUSE file system, each new mount makes the folder count as a copy](each-mount-of-fuse-makes-a-copy.md) | hang | open | see its file |
+| [On a FUSE file system, each new mount makes the folder count as a copy](each-mount-of-fuse-makes-a-copy.md) | hang | open | `a_new_mount_of_fuse_makes_a_copy` |
 | [An early joiner was admitted late, and answered searches while it was `joining`](early-joiner-waits-and-answers-searches.md) | hang | open | see its file |
 | [Both cases of half a backlog do not end in 15 minutes](half-a-backlog-cases-time-out.md) | hang | open | `endless_line_at_sea_slows_each_append` |
-| [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | see its file |
-| [After a restore of a large text with many conflicts, one turn takes 8 s](one-review-of-a-large-crossed-text-stalls.md) | hang | open | see its file |
+| [Some old seeds and soaks hung, and were never traced](old-seeds-that-hung.md) | hang | open | `a_wait_for_a_quorum_outlasts_its_advice` |
+| [After a restore of a large text with many conflicts, one turn takes 8 s](one-review-of-a-large-crossed-text-stalls.md) | hang | open | `a_restore_of_a_large_crossed_text_stalls_a_bystander` |
 | [A restored voter that restarts makes a council of copies wait for an operator](restarted-copy-waits-for-an-operator.md) | hang | open | `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` |
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
@@ -40,12 +40,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
-| [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | see its file |
-| [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | see its file |
-| [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | see its file |
+| [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | `a_flood_is_not_over_three_minutes_after_its_load` |
+| [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | `a_correction_beside_a_moved_line_is_marked` |
+| [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | `scenarios/target.toml` |
 | [In one seed, a report gets its verdict back with its folder, and the checker expects none](a-report-returns-with-its-folder-unlooked.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
-| [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | see its file |
+| [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | `scenarios/target.toml` |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
 | [Each start and each return stays in every peer's memory for good](each-start-stays-in-memory.md) | promise | open | `known_issue_starts_that_have_left_no_text_take_no_memory` |
 | [A report says `unchecked` where it once gave the outcome, or is left out](evidence-for-a-report-is-not-kept.md) | promise | open | `a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal` |
@@ -53,12 +53,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [At rest, searches took seconds on the peers that had added and dropped folders](first-searches-take-seconds-on-partial-peers.md) | promise | open | see its file |
 | [Some soaks of up to 23 peers showed oddities that were not traced](leads-of-soaks-with-old-disks.md) | promise | open | see its file |
 | [After history's files are damaged, a listed version can become unreadable though its chapter is sound](listed-version-went-after-damage.md) | promise | open | `known_issue_after_damage_a_listed_version_can_go_though_it_is_owed` |
-| [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | see its file |
-| [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | see its file |
+| [A laptop that is cut off warns of a last copy that others have too](needless-warning-of-a-last-copy.md) | promise | open | `a_camp_warns_of_a_last_copy_that_others_have` |
+| [A ship's new documents stay under a folder's old name, with no notice](new-documents-stay-in-a-renamed-folder.md) | promise | open | `a_ships_new_document_stays_in_a_renamed_folder` |
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [Some habits cost seals more than their size](seals-grow-faster-than-some-habits.md) | promise | open | `known_issue_seals_cost_more_than_the_size_of_some_habits` |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
-| [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | see its file |
+| [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | `known issue: the mark in %j is drawn` |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
@@ -98,7 +98,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | hang | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | hang | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
-| [Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time](the-peak-fails-since-the-fixes-of-0-11.md) | hang | partly mended | see its file |
+| [Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time](the-peak-fails-since-the-fixes-of-0-11.md) | hang | partly mended | `scenarios/peak-short.toml` |
 | [A returning fleet spent its processors on building views again](views-were-built-again-for-each-late-edit.md) | hang | partly mended | `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` |
 | [A ship's backup brought back a document that was deleted for good](a-backup-published-an-emptied-document.md) | security | partly mended | `a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
@@ -127,7 +127,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [With everyone in contact, a whole peer took more than four times its text](peers-outgrow-their-text.md) | promise | partly mended | `what_is_kept_for_reports_takes_under_a_hundred_bytes_an_edit` |
 | [Saves wait for seconds behind a large return, a compaction or a pack](saves-stall-behind-long-work.md) | promise | partly mended | `a_flood_of_backlogs_makes_no_long_turn_and_takes_the_same_time_in_every_replay` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
-| [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | see its file |
+| [A site can spend past its budget, or while it is silent](site-spends-past-its-rules.md) | promise | partly mended | `a_laptop_that_was_off_sends_from_a_paused_site` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | partly mended | `known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes` |
 | [The target refuses edits again, and its hubs take 30 MiB more](the-target-refuses-edits-again.md) | promise | partly mended | `scenarios/starved-hub.toml` |
 | [`unpack` does not read every kind of mailbox](unpack-misses-some-mailboxes.md) | promise | partly mended | `a_parcel_is_found_once_however_it_was_sent_and_saved` |

@@ -3,8 +3,8 @@
 - Class: promise
 - State: open
 - Found by: `overload.toml`, once the rule that slowed the fleet was gone
-- Cases: none
-- Test: none
+- Cases: `a_flood_is_not_over_three_minutes_after_its_load`
+- Test: the case `a_flood_is_not_over_three_minutes_after_its_load`, which is expected to fail
 
 **How it shows.** With users who send every edit however many are unanswered, saves were still going on when the run ended, and one document was beyond its memory multiple. Given ten minutes the fleet comes to rest, with nothing lost.
 

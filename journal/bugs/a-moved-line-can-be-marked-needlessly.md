@@ -3,8 +3,11 @@
 - Class: promise
 - State: open
 - Found by: an independent test under `mirror`
-- Test: none
+- Test: the case `a_correction_beside_a_moved_line_is_marked`, which is expected to fail
+- Cases: `a_correction_beside_a_moved_line_is_marked`
 
 **How it shows.** Apart, one moves a line, and another corrects the line above its old place. The merge is right, but both places show a conflict. [No choice changes the text](a-moved-line-has-a-false-side.md), and **Keep** ends each.
 
 **Cause.** Once the mover has mended the corrector's seal, that covers the line's old place just as a delete of it would (`seals/moves.rs`). To exempt mended seals would unmark some real deletes.
+
+The case needs `mirror`. The same two changes as plain edits through the API raised nothing.

@@ -4,7 +4,7 @@
 - State: open
 - Found by: runs of the scenarios
 - Cases: none
-- Test: none
+- Test: `scenarios/target.toml`, on 1,500 real peers and sixteen hosts, failed its bound on memory when it last ran. It is too large for `make cases`. The other three scenarios have no gate for these figures
 
 No edit was lost in any of these. [Performance](../../docs/performance.md) and [scale](../../docs/scale.md) have the newest figures.
 

@@ -4,7 +4,7 @@
 - State: open
 - Found by: the fuzzer, seed 4103000771 at 5d386a62
 - Cases: none
-- Test: none
+- Test: none, since it was not reproduced: the seed still passes at dc5297b0
 
 **How it showed.** A removed laptop read, in one poll, that it was retired and that a new cut had its edits, which a shipmate had issued again. It reported them `unchecked`, as the manual says of a peer that never gets that cut. The check after each poll demanded `exact` or `moved`.
 

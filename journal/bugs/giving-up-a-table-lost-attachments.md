@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent test of the operator's tools
 - Cases: `giving_up_a_table_loses_a_retired_authors_files`
-- Test: `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up`
+- Test: `attachments_keep_their_paths_and_states_when_their_damaged_list_is_given_up`. For what is left, `known_issue_a_given_up_list_that_no_log_had_recorded_loses_a_retired_authors_path`
 
 **How it showed.** After `give-up`, a retired author's file was listed nowhere, a deleted file was live again, and a renamed one had its first path.
 

@@ -3,7 +3,7 @@
 - Class: lost
 - State: partly mended
 - Found by: independent tests of all features under faults, and of the operator's tools
-- Cases: none
+- Cases: `a_kill_on_a_full_disk_costs_a_version`, which is expected to fail, for what is left
 - Test: `a_kill_on_a_tight_disk_costs_no_version`, `history_leaves_a_tight_disk_the_room_that_an_erasure_needs`, `a_full_disk_costs_only_the_copies_that_come_while_it_is_full_and_says_so`, `a_clean_stop_on_a_tight_disk_writes_what_has_waited`, `a_restore_takes_no_text_out_while_the_history_cannot_keep_it`
 
 **How it showed.** With 30 MiB free, `restore` said that the earlier text was in the history. After a clean restart it was not.

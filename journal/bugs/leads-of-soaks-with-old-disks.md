@@ -3,6 +3,7 @@
 - Class: promise
 - State: open
 - Found by: an independent test of the core
+- Test: none. They are sightings with no known trigger, and were not tried again
 
 Twenty soaks with 977 faults lost none of 310,393 saved edits. They left these leads.
 

@@ -3,7 +3,8 @@
 - Class: promise
 - State: open
 - Found by: an independent trial of the page
-- Cases: none
+- Cases: `a_ships_new_document_stays_in_a_renamed_folder`
+- Test: the case `a_ships_new_document_stays_in_a_renamed_folder`, which is expected to fail
 
 **How it shows.** The folder is renamed ashore while the ship creates documents in it. Afterwards both folders exist.
 

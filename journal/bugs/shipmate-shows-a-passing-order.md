@@ -3,7 +3,8 @@
 - Class: wrong
 - State: open
 - Found by: the audit of d8b544b4
-- Test: none
+- Test: the case `a_shipmate_turns_two_passages`, which is expected to fail
+- Cases: `a_shipmate_turns_two_passages`
 
 **How it showed.** In the story `upgrade`, seed 409159243, on a starved machine. Two changes on its socket, 0.4 ms apart, turned two passages and turned them back. It gave a notice. No other peer showed that order, and the author rightly said `exact`.
 
@@ -12,7 +13,7 @@
 One of 300 later voyages had a passing order, with a notice. A child took its parent's old copy, which had the anchor of one of its passages elsewhere. That passage followed, past another by the same author.
 [One way to such an order](an-old-copy-that-was-behind-imposed-a-guess.md) is mended.
 
-It did not show in 530 earlier voyages, and no test has it. Nor has any test [two other single runs](../runs-of-the-outside-check.md) that are not traced:
+It did not show in 530 earlier voyages. No test has [two other single runs](../runs-of-the-outside-check.md) that are not traced:
 in 785401369 a laptop showed two edits in another order than one of their authors had, with a notice, and 1644643 broke `between-neighbours` before its crew had reported.
 
 Of 600 fresh voyages from 1428378900, b07357ca failed one in this way (1428379197), and 8f45414b two (also 1428379382). That is before [a shipmate's order was kept](an-old-copy-that-was-behind-imposed-a-guess.md).

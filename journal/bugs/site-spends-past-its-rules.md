@@ -3,8 +3,8 @@
 - Class: promise
 - State: partly mended
 - Found by: [the audits](../audits.md), by reading
-- Cases: none
-- Test: none for what is left
+- Cases: `a_laptop_that_was_off_sends_from_a_paused_site`
+- Test: that case, which is expected to fail. None for the power cut or the private address
 
 **Mended.** [A wrong clock](wrong-clock-defeats-the-budget.md), and [laptops that the roster puts at another site](bill-goes-by-the-roster.md), which is also why one that was carried to a silent site found nobody.
 

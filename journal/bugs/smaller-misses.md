@@ -3,7 +3,7 @@
 - Class: wrong
 - State: open
 - Found by: several audits
-- Test: none
+- Test: `known_issue_a_time_can_go_unanswered_though_an_answer_is_owed`, `known_issue_a_members_edit_beside_stranded_text_is_reported_if_its_anchor_is_deleted`, `known_issue_a_ticket_from_sea_ends_if_its_inviter_is_retired_first`, `known_issue_a_ticket_from_sea_gives_no_reading_after_a_short_contact`, `known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker`, `known_issue_an_edit_takes_minutes_through_one_removed_peer`, `known_issue_credentials_do_not_lead_through_six_operators`, `known_issue_the_council_stalls_if_one_of_two_voters_goes_as_a_third_is_seated`, `known_issue_the_first_peer_at_a_site_reads_nothing_until_it_has_the_past`, `known_issue_a_subscription_of_over_400_kb_needs_one_long_contact`, `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` and `known_issue_seals_cost_more_than_the_size_of_some_habits`. The other lines have none
 
 - A few simulated storms in a thousand [fail, and are not traced](../untraced-seeds.md).
 - Rarely, history says that it cannot tell the text at a time [for which it should know it](../untraced-seeds.md).

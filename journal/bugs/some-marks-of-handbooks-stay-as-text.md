@@ -4,6 +4,7 @@
 - State: open
 - Found by: an independent reading of the ExpressLRS handbook and of a student's Obsidian vault, in Chromium
 - Cases: none
+- Test: `known issue: the mark in %j is drawn` in `web/src/editor/render.test.ts`, for the first three rows
 
 | Written | Shown |
 |---|---|

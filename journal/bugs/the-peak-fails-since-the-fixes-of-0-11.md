@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: timing it in turns against b07357ca
 - Cases: none
-- Test: none
+- Test: `scenarios/peak-short.toml`, with `driftline-lab run --mode real` on 32 idle cores, left markers in one run of three. It is too large and too unsure for `make cases`
 
 **How it shows.** Three runs each, on one idle machine with 32 cores.
 

@@ -3,7 +3,7 @@
 - Class: wrong
 - State: partly mended
 - Found by: an independent test of recent fixes
-- Cases: none
+- Cases: `a_thiefs_delete_comes_home_after_32_mib`, which is expected to fail, for the limit
 - Test: `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` in `rigs/lab/tests/simulated/leaving_a_thief.rs`, and `edits_come_back_from_a_dropped_folder_and_without_the_thiefs_deletes_in_them` in `crates/daemon/tests/processes/captures.rs`
 
 **How it showed.** Under a thief's council a ship writes "Do not open", and the thief deletes "not ". After the return the fleet reads "Do open", with no conflict. A new document that the thief has wiped stays out.

@@ -130,6 +130,8 @@ struct Merged<'a> {
     added: Version,
     /// For each side, all that the passages of its author's seals name.
     sealed: Vec<Version>,
+    /// The authors who have deleted the end of the text.
+    end_cut_by: Vec<Option<PeerId>>,
     quotations: &'a [Quotation],
     sides: Vec<Vec<Letter>>,
     /// Someone has since deleted from what a side wrote.
@@ -211,6 +213,7 @@ impl<'a> Merged<'a> {
             cut_at,
             added,
             sealed,
+            end_cut_by: seals.iter().filter(|it| it.bounds.has_cut_the_end).map(|it| Some(it.author())).collect(),
             quotations,
             sides,
             is_corrected: !corrected.is_empty(),
@@ -271,10 +274,18 @@ impl<'a> Merged<'a> {
         let rivals = Vec::from_iter(self.rivals(side).map(|it| (it, self.without_later_deletes(it))));
         let parties = [(side, &own)].into_iter().chain(rivals.iter().map(|(at, letters)| (*at, letters)));
         let parties = parties.map(|(at, letters)| {
-            let Quotation { wording, only_adds, .. } = &self.quotations[at];
+            let Quotation { author, wording, only_adds, .. } = &self.quotations[at];
             let (words, has_ids) = (letters::words(letters), wording.pieces.is_some());
             let is_whole = has_ids && !wording.is_partial;
-            Party { letters, words, named: &self.sealed[at], has_ids, is_whole, only_adds: *only_adds }
+            Party {
+                letters,
+                words,
+                named: &self.sealed[at],
+                has_ids,
+                is_whole,
+                only_adds: *only_adds,
+                has_cut_the_end: self.end_cut_by.contains(author),
+            }
         });
         let evidence = Evidence {
             merged: &all,
@@ -302,7 +313,10 @@ impl<'a> Merged<'a> {
             && self.neighbours[1].is_some()
             && self.text.is_line_end(self.extent.end);
         let mut edges = self.cut_at.into_iter().zip([result.first(), result.last()]);
-        !is_ended_twice && edges.all(|(at, word)| at.is_none_or(|at| has(word, at)))
+        let goes_on = self.is_open[1]
+            && self.sides.iter().filter_map(|it| it.last()?.at()).any(|at| result.iter().any(|it| has(Some(it), at)));
+        !(is_ended_twice || goes_on && text.ends_with('\n'))
+            && edges.all(|(at, word)| at.is_none_or(|at| has(word, at)))
     }
 
     /// Whether a rival of this `side` has typed a line near the passage that has all which is gone of its `sentence`.

@@ -18,6 +18,8 @@ pub struct Party<'a> {
     pub is_whole: bool,
     /// Its author is known to have deleted nothing there.
     pub only_adds: bool,
+    /// Its author has deleted the end of the text.
+    pub has_cut_the_end: bool,
 }
 
 /// What is known of a conflict, and of the side that is chosen.

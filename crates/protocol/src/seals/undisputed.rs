@@ -126,6 +126,9 @@ impl<'a> Duel<'a> {
     fn has_cut(&self, words: &[Word], version: Option<&[Word]>) -> bool {
         let evidence = self.evidence;
         let (before, after) = (words[0].before, words[words.len() - 1].after);
+        if self.own.has_cut_the_end && line_breaks(after) > 0 {
+            return false;
+        }
         let all = Vec::from_iter(with_spaces(words).map(|it| evidence.id(it)));
         let inner = &all[before.len()..all.len() - after.len()];
         let left = before.last().map_or(evidence.neighbours[0], |it| evidence.id(it));
@@ -137,9 +140,13 @@ impl<'a> Duel<'a> {
         let edges = [(left, inner[0]), (inner[inner.len() - 1], right)];
         let mut has_a_gap = inner.windows(2).any(|it| is_a_gap(it[0], it[1]));
         for (edge, (a, b)) in edges.into_iter().enumerate().filter(|&(_, (a, b))| is_a_gap(a, b)) {
-            let word = |words: &[Word]| words[edge * (words.len() - 1)].text();
+            let outermost = |words: &[Word]| {
+                let word = words[edge * (words.len() - 1)];
+                (word.text(), word.letters[edge * (word.letters.len() - 1)].place)
+            };
+            let differs = |[a, b]: [(String, Place); 2]| a.0 != b.0 && a.1 != b.1;
             let is_long = a.zip(b).is_some_and(|(a, b)| a.stream == b.stream && a.plus(LONGEST_CUT_WORD) < b);
-            if self.goes_on(words)[edge] || !is_long && version.is_some_and(|it| word(it) != word(words)) {
+            if self.goes_on(words)[edge] || !is_long && version.is_some_and(|it| differs([it, words].map(outermost))) {
                 has_a_gap = true;
             } else if a.and(b).is_some() {
                 return false;
@@ -281,7 +288,10 @@ impl<'a> Duel<'a> {
     /// The chosen side may have one `odd` sentence too.
     fn is_a_rewording(&self, sentence: &[Word], odd: Option<Range<usize>>) -> bool {
         let mut breaks = with_spaces(sentence).filter(|it| it.c == '\n');
-        let is_in_an_old_line = breaks.all(|it| it.at().is_none_or(|at| self.shared.contains(&at)));
+        let spaces = [sentence[0].before, sentence[sentence.len() - 1].after];
+        let mut outside = spaces.into_iter().zip(self.evidence.neighbours).filter(|it| it.0.is_empty());
+        let is_in_an_old_line = breaks.all(|it| it.at().is_none_or(|at| self.shared.contains(&at)))
+            && (odd.is_some() || outside.all(|(_, id)| id.is_none_or(|id| self.own.named.contains(id))));
         let has_changed_any = !self.own.only_adds || odd.is_some_and(|it| gone(&self.own.words[it]).next().is_some());
         has_changed_any
             && !self.rival.only_adds

@@ -215,6 +215,7 @@ fn no_choice_touches_a_line_that_nobody_disputes() {
 #[test]
 fn nor_does_one_after_a_gap_in_ids_or_a_mended_seal() {
     judge([1137, 1238, 1376, 1458, 1469, 1822, 1864, 1940, 2177, 2382, 2640, 2730, 2787, 3281, 3303, 3457, 3647, 4050]);
+    judge([11152, 11232, 11568, 12325, 20956, 20968, 22183, 30684, 30839, 31140, 31772]);
 }
 
 #[test]

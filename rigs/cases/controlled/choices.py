@@ -34,7 +34,7 @@ def change(old: str, new: str = "") -> Edit:
     return lambda text: [[text.index(old), len(old), new]]
 
 
-def move(line: str, above: str | None = None) -> Edit:
+def move(line: str, above: str) -> Edit:
     return lambda text: change(line)(text) + add(line, above)(text.replace(line, ""))
 
 
@@ -83,9 +83,9 @@ def choice_undoes_a_corrected_row() -> None:
 
 @case
 def choice_undoes_two_edits_and_doubles_a_line() -> None:
-    gone = GREASE if TRIGGER else OIL
-    edits = [("ada", change(gone)), ("bo", move(VALVE, FILTER)), ("ada", change("on deck", "below"))]
-    judge(edits, {"below": 1, VALVE: 1, gone: 0}, True)
+    bos = move(VALVE, FILTER) if TRIGGER else change("oil", "water")
+    edits = [("ada", change(GREASE)), ("bo", bos), ("ada", change("on deck", "below"))]
+    judge(edits, {"below": 1, VALVE: 1, GREASE: 0}, True)
 
 
 @case
@@ -116,11 +116,6 @@ def choice_doubles_a_moved_line() -> None:
 def choice_deletes_an_appended_row() -> None:
     correction = change("81", "18") if TRIGGER else change("14", "15")
     judge([("ada", add(ROW)), ("bo", correction), ("ada", change("11:00,81,SW\n"))], {ROW: 1}, True, ROWS)
-
-
-@case
-def choice_deletes_a_line_that_only_one_moved() -> None:
-    judge([("ada", move(GREASE if TRIGGER else VALVE)), ("bo", move(OIL, HOSE))], dict.fromkeys(STEPS, 1), True)
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ export interface Gap extends Range {
   edits: symbol[];
   /** `byOthers` came while the user had nothing there, and so stands in the place of the deleted text. */
   isFilled: boolean;
-  /** Others have changed what the user typed there, or the word from which the text was deleted, or have deleted its line. */
+  /** Others have changed what the user typed there or the word that the text was in, or deleted its line or sentence. */
   isRewritten: boolean;
   /** The user's last change to it was an undo. */
   isUndone: boolean;
@@ -127,6 +127,7 @@ export function gapsOf({ effects, startState }: Transaction): Gap[] {
 
 function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transaction): boolean {
   if (part.to < gap.from - WORD_LENGTH || part.from > gap.to + WORD_LENGTH) return false;
+  if (takesSentence(part, gap, doc)) return true;
   const head = /^\s/.test(gap.deleted) ? "" : doc.sliceString(Math.max(0, gap.from - WORD_LENGTH), gap.from);
   const tail = /\s/.test(gap.deleted.at(-1)!) ? "" : doc.sliceString(gap.to, gap.to + WORD_LENGTH);
   const word = { from: gap.from - head.split(/\s/).at(-1)!.length, to: gap.to + tail.split(/\s/)[0].length };
@@ -154,6 +155,28 @@ function rewrites(part: Part, gap: Gap, { startState: { doc }, newDoc }: Transac
   for (const { from, to } of gap.byOthers.toSorted((a, b) => a.from - b.from))
     if (from <= first) first = Math.max(first, to);
   return first < Math.min(word.to, part.to);
+}
+
+const SENTENCE_END = /[.!?](?=\s|$)|[。！？\n]/;
+const ENDS_A_SENTENCE = /(^|[.!?。！？\n])[^\S\n]*$/;
+const BEGINS_A_LINE = /^[^\S\n]*(\n|$)/;
+
+/** Whether `part` deletes all the rest of the sentence or line that the deleted text belongs to. The gap then lies in another. */
+function takesSentence(part: Part, { from, to, deleted }: Gap, doc: Text): boolean {
+  if (part.from > from || part.to < to) return false;
+  const [before, after] = [doc.sliceString(part.from, from), doc.sliceString(to, part.to)];
+  const [heads, tails] = [before.split(SENTENCE_END), after.split(SENTENCE_END, 2)];
+  if (heads.length === 1 && tails.length === 1) return false;
+  const [hasHead, hasTail] = [heads.at(-1)!.trim() !== "", tails[0].trim() !== ""];
+  const standsAlone =
+    (!hasHead && ENDS_A_SENTENCE.test(deleted.slice(-WORD_LENGTH))) ||
+    (!hasTail && BEGINS_A_LINE.test(deleted)) ||
+    (!hasHead && !hasTail && deleted.includes("\n"));
+  return (
+    !standsAlone &&
+    (heads.length > 1 || ENDS_A_SENTENCE.test(doc.sliceString(Math.max(0, part.from - WORD_LENGTH), part.from))) &&
+    (tails.length > 1 || BEGINS_A_LINE.test(doc.sliceString(part.to, part.to + WORD_LENGTH)))
+  );
 }
 
 /** Backspace after Backspace makes one gap. */

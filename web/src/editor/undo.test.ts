@@ -222,3 +222,33 @@ test.each([
 ])("undo puts a word into no other line if its own was %s", (_, steps, text) => {
   expect(after("Never vent.\nDrain it.\n", `me|0|6|,${steps},undo`.split(","))).toBe(text);
 });
+
+const STEPS = "Do not open it.\nDrain it. Stow it.\nLock up";
+
+test.each([
+  ["moved", "me|0|7|,bo|0|9|,bo|19|19|open it.\n", "Drain it. Stow it.\nopen it.\nLock up"],
+  ["deleted", "me|3|7|,bo|0|12|", "Drain it. Stow it.\nLock up"],
+  ["deleted with the break before it", "me|35|40|,bo|34|37|", "Do not open it.\nDrain it. Stow it."],
+  ["deleted before its break", "me|3|7|,bo|0|11|,bo|0|1|", "Drain it. Stow it.\nLock up"],
+  ["deleted from a longer line", "me|16|22|,bo|16|20|", "Do not open it.\nStow it.\nLock up"],
+  ["typed anew with all the rest", "me|16|22|,bo|0|99|,bo|0|0|Open.\nit.\n", "Open.\nit.\n"],
+  ["deleted after a delete of two lines' ends", "me|7|22|,bo|0|20|", "Lock up"],
+])("a deleted word does not come back once its sentence has been %s", (_, steps, text) => {
+  for (const more of ["", ",redo", ",redo,undo"])
+    expect(after(STEPS, `${steps},undo${more}`.split(",")), more).toBe(text);
+});
+
+test.each([
+  ["a word, after the line before it", "me|16|22|,bo|0|16|", "Drain it. Stow it.\nLock up"],
+  ["a word, after the next word", "me|0|7|,bo|0|5|", "Do not it.\nDrain it. Stow it.\nLock up"],
+  ["a word, after the end of its line", "me|3|7|,bo|3|12|", "Do not Drain it. Stow it.\nLock up"],
+  ["a line, after both its neighbours", "me|16|35|,bo|0|99|", "Drain it. Stow it.\n"],
+  ["a line, after the next", "me|0|16|,bo|0|19|", "Do not open it.\nLock up"],
+  ["a line with the break before it, after the next", "me|15|34|,bo|15|99|", "Do not open it.\nDrain it. Stow it."],
+])("undo brings back %s has gone", (_, steps, text) => {
+  expect(after(STEPS, `${steps},undo`.split(","))).toBe(text);
+});
+
+test("undo brings back a whole sentence, though the next in its line has gone", () => {
+  expect(after("Open it. Drain it. Stow it.", ["me|0|9|", "bo|0|10|", "undo"])).toBe("Open it. Stow it.");
+});

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-954 mended, 70 partly mended, 53 open, and 8 that no program can mend.
+956 mended, 70 partly mended, 54 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -15,6 +15,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | `a_lagging_peer_is_said_to_lack_an_anchor` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
+| [If a revoked laptop renamed a folder, `bring-back` can list its new files under the new name, apart from the documents](bring-back-lists-a-new-file-under-the-folders-new-name.md) | wrong | open | `known_issue_a_file_that_a_revoked_peer_added_to_a_renamed_folder_comes_back_under_the_new_name` |
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | `only_a_camp_lists_a_collision` |
@@ -380,10 +381,12 @@ Tests that are expected to fail have "known issue" in their names.
 | [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [Bringing back a revoked peer's edits garbled text, with no conflict](bring-back-garbled-text-unmarked.md) | wrong | mended | `a_sentence_that_both_sides_have_changed_comes_back_as_a_conflict` |
+| [`bring-back` moved or deleted a folder's attachments, and left its documents](bring-back-parted-attachments-from-their-documents.md) | wrong | mended | `a_folders_attachments_stay_with_its_documents_when_revoked_edits_are_brought_back` |
 | [`bring-home` doubled edits that an absent member carried](bring-home-doubled-what-a-member-carried.md) | wrong | mended | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
 | [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | mended | `this_sides_attachments_follow_a_folders_rename_that_is_brought_home` |
 | [After `bring-home`, a carrier or an older folder brought deleted or doubled text](bring-home-let-old-text-come-back.md) | wrong | mended | `a_carrier_brings_back_nothing_old_though_the_bringer_is_gone` |
+| [`bring-home` moved or deleted the attachments of a document that stayed](bring-home-parted-attachments-from-their-documents.md) | wrong | mended | `a_document_that_stays_in_a_folder_keeps_its_attachments_when_the_other_side_comes_home` |
 | [After a write-off, `bring-home` brought back what people had deleted since](bring-home-undid-deletes-after-a-write-off.md) | wrong | mended | `text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home` |
 | [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | mended | `a_correction_waits_for_the_shipmates_text_however_long` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |

@@ -14,6 +14,7 @@ mod piece_together;
 mod revoked;
 mod salvage;
 mod startup;
+mod staying;
 mod survivor;
 pub mod write_off;
 

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent tester of the old-disk fixes
 - Cases: none
-- Test: `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` and `lives_that_write_the_same_line_in_the_same_place_each_keep_it` in `crates/protocol/src/peer/tests/reverts.rs`. For the doubled line, `known_issue_an_unfinished_line_from_just_before_the_snapshot_stands_twice`. None for the equal edits that pass for one
+- Test: `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` and `lives_that_write_the_same_line_in_the_same_place_each_keep_it` in `crates/protocol/src/peer/tests/reverts.rs`. For the doubled line, `known_issue_an_unfinished_line_from_just_before_the_snapshot_stands_twice`. For the loss, `known_issue_equal_edits_of_two_lives_with_no_line_break_pass_for_one`
 
 **How it showed.** On real peers, with a process that was put back with its memory. The first life had typed "Torque 140 Nm" key by key, and the second "Torque 120 Nm". Of that, the fleet kept "20 Nm".
 Or the first typed "wind 40" and corrected its first word, and the second "fuel 20". Then "fuel" was in no text, and had no report. Lines with nothing in common were both kept.

@@ -382,9 +382,8 @@ fn a_paste_with_a_base_does_not_pass_for_the_start_of_the_other_lifes() {
     assert!(is_either(&text, "ice Day 2.", [" OPEN to 100", " OPEN to 10"]), "{text:?}");
 }
 
-#[test]
-fn lives_that_write_the_same_line_in_the_same_place_each_keep_it() {
-    let write = |site: &mut Site, life: &str, pieces: &[&str]| {
+fn text_after_both_lives_append(pieces: &[&str]) -> String {
+    let write = |site: &mut Site, life: &str| {
         for (number, &text) in pieces.iter().enumerate() {
             let append = Request::Append { doc: "log".into(), id: format!("{life}-{number}"), text: text.into() };
             let run = site.peers[VM].replica.reports.run.id;
@@ -392,16 +391,28 @@ fn lives_that_write_the_same_line_in_the_same_place_each_keep_it() {
             site.run_for(Duration::from_millis(20));
         }
     };
+    let first_life = |site: &mut Site| {
+        write(site, "first");
+        site.run_for(2 * MINUTE);
+    };
+    let mut site = Site::reverted(0, VM, day_two, first_life);
+    site.absent = vec![0, 1];
+    write(&mut site, "second");
+    site.agreed("log")
+}
+
+#[test]
+fn lives_that_write_the_same_line_in_the_same_place_each_keep_it() {
     for pieces in [&["40 l\n"][..], &["4", "0", " ", "l", "\n"]] {
-        let first_life = |site: &mut Site| {
-            write(site, "first", pieces);
-            site.run_for(2 * MINUTE);
-        };
-        let mut site = Site::reverted(0, VM, day_two, first_life);
-        site.absent = vec![0, 1];
-        write(&mut site, "second", pieces);
-        assert_eq!(site.agreed("log"), "ice Day 2.40 l\n40 l\n", "a line is lost");
+        assert_eq!(text_after_both_lives_append(pieces), "ice Day 2.40 l\n40 l\n", "a line is lost");
     }
+}
+
+#[test]
+#[should_panic(expected = "they pass for one")]
+fn known_issue_equal_edits_of_two_lives_with_no_line_break_pass_for_one() {
+    let text = text_after_both_lives_append(&["40 l"]);
+    assert_ne!(text, "ice Day 2.40 l", "they pass for one");
 }
 
 #[test]

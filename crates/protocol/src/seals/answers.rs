@@ -14,7 +14,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Id, Span, Version};
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// For each conflict. The newest are given.
@@ -63,13 +63,13 @@ pub struct Response {
 
 /// Each of the author's `kept` wordings comes with a checkpoint that has its edit. Answers wait until no seal can be mended.
 ///
-/// It goes on `from` the [`Response::rest`] of the last call. Those of the `seals` may have been `mended` that another peer has written.
+/// It goes on `from` the [`Response::rest`] of the last call. Some of the `seals` have been `mended`, each by the peer that has written it.
 pub fn respond(
     text: Text,
     seals: &[&Seal],
     clashes: &[Clash],
     kept: &[(Index, Seal)],
-    mended: &BTreeSet<Key>,
+    mended: &BTreeMap<Key, PeerId>,
     from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
@@ -106,7 +106,7 @@ fn due(
     seals: &[&Seal],
     clashes: &[Clash],
     kept: &[(Index, Seal)],
-    mended: &BTreeSet<Key>,
+    mended: &BTreeMap<Key, PeerId>,
     from: Option<Key>,
     is_crew: impl Fn(PeerId) -> bool,
 ) -> Response {
@@ -274,7 +274,7 @@ fn moved_lines(
     text: Text,
     seals: &[&Seal],
     kept: &[(Index, Seal)],
-    mended: &BTreeSet<Key>,
+    mended: &BTreeMap<Key, PeerId>,
     marked: impl FnOnce() -> Vec<Range<usize>>,
     may_be_a_rival: impl Fn(Index, &Seal) -> bool,
 ) -> Vec<(Seal, Seal)> {

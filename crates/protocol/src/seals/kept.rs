@@ -94,9 +94,12 @@ impl OwnWordings {
     /// became of the wordings before it, and are known by a `seen` of [`UNCUT`].
     pub fn retire(&mut self, store: &mut Store, doc: DocId, published: &[Seal]) {
         let keys = BTreeSet::from_iter(published.iter().map(Seal::key));
+        // A swap has the key of its edit's wording, and may still have to say which lines that deleted.
+        let swaps = BTreeSet::from_iter(published.iter().filter(|it| it.demand == Demand::Swap).map(Seal::key));
+        let is_spent = |seal: &Seal| if seal.demand == Demand::Swap { &swaps } else { &keys }.contains(&seal.key());
         if !keys.is_empty() {
             self.rewrite(store, doc, |entry| {
-                if let Some(seal) = line::read(&entry.line).filter(|seal| keys.contains(&seal.key())) {
+                if let Some(seal) = line::read(&entry.line).filter(is_spent) {
                     entry.line = line::write(&Seal { seen: UNCUT, ..seal });
                 }
                 true

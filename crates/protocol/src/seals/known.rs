@@ -108,9 +108,12 @@ pub fn needless(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, 
     needless
 }
 
-/// Only an edit from before the conflict says anything of what its author had then.
+/// Only an edit from before the conflict says anything of what its author had then. A restore names all that it has seen, and would
+/// have taken the place of a guard that it found broken.
 fn is_a_witness(guard: &Seal, seal: &Seal) -> bool {
-    !seal.bounds.is_later && !seal.has_seen(guard.edit) && !matches!(seal.demand, Demand::Disputed(_) | Demand::Swap)
+    !seal.bounds.is_later
+        && (seal.demand == Demand::Settled || !seal.has_seen(guard.edit))
+        && !matches!(seal.demand, Demand::Disputed(_) | Demand::Swap)
 }
 
 /// The characters that these `wordings` found, but for those of whoever has `added` them.

@@ -12,7 +12,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use driftline_text::{Id, Span};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A shorter line has no room for its checksum.
@@ -103,7 +103,7 @@ pub fn disputes(
     (swap, deleted): (&Seal, &[(String, Id)]),
     rivals: &[&Seal],
     kept: &[(Index, Seal)],
-    mended: &BTreeSet<Key>,
+    mended: &BTreeMap<Key, PeerId>,
 ) -> Vec<(Seal, Range<usize>)> {
     let mut found = Vec::from_iter(deleted.iter().filter_map(|(line, was)| Some((lines.0.get(line)?.clone(), *was))));
     found.dedup_by(|(next, _), (last, _)| {
@@ -137,7 +137,7 @@ pub fn disputes(
         let (deleter, is_proved) = match id.stream == swap.edit.stream {
             true => rivals
                 .iter()
-                .find(|theirs| may_have_deleted(text, theirs, mended.contains(&theirs.key()), swap, was))
+                .find(|theirs| may_have_deleted(text, theirs, mended.get(&theirs.key()).copied(), swap, was))
                 .map(|it| (it.author(), is_just_that_delete(it)))?,
             false => adder(id).map(|_| (swap.author(), true))?,
         };
@@ -169,8 +169,9 @@ pub fn disputes(
 }
 
 /// Whether the edit of `theirs` may have deleted the line of a `swap` that `was` at this character. A seal that has been
-/// [mended](super::neighbours) also covers that line if its author has only changed one beside it.
-fn may_have_deleted(text: Text, theirs: &Seal, is_mended: bool, swap: &Seal, was: Id) -> bool {
+/// [mended](super::neighbours) also covers that line if its author has only changed one beside it. So a `mender`
+/// asks this before it mends, and not again.
+fn may_have_deleted(text: Text, theirs: &Seal, mender: Option<PeerId>, swap: &Seal, was: Id) -> bool {
     let passage = &theirs.passage;
     let covers_its_place = || match theirs.judge(text) {
         Verdict::Intact(place) => swap.passage.place(text).is_some_and(|it| covers(&place, &it)),
@@ -184,7 +185,8 @@ fn may_have_deleted(text: Text, theirs: &Seal, is_mended: bool, swap: &Seal, was
             && !theirs.all_runs().any(|run| has(run.ids, was))
     };
     theirs.demand == Demand::Words
-        && (lies_within() && !is_mended
+        && mender != Some(swap.author())
+        && (lies_within() && mender.is_none()
             || !theirs.bounds.has_cut_its_last_line && (lies_within() || covers_its_place()))
 }
 

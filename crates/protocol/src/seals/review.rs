@@ -296,8 +296,9 @@ impl Review {
             let (counting, early): (Vec<_>, Vec<_>) =
                 lines.iter().copied().zip(seals.iter().copied()).partition(counts);
             (lines, seals) = counting.into_iter().unzip();
-            let mended = lines.iter().zip(&seals).filter(|(line, it)| PeerId::author_of(line.stream) != it.author());
-            let mended = BTreeSet::from_iter(mended.map(|(_, it)| it.key()));
+            let writers = seals.iter().zip(lines.iter().map(|line| PeerId::author_of(line.stream)));
+            let mended = writers.filter(|(it, writer)| it.author() != *writer);
+            let mended = BTreeMap::from_iter(mended.map(|(it, writer)| (it.key(), writer)));
             let clashes = conflicts::find(text, &seals);
             let parties = || clashes.iter().flat_map(|clash| &clash.seals);
             // An early copy stays for as long as its full seal does.

@@ -127,7 +127,8 @@ impl Desk {
 
     fn review_as(&mut self, me: Option<PeerId>, kept: &mut Vec<(Index, Seal)>) -> bool {
         let seals = Vec::from_iter(&self.published);
-        let (clashes, mended) = (conflicts::find(self.text(), &seals), seals.iter().map(|it| it.key()).collect());
+        let (clashes, mended) =
+            (conflicts::find(self.text(), &seals), seals.iter().map(|it| (it.key(), PeerId(u16::MAX))).collect());
         let response = answers::respond(self.text(), &seals, &clashes, kept, &mended, None, |it| {
             Some(it.0 % 2) == me.map(|it| it.0 % 2)
         });

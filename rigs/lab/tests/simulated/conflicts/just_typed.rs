@@ -152,3 +152,16 @@ fn a_guard_does_not_answer_for_the_correction_inside_it() {
     let tally = fuzz::run_crossings(4_500_001_310, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+#[test]
+fn a_guard_goes_after_a_restore_inside_it() {
+    let tally = fuzz::run_crossings(910_164, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+#[should_panic(expected = "whole side")]
+fn known_issue_a_guard_stays_after_a_correction_right_below_lines_that_its_author_added_later() {
+    let tally = fuzz::run_crossings(910_288, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

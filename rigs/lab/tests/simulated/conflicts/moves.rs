@@ -2,16 +2,24 @@
 
 use super::crossings::apart;
 use super::*;
+use driftline_text::Splice;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::ops::Range;
 
 /// Deletes a line or moves one, and says which.
-fn rearrange(fleet: &mut Fleet, peer: usize, rng: &mut SmallRng) -> String {
+fn rearrange(fleet: &mut Fleet, peer: usize, rng: &mut SmallRng, is_one_edit: bool) -> String {
     let mut lines = Vec::from_iter(fleet.text(peer).split_inclusive('\n').map(String::from));
     let (from, to) = (rng.random_range(0..lines.len()), rng.random_range(0..lines.len()));
     let (start, line) = (lines[..from].concat().len(), lines.remove(from));
     let (is_imported, is_moved, at) = (rng.random_bool(0.3), to != from && rng.random(), lines[..to].concat().len());
     let mut edits = vec![(start..start + line.len(), "")];
     edits.extend(is_moved.then_some((at..at, &*line)));
+    if is_one_edit && !is_imported {
+        let splice =
+            |(old, new): (Range<usize>, &str)| Splice { position: old.start, deleted: old.len(), inserted: new.into() };
+        let now = fleet.read(peer, Fleet::LOG).unwrap();
+        assert!(fleet.edit(peer, &now, edits.drain(..).map(splice).collect()));
+    }
     for (old, new) in edits {
         if is_imported { fleet.import_lines(peer, old, new) } else { fleet.splice(peer, old, new) }
     }
@@ -28,14 +36,13 @@ fn cross(seed: u64) -> Option<String> {
         }
         for peer in [SHIP, SHORE] {
             for _ in 0..rng.random_range(1..=2) {
-                story.push(rearrange(fleet, peer, rng));
+                story.push(rearrange(fleet, peer, rng, matches!(seed % 8, 3 | 4)));
                 fleet.run_for([1, 200][rng.random_range(0..2)] * SECOND);
             }
             had.push(fleet.text(peer));
         }
     });
     let (text, conflicts) = (fleet.text(READER), fleet.conflicts(READER).unwrap());
-    println!("STAT {seed} {}", conflicts.len());
     let is_bare = |line: &&str| {
         let is_unmarked = |&(at, _): &(usize, &str)| {
             !conflicts.iter().any(|it| it.position < at + line.len() && at < it.position + it.text.len())
@@ -76,7 +83,36 @@ fn a_correction_beside_a_moved_line_that_two_people_wrote_is_no_delete_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "it is unmarked")]
-fn known_issue_a_moved_line_can_be_marked_only_at_its_old_place() {
-    assert!([349, 2161, 2393].into_iter().any(|seed| cross(seed).is_none()), "it is unmarked");
+fn a_moved_line_is_not_marked_only_at_its_old_place() {
+    assert_eq!([349, 2161, 2393].map(cross), [None, None, None]);
+}
+
+#[test]
+fn a_line_that_is_moved_from_under_an_imported_correction_raises_nothing() {
+    const TEXT: &str = "Stop.\nOpen the cap.\nFill to 80.\nClose it.\nWipe up.\nLock it.\nGo in.\n";
+    for [mover, corrector] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(TEXT, |fleet| {
+            fleet.delete(mover, "Fill to 80.\n");
+            fleet.insert_after(mover, "Lock it.\n", "Fill to 80.\n");
+            fleet.import_lines(corrector, 6..20, "Open the lid.\n");
+        });
+        assert_all_read(&mut fleet, "Stop.\nOpen the lid.\nClose it.\nWipe up.\nLock it.\nFill to 80.\nGo in.\n");
+    }
+}
+
+#[test]
+fn a_line_that_is_moved_below_the_next_is_marked_if_a_rival_has_deleted_both() {
+    const LINES: [&str; 4] = ["Check the oil.\n", "Drain the filter.\n", "Grease the winch.\n", "Open the valve.\n"];
+    for [mover, deleter] in [[SHIP, SHORE], [SHORE, SHIP]] {
+        let mut fleet = apart(&LINES.concat(), |fleet| {
+            fleet.delete(deleter, LINES[2]);
+            fleet.run_for(5 * SECOND);
+            fleet.delete(deleter, LINES[1]);
+            let now = fleet.read(mover, Fleet::LOG).unwrap();
+            let cut = Splice { position: LINES[0].len(), deleted: LINES[1].len(), inserted: "".into() };
+            let paste = Splice { position: LINES[0].len() + LINES[2].len(), deleted: 0, inserted: LINES[1].into() };
+            assert!(fleet.edit(mover, &now, vec![cut, paste]));
+        });
+        assert!(shown(&mut fleet, READER).iter().any(|it| it[0].contains("Drain the filter")), "{mover}");
+    }
 }

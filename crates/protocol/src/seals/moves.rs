@@ -123,7 +123,7 @@ pub fn disputes(
             && theirs.passage.added().next().is_none()
             && matches!(theirs.judge(text), Verdict::Intact(_))
             // One that has been mended looks the same. After a restart, only its lines can give it away.
-            && !mended.contains(&theirs.key())
+            && !mended.contains_key(&theirs.key())
             && theirs.passage.runs.iter().all(|run| run.text.as_ref().is_some_and(|it| !it.contains('\n')))
             && swap.passage.right.as_ref().is_some_and(|run| text.has_all(run.ids))
     };

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-956 mended, 70 partly mended, 54 open, and 8 that no program can mend.
+956 mended, 71 partly mended, 53 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -42,7 +42,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | `a_flood_is_not_over_three_minutes_after_its_load` |
-| [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | open | `a_correction_beside_a_moved_line_is_marked` |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | `scenarios/target.toml` |
 | [In one seed, a report gets its verdict back with its folder, and the checker expects none](a-report-returns-with-its-folder-unlooked.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
@@ -70,7 +69,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [A line that is added under the last entry can land in a colleague's new one](a-line-landed-in-a-colleagues-entry.md) | wrong | partly mended | `a line that %s types under an old entry stays in that entry` |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | partly mended | `an_editor_that_has_begun_a_file_corrects_it_with_no_conflict` |
-| [A moved line undid a delete, or stood twice, with no conflict](a-moved-line-undid-a-delete-beside-another.md) | wrong | partly mended | `no_line_is_back_or_doubled_without_a_mark` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | partly mended | `a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try` |
@@ -81,6 +79,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | wrong | partly mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
+| [Rarely, a conflict in text that was just typed has a false side, and an entry conflicts](rare-false-sides-in-text-that-was-just-typed.md) | wrong | partly mended | `known_issue_a_guard_stays_after_a_correction_right_below_lines_that_its_author_added_later` |
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | partly mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | partly mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [A removed ship that had written tens of megabytes died at each start, as soon as it had contact](a-return-took-fifteen-times-its-text.md) | crash | partly mended | `a_removed_ship_comes_home_in_a_few_times_what_it_has_typed` |
@@ -113,6 +112,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | partly mended | `a_captured_crew_comes_back_with_its_edits_once_and_without_the_thiefs` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | partly mended | `a_flood_of_echoes_fills_no_uplink_and_shuts_no_member_out` |
 | [Among ten million markers, a late edit stalled every peer that had its document open](a-late-edit-among-many-markers-stalled-bystanders.md) | promise | partly mended | `a_bystander_finds_the_markers_for_late_keys_over_many_turns` |
+| [A moved line can be marked needlessly](a-moved-line-can-be-marked-needlessly.md) | promise | partly mended | `a_correction_beside_a_moved_line_is_marked` |
 | [A ship that upgrades late has no link](a-ship-that-upgrades-late-is-cut-off.md) | promise | partly mended | `the_parcels_of_an_earlier_version_are_read` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
@@ -334,6 +334,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Mirroring a git clone brought back deleted and renamed documents](a-mirrored-clone-revived-documents.md) | wrong | mended | `a_clone_with_no_bases_revives_no_document_in_silence` |
 | [While a move between folders arrives, its files are missing or doubled, and their author may list them again](a-move-hid-or-doubled-attachments.md) | wrong | mended | `no_history_of_moves_shortens_or_doubles_a_list` |
 | [A garbled line that was moved in one edit, or in part, lost its conflict](a-moved-line-loses-its-conflict.md) | wrong | mended | `a_line_that_is_moved_keeps_its_conflict_and_so_does_a_restore_across_the_move` |
+| [A moved line undid a delete, or stood twice, with no conflict](a-moved-line-undid-a-delete-beside-another.md) | wrong | mended | `no_line_is_back_or_doubled_without_a_mark` |
 | [A line that one person moved and another deleted came back unmarked](a-moved-line-undid-a-delete.md) | wrong | mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [When two sites archived a folder alike, the new files of one went to the archive too](a-new-folder-followed-a-rival-rename.md) | wrong | mended | `a_folder_that_is_begun_anew_follows_no_rival_rename_of_the_old_one` |
 | [A parcel's answer that is packed at once does not count as delivery](a-prompt-answer-is-no-delivery.md) | wrong | mended | `an_answer_that_is_packed_at_once_counts_as_delivery_on_every_laptop` |
@@ -560,7 +561,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A garbled number that is put back has lost its conflict](put-back-unmarks-a-garbled-number.md) | wrong | mended | `a_garbled_number_that_is_put_back_keeps_its_conflict` |
 | ["Put back" did nothing, or ran two wordings together](put-back-wrote-words-that-nobody-wrote.md) | wrong | mended | `a_put_back_takes_out_only_the_text_that_was_named` |
 | [A file whose folder was arriving was said not to exist](python-download-denied-a-file-that-was-arriving.md) | wrong | mended | `a_download_keeps_its_target_private_and_waits_for_the_whole_list` |
-| [Rarely, a conflict in text that was just typed has a false side, and an entry conflicts](rare-false-sides-in-text-that-was-just-typed.md) | wrong | mended | `the_side_of_a_typist_who_has_turned_back_does_not_have_a_rivals_correction` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A reader could not finish a delete whose target its disk had lost](reader-cannot-finish-a-delete.md) | wrong | mended | `a_reader_has_the_others_finish_a_delete_whose_target_it_had_lost` |
 | [Over one garbled real merge in 100 showed no conflict](real-merges-can-go-unmarked.md) | wrong | mended | `a_section_that_both_append_with_more_is_a_conflict_and_two_entries_of_one_form_are_none` |

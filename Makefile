@@ -194,6 +194,10 @@ damage-short: programs
 # Those of rigs/cases/open.txt are expected to fail. ONLY names groups or cases, and ONLY=open just those.
 .PHONY: cases
 cases: toolchain page chromium liar
+	@rigs/install-if-missing rsync rsync --version
+	@rigs/install-if-missing bindfs test -x /usr/bin/bindfs
+	@rigs/install-if-missing exfatprogs test -x /usr/sbin/mkfs.exfat
+	@rigs/install-if-missing exfat-fuse test -x /usr/sbin/mount.exfat-fuse
 	cargo build --release --locked --workspace
 	$$([ $$(id -u) = 0 ] || echo sudo) env DRIFTLINE=$(TARGET)/release/driftline LAB=$(TARGET)/release/driftline-lab \
 		LIAR=$(TARGET)/liar/release/driftline rigs/cases/run $(ONLY)

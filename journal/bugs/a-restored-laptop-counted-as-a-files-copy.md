@@ -17,5 +17,6 @@ The first fix stopped there, and the case with parcels still failed: the restore
 **Not chosen.** The restored peer could fetch back what it once added. That would cost a metered site bytes that nobody asked for, leave the false word standing meanwhile, and miss what it had only received.
 
 **Cost.** After each restore, every site asks once about its own files and that laptop's, and warns until it has an answer. Each later file of that laptop takes one question too, or by parcel one more exchange.
+Restores from before the upgrade count too, since those copies may be gone as well. A camp on parcels then warns until the other end has 0.14.
 
 **Limit.** The others learn of it at the next contact or parcel. A whole machine that is rolled back, or attachments that are deleted by hand, do not make the folder a copy.

@@ -13,6 +13,8 @@
 **Fix.** The author searches all its documents, in one pass for all such files. It settles the rivals only if every link that is left was written by the other file's author, or at that one's site.
 It also waits while either author has a file that is about to follow a rename. That race was seen once, and has no test.
 
+A second test found that a wiki link with a nearer namesake in the trash was neither changed nor in doubt. It is now in doubt.
+
 **Cost.** Each such pass reads every document.
 
 **Limit.** Other people's links are not changed, and a link in a document that the author lacks is not seen.

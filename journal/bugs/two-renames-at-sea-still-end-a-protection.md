@@ -20,6 +20,8 @@ The protection of the new name also ends, with no word, when an editor moves the
 **Fix.** Each rename of a whole folder adds a line with a random id to the fleet's table `renames`, in the same commit. A protection lists the ids that its author knew, and follows the others in their order.
 So it depends neither on what the folder has in it nor on names that are used again. The documents' lines still count, for renames that an earlier build has made.
 
-**Cost.** One line for each rename, and the last 1,000 are kept. A protection that 0.13 writes knows no ids, so it also follows renames that 0.14 had made before.
+**Cost.** One line for each rename, and the last 1,000 are kept.
+
+A test of this fix found that a protection from 0.13, which knows no ids, also followed renames that 0.14 had made long before. Such a line now goes by its namesakes, as it did.
 
 **Not chosen.** The attachments have lines for their moves, but only the holders of that folder have those, and the core cannot read them.

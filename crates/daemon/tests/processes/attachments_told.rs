@@ -167,6 +167,12 @@ async fn two_cameras_that_use_one_name_keep_their_own_links() {
     ada.reaches("nobody need settle it", |it| it.files.as_ref().is_some_and(|it| it.rivals == 0)).await;
 }
 
+/// How many of its files have had their links seen to.
+fn relinked(station: &Station) -> usize {
+    let notes = fs::read_dir(station.folder.path().join("attachments")).unwrap();
+    notes.filter(|it| it.as_ref().unwrap().file_name().to_string_lossy().contains(".relinked-")).count()
+}
+
 #[tokio::test]
 async fn two_files_stay_rivals_while_a_link_may_lead_to_the_wrong_one() {
     let [ada, mut bo, cy] = fleet(["ada", "bo", "cy"], "").await;
@@ -181,16 +187,18 @@ async fn two_files_stay_rivals_while_a_link_may_lead_to_the_wrong_one() {
     bo.stop();
     bo.start_at_sea(["ada", "cy"]).await;
     let _ = (make(&bo, "file", 100), make(&ada, "file", 200));
-    for path in ["ice/2026/a.png", "ice/a.png", "ice/b.png"] {
+    for path in ["ice/2026/a.png", "ice/a.png", "ice/b.png", "ice/c.png", "ice/img/c.png"] {
         put(&bo, path, "file", IfTaken::Refuse).await.unwrap();
     }
+    bo.says("rm ice/c.png");
+    write(&bo, "ice/trashed.md", "![[c.png]] ![](img/c.png)\n");
     write(&bo, "ice/2026/log.md", "![[a.png]]\n");
     write(&bo, "ice/log.md", "![](a.png) ![](b.png)\n");
     write(&bo, "crew/notes.md", "![](../ice/b.png)\n");
     // The later file has the path.
     let added = bo.status().await.now;
     until("the next second", async || (ada.status().await.now > added).then_some(())).await;
-    for path in ["ice/a.png", "ice/b.png"] {
+    for path in ["ice/img/c.png", "ice/a.png", "ice/b.png"] {
         put(&ada, path, "file", IfTaken::Refuse).await.unwrap();
     }
     restart(&mut bo, false).await;
@@ -202,6 +210,9 @@ async fn two_files_stay_rivals_while_a_link_may_lead_to_the_wrong_one() {
         (said.contains("at ice/a.png") && !said.contains("at ice/b.png")).then_some(())
     })
     .await;
+    shows(&ada, "ice/trashed.md", "![[c.png]] ![](img/c%20").await;
+    until("it has seen to all", async || (relinked(&bo) == 3).then_some(())).await;
+    assert!(bo.says("status").contains("two files at ice/img/c.png"));
     assert_eq!(ada.read("ice/2026/log.md").await.unwrap().text, "![[a.png]]\n");
 }
 

@@ -16,7 +16,8 @@ pub struct Protection {
     /// The folders that its author knew to have had its name before. Any other that turns out to have had it was renamed
     /// by a peer that had not heard of the protection, and is protected too.
     pub namesakes: Vec<String>,
-    /// The [`FolderMove`]s away from its name that its author knew of. It follows any other.
+    /// The [`FolderMove`]s away from its name that its author knew of. It follows any other. A zero is added, so only a
+    /// build before 0.14 leaves this empty.
     pub known_moves: Vec<u32>,
 }
 

@@ -79,7 +79,10 @@ fn followers(peer: &Peer, it: &Protection) -> BTreeSet<String> {
     // A build before 0.14 has recorded its renames only in the documents' lines.
     let names = &peer.replica.names;
     let older = it.namesakes.iter().flat_map(|it| names.folders_once_called(it).into_iter().chain([it.clone()]));
-    renamed.extend(&names.folders_once_called(&it.folder) - &BTreeSet::from_iter(older));
+    let older = BTreeSet::from_iter(older);
+    // Nor does such a build say which moves it knows, but by their names.
+    renamed.retain(|folder| !it.known_moves.is_empty() || !older.contains(folder));
+    renamed.extend(&names.folders_once_called(&it.folder) - &older);
     renamed.remove(&it.folder);
     renamed
 }
@@ -131,5 +134,5 @@ pub fn knowing_all_renames(Inspector(peer, _): &mut Inspector, protection: Prote
     read_the_moves(peer);
     let away = peer.protections.moves.iter().filter(|it| it.name_for(&protection.folder).is_some());
     let namesakes = peer.replica.names.folders_once_called(&protection.folder).into_iter().collect();
-    Protection { namesakes, known_moves: away.map(|it| it.id).collect(), ..protection }
+    Protection { namesakes, known_moves: away.map(|it| it.id).chain([0]).collect(), ..protection }
 }

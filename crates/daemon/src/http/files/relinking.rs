@@ -33,8 +33,10 @@ struct Outnamed {
     name: String,
     /// Who added the file that has the path.
     winner: PeerId,
-    /// The other files with its last part.
+    /// The other listed files with its last part.
     namesakes: Vec<String>,
+    /// With those in the trash. A link that may have been meant for one of those is not changed, and is in doubt.
+    all_namesakes: Vec<String>,
 }
 
 /// What has come of the links to one path.
@@ -66,10 +68,11 @@ fn outnamed(State { keeper, .. }: &State) -> Vec<Outnamed> {
         let (winner, last) = (catalog.live().get(&entry.path)?, last_part(&entry.path).to_lowercase());
         // Either file may be about to follow a rename that it has crossed.
         [winner.entry(), &entry].iter().all(|it| !strays.contains(&it.stamp.by)).then_some(())?;
-        // A link to one in the trash is not to be given to another file.
-        let all = catalog.live().keys().chain(catalog.trash().values().map(|it| &it.entry().path));
-        let namesakes = all.filter(|it| **it != entry.path && last_part(it).to_lowercase() == last).cloned().collect();
-        Some(Outnamed { entry, name, winner: winner.added().by, namesakes })
+        let is_a_namesake = |it: &&String| **it != entry.path && last_part(it).to_lowercase() == last;
+        let namesakes = Vec::from_iter(catalog.live().keys().filter(is_a_namesake).cloned());
+        let trashed = catalog.trash().values().map(|it| &it.entry().path).filter(is_a_namesake);
+        let all_namesakes = namesakes.iter().chain(trashed).cloned().collect();
+        Some(Outnamed { entry, name, winner: winner.added().by, namesakes, all_namesakes })
     };
     keeper.outnamed().into_iter().filter_map(describe).collect()
 }
@@ -119,10 +122,10 @@ async fn relink(app: &App, doc: Listed, all: &Arc<[Outnamed]>, links: &mut [Link
         let (mut patches, mut outcomes) = (Vec::new(), Vec::new());
         // The last first, so that none moves another.
         for (at, range, target) in found.into_iter().rev() {
-            let Outnamed { entry, name, winner, namesakes } = &all[at];
+            let Outnamed { entry, name, winner, all_namesakes, .. } = &all[at];
             let patch = patch(&text, range, &target, name);
             let author = author_at(&authors, patch.position);
-            if author == node.peer.me() && target.means(&doc.name, &entry.path, namesakes) {
+            if author == node.peer.me() && target.means(&doc.name, &entry.path, all_namesakes) {
                 patches.push(patch);
                 outcomes.push((at, true));
             } else if !author

@@ -95,6 +95,7 @@ pub fn save<'a>(
     let key_base = draft.base().filter(|_| matches!(&draft, Draft::Patches(_, patches) if is_one_key(patches)));
     let patches = patches_of(env, documents, doc, draft, issuer.author.is_some().then_some(issuer.intent));
     let (patches, mut crossed) = patches.map_err(|why| if is_bare { refuse(env, reports, why) } else { why })?;
+    let has_met_a_change = !crossed.is_empty();
     let intent = match issuer.intent {
         intent if crossed.is_empty() => intent,
         Intent::Plain => Intent::Late(&crossed),
@@ -106,7 +107,7 @@ pub fn save<'a>(
         Intent::Restoring | Intent::Settling(_) | Intent::Entry => return Err(Rejection::BaseTooOld),
     };
     let (revision, ids) = Issuer { intent, ..issuer }.issue(env, documents, doc, patches, &id)?;
-    key_base.into_iter().for_each(|base| documents.note_key(env.now, doc, current, base));
+    key_base.into_iter().for_each(|base| documents.note_key(env.now, doc, current, base, has_met_a_change));
     reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
@@ -184,10 +185,11 @@ fn place(
         let has_a_rival = |place: &Range<usize>| spared.is_none_or(|it| crossed::has_a_rival(place, &unseen, it));
         crossed::passages(&rebased, &view.document, &quotes, sight, &documents.renumberings, has_a_rival)
     };
-    // Such a typist is no live one beside a colleague's change that has stood for seconds.
+    // Such a typist is no live one beside a colleague's change that has stood for seconds. But on a starved peer most have, so
+    // only words are compared.
     let old = unseen.len().saturating_sub(view.history.count_recent(now, TYPING_PAUSE));
     let spared = Vec::from_iter(own_keys.iter().flatten().enumerate().map(|(at, &is_own)| is_own || at >= old));
-    let mut crossed = if spared.contains(&false) { passages(Sight::Blind, Some(&spared))? } else { Vec::new() };
+    let mut crossed = if spared.contains(&false) { passages(Sight::Planned, Some(&spared))? } else { Vec::new() };
     if let Some(sight) = sight.filter(|_| crossed.is_empty()) {
         crossed = passages(sight, own_keys.as_deref())?;
     }

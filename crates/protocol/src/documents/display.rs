@@ -135,8 +135,12 @@ impl Documents {
     }
 
     /// The change that led away `from` this revision was a single key, whose client had seen the text of `base`.
-    pub fn note_key(&mut self, now: Time, doc: DocId, from: Revision, base: Revision) {
-        self.parts.views.get_mut(doc).into_iter().for_each(|view| view.history.note_key(from, base, now));
+    pub fn note_key(&mut self, now: Time, doc: DocId, from: Revision, base: Revision, has_met_a_change: bool) {
+        self.parts
+            .views
+            .get_mut(doc)
+            .into_iter()
+            .for_each(|view| view.history.note_key(from, base, now, has_met_a_change));
     }
 
     /// Starts one watch of a view that was just used.

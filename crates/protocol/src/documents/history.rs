@@ -92,9 +92,10 @@ impl History {
     }
 
     /// The change that led away `from` this revision was a single key, whose client had seen the text of `base`.
-    pub(super) fn note_key(&mut self, from: Revision, base: Revision, now: Time) {
-        // Keys from before a long pause may be another client's. This one's next key must not take them for its own.
-        if self.keys_ahead_of(base, now, LONGEST_STALL).is_none() {
+    pub(super) fn note_key(&mut self, from: Revision, base: Revision, now: Time, has_met_a_change: bool) {
+        // Keys from before a long pause may be another client's. This one's next key must not take them for its own. A typist
+        // who goes on after a stall has met them, and one conflict there is enough.
+        if !has_met_a_change && self.keys_ahead_of(base, now, LONGEST_STALL).is_none() {
             let since = self.shifts.range_mut(self.shifts.partition_point(|(revision, _)| revision.0 < base.0)..);
             since.filter(|it| is_ahead(it, base)).for_each(|(_, shift)| shift.key_lag = 0);
         }

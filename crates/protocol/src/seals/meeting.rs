@@ -22,7 +22,7 @@ const UNKNOWN: &str = "…";
 pub enum Sight {
     /// It types beside them. As between peers, only a word that is replaced, or has a digit, can be in conflict.
     Live,
-    /// It takes back whatever they have not touched, so only words are compared.
+    /// It takes back whatever they have not touched, or types on while its peer is behind. So only words are compared.
     Planned,
     /// It might as well have been apart from them.
     Blind,

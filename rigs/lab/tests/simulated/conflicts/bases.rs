@@ -167,3 +167,30 @@ fn an_old_change_elsewhere_does_not_make_live_typing_a_conflict() {
     meet(&mut fleet);
     assert_eq!(shown(&mut fleet, READER).len(), 0);
 }
+
+#[test]
+fn a_typist_who_is_far_ahead_of_a_stalling_peer_publishes_no_seal_for_each_key() {
+    let seal_bytes = |theirs: Option<usize>, stall: u32, keys: usize| {
+        let mut fleet = fleet("one two three  six\n");
+        fleet.toggle_watch(SHIP, Fleet::LOG, true);
+        fleet.run_for(HOUR);
+        let base = fleet.read(SHIP, Fleet::LOG).unwrap();
+        theirs.into_iter().for_each(|at| fleet.splice(SHORE, at..at, "s"));
+        fleet.run_for(20 * SECOND);
+        fleet.patch_from(SHIP, &base, 14..14, "a").unwrap();
+        fleet.run_for(stall * SECOND);
+        fleet.patch_from(SHIP, &base, 14..14, "b").unwrap();
+        fleet.run_for(SECOND / 100);
+        fleet.patch_from(SHIP, &base, 14..14, " ").unwrap();
+        let before = fleet.counts().get("bytes of seals").copied();
+        for _ in 0..keys {
+            fleet.run_for(SECOND / 100);
+            fleet.patch_from(SHIP, &base, 14..14, "c").unwrap();
+        }
+        fleet.counts().get("bytes of seals").copied().unwrap_or(0) - before.unwrap_or(0)
+    };
+    for (theirs, stall) in [(Some(3), 1), (None, 20)] {
+        let bytes = seal_bytes(theirs, stall, 30);
+        assert!(bytes < 300, "{theirs:?}, {stall}: {bytes}");
+    }
+}

@@ -62,6 +62,11 @@ fn with_spaces<'a>(words: &'a [Word]) -> impl Iterator<Item = &'a Letter> {
     head.iter().chain(words.iter().flat_map(|word| word.letters.iter().chain(word.after)))
 }
 
+/// With the spaces between its words.
+fn inside<'a>(sentence: &'a [Word]) -> impl Iterator<Item = &'a Letter> + Clone {
+    sentence[0].letters.iter().chain(sentence[1..].iter().flat_map(|word| word.before.iter().chain(word.letters)))
+}
+
 /// The chosen side and one rival.
 struct Duel<'a> {
     evidence: &'a Evidence<'a>,
@@ -75,6 +80,8 @@ struct Duel<'a> {
     shared: BTreeSet<usize>,
     /// For each word of each, the last of those in an earlier word.
     anchors: [Vec<Option<usize>>; 2],
+    /// What the chosen side has deleted from sentences of which the rival has more, and the id after each.
+    cut: [BTreeSet<Id>; 2],
     /// The chosen side's seals name only this sentence, by its first word, and no letter shows what it has changed there.
     unexplained: Option<usize>,
 }
@@ -89,7 +96,10 @@ impl<'a> Duel<'a> {
             let last = |word: &Word| word.places().filter(|at| shared.contains(at)).last();
             Vec::from_iter(party.words.iter().scan(None, |at, word| Some(std::mem::replace(at, last(word).or(*at)))))
         });
-        let mut duel = Duel { evidence, own, rival, theirs, versions, shared, anchors, unexplained: None };
+        let cut = theirs.iter().map(|it| &rival.words[it.words.clone()]).filter(|it| !is_all_gone(it));
+        let cut = cut.flat_map(inside).filter(|it| it.at().is_none()).filter_map(|it| evidence.id(it));
+        let cut = [0, 1].map(|step| cut.clone().map(|id| id.plus(step)).collect());
+        let mut duel = Duel { evidence, own, rival, theirs, versions, shared, anchors, cut, unexplained: None };
         let mut named = sentences::split(&own.words, !evidence.is_open[0]);
         named.retain(|it| {
             letters(&own.words[it.clone()]).filter_map(|it| evidence.id(it)).any(|id| own.named.contains(id))
@@ -113,10 +123,11 @@ impl<'a> Duel<'a> {
     /// Whether the chosen side is known to have changed this `sentence` of its own.
     fn has_changed(&self, sentence: &Range<usize>) -> bool {
         let words = &self.own.words[sentence.clone()];
-        let inner_spaces = words[1..].iter().flat_map(|it| it.before);
         let version = self.versions.get(&sentence.start).map(|it| &self.rival.words[it.clone()]);
         let is_one_with = |version: &[Word]| self.shares_a_letter(version) || self.go_on_alike(words, version);
-        letters(words).chain(inner_spaces).any(|it| self.is_added(it))
+        let was_beside_a_cut = |id: Id| self.cut[0].contains(&id.plus(1)) || self.cut[1].contains(&id);
+        inside(words).any(|it| self.is_added(it))
+            || gone(words).any(was_beside_a_cut)
             || version.is_some_and(|it| is_one_with(it) && gone(it).next().is_some())
             || self.unexplained == Some(sentence.start) && self.has_cut(words, version)
     }
@@ -182,6 +193,12 @@ impl<'a> Duel<'a> {
         ]
     }
 
+    /// Whether the rival has added the line break after its `sentence`.
+    fn has_its_own_end(&self, sentence: &[Word]) -> bool {
+        let mut breaks = sentence[sentence.len() - 1].after.iter().filter(|it| it.c == '\n').filter_map(Letter::at);
+        breaks.any(|at| !self.shared.contains(&at))
+    }
+
     fn go_on_alike(&self, ours: &[Word], theirs: &[Word]) -> bool {
         std::iter::zip(self.goes_on(ours), self.goes_on(theirs)).any(|(ours, theirs)| ours && theirs)
     }
@@ -236,7 +253,7 @@ impl<'a> Duel<'a> {
                 return true;
             }
             let is_a_version = self.shares_a_letter(theirs)
-                || self.go_on_alike(own, theirs)
+                || self.go_on_alike(own, theirs) && !(self.rival.only_adds && self.has_its_own_end(theirs))
                 || texts(own) == texts(theirs)
                 || are_twins;
             if !is_a_version {

@@ -247,3 +247,11 @@ fn each_whole_wording_of_one_line_can_be_chosen_however_it_was_entered() {
     }
     assert!(wrong.is_empty(), "{wrong:?}");
 }
+
+#[test]
+fn two_changes_that_leave_no_word_of_a_line_are_rivals_and_two_lines_in_mid_typing_are_none() {
+    for seed in [910_074, 910_098, 910_115, 920_215] {
+        let tally = fuzz::run_crossings(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}

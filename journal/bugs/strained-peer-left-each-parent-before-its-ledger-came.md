@@ -13,4 +13,6 @@ Their plan was of the old roster, and only the ledger could end that. It took lo
 
 **Fix.** The plan counts only if the parent's roster is no newer. The seed's history first differs at just such a move, and then comes to rest.
 
+Seed 1710001406 of the plain storms failed at dc5297b0 in the same way, with 214 new parents, and passes too.
+
 **Cost.** A member that has missed an epoch stays with that parent for as long as it would in a fleet that is not strained.

@@ -105,10 +105,14 @@ impl Reports {
         for (doc, reports) in in_doubt {
             let kept = self.kept.ahead(env, documents, doc);
             // Text that a preview lacks may have been kept, and deleted since. Only the markers tell, and they are yet to come.
-            let has_markers = documents.previews.get(doc).is_none();
+            // They have told already of a write-off that this peer has passed.
+            let unpassed =
+                documents.previews.get(doc).map(|_| self.kept.unpassed(documents, documents.shown(doc).index));
             with_visible(env, documents, doc, |documents, copy| {
                 for report in reports.into_iter().filter(|it| !kept.touches(First(it.ids))) {
                     let is_undone = |inserts| is_undone(documents, copy, First(report.ids), inserts, &report.targets);
+                    let ids = documents.renumberings.current(First(report.ids));
+                    let has_markers = unpassed.as_ref().is_none_or(|it| !it.touches(ids));
                     if is_undone(has_markers && !report.text.is_empty()) {
                         (report.outcome, report.moved_by) = (Outcome::Absent, None);
                     } else if self.absence.for_good.is_some() && is_undone(!report.text.is_empty()) {

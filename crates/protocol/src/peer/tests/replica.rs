@@ -134,7 +134,7 @@ impl Shelf {
 
     /// A newer checkpoint comes, and a preview of it that has none of the old text.
     fn preview_of_snow(&mut self) -> Result<(), Unfit> {
-        self.ledger.record(0, self.ledger.all_in(&Version::default()));
+        self.ledger.record(0, self.ledger.all_in(&self.ledger.newest().cut));
         self.read_ledger();
         let (at, bytes) = (self.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
         let (since, purged) = Default::default();
@@ -430,6 +430,12 @@ fn only_the_markers_say_whether_a_write_off_has_taken_an_edit_that_a_preview_lac
         fleets.delete(Id { stream: OTHER.stream(0), counter: 0 }, 3, 5).unwrap();
         shelf.install(image(Form::Image, &if is_kept { fleets } else { text_by(PeerId(0), "ice") })).unwrap();
         assert_eq!(shelf.outcomes(), [(ours, if is_kept { Outcome::Exact } else { Outcome::Absent })]);
+
+        shelf.replica.hold(&mut shelf.env, shelf.ledger.newest().clone());
+        let told = shelf.outcomes();
+        assert_eq!(told, [(ours, if is_kept { Outcome::Exact } else { Outcome::Absent })]);
+        shelf.preview_of_snow().unwrap();
+        assert_eq!(shelf.outcomes(), told, "a later preview takes back nothing");
     }
 }
 

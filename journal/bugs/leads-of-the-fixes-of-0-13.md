@@ -5,7 +5,6 @@
 - Found by: an independent test of the fixes, and the fuzzer
 - Test: none, since no lead was reproduced
 
-- `fuzz --first 770197` once found a peer whose search answered `joining` for a document that it would read. That was one seed of 100, on a build in between. It passes at 18b78a87, which proves no fix.
 - `fuzz --voyages` seed 8100069 failed as `LATE` on a build in between. It passes at 0.12.0 and at dc5297b0, with other histories.
 - With a camp that types faster than its link, an old hub's reads of an untouched document were still refused after 800 s. That was before its edits were mended.
 - After a retirement, a base whose camp uses parcels goes on saying that it may have the only copy of that laptop's edits. So does 0.12.0.

@@ -200,7 +200,8 @@ impl Readiness {
                 || link.upward && link.backlog(network).has_wanted && is_all_it_wants()
         };
         let is_early = self.first_company.is_none_or(|at| now < at + LINGER);
-        let is_coming = || links.iter().any(brings_it) || is_early && links.may_be_bringing(doc, is_wanted, network);
+        // A read that is refused makes its document wanted, and the parent's word on what is wanted dates from before that.
+        let is_coming = || links.iter().any(brings_it) || is_early && links.may_be_bringing(doc, false, network);
         !self.has_the_fleets_text(it)
             && it.company() > Company::Nobody
             && !it.is_sated

@@ -92,6 +92,15 @@ fn a_laptop_that_has_lost_a_commit_answers_only_once_the_shore_has_sent_it_back(
     assert_eq!(old_answer(&mut fleet, &[ship], 2, Duration::from_millis(50)), None);
 }
 
+/// In each, a damaged disk is asked twice in one instant, while its parent has a backlog.
+#[test]
+fn a_read_that_a_damaged_disk_has_refused_is_refused_when_it_is_asked_again_at_once() {
+    for seed in [9_170_069, 9_170_128] {
+        let tally = driftline_lab::fuzz::run_bad_disks::<false>(seed, false);
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}
+
 #[test]
 fn a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try() {
     for pause in (0..3000).step_by(200).map(Duration::from_millis) {

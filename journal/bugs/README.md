@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-956 mended, 71 partly mended, 53 open, and 8 that no program can mend.
+958 mended, 71 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -43,7 +43,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
 | [Users who never hold back keep an overloaded fleet busy for minutes after their load](a-flood-outlasts-the-overload-scenario.md) | promise | open | `a_flood_is_not_over_three_minutes_after_its_load` |
 | [Returning ships' edits take two to three times as long as they need](a-removed-ships-return-is-slow.md) | promise | open | `scenarios/target.toml` |
-| [In one seed, a report gets its verdict back with its folder, and the checker expects none](a-report-returns-with-its-folder-unlooked.md) | promise | open | see its file |
 | [A removal frees no markers while a second member is silent](a-second-silent-member-defeats-a-removal.md) | promise | open | `to_free_a_removed_peers_markers_at_once_withdraws_edits_that_a_silent_member_has` |
 | [Busy and large fleets miss their bounds on delay, bytes and memory](busy-fleets-miss-their-bounds.md) | promise | open | `scenarios/target.toml` |
 | [The checker demands a verdict of a look that did not judge the edit](checker-credits-an-earlier-look.md) | promise | open | see its file |
@@ -343,12 +342,14 @@ Tests that are expected to fail have "known issue" in their names.
 | [A reader brings a shipmate's last keys home unsealed](a-reader-brings-a-last-key-home-unsealed.md) | wrong | mended | `a_reader_alone_brings_a_last_key_home_with_its_seal` |
 | [A refresh could put an insert behind text that it stood before](a-refresh-followed-a-marker-past-carried-text.md) | wrong | mended | `a_refresh_does_not_follow_a_marker_past_text_that_another_carrier_has_put_before_it` |
 | [A refused Apply looked like a success](a-refused-apply-looked-like-a-success.md) | wrong | mended | `an Apply that is refused says so, though its conflict has gone` |
+| [A damaged disk refused a read, and answered it in the same instant when it was asked again](a-refused-read-was-answered-at-the-second-try.md) | wrong | mended | `a_read_that_a_damaged_disk_has_refused_is_refused_when_it_is_asked_again_at_once` |
 | [An insert can pass text that a thief aboard had hidden, and be called exact](a-reissued-insert-changed-sides-unreported.md) | wrong | mended | `an_edit_comes_home_on_its_side_of_text_that_a_thief_has_hidden` |
 | [A removed person's typing went in under the next person's name](a-removed-persons-typing-went-in-under-the-next-name.md) | wrong | mended | `a removed person's typing is saved only if they come back, and now %s signs in` |
 | [A renamed attachment lost its file's changes, mode or spelling](a-renamed-attachment-left-its-file-behind.md) | wrong | mended | `a_changed_picture_follows_a_rename_but_replaces_no_twin_of_a_deleted_one` |
 | [The preview hid a log line whose label came again](a-repeated-label-hid-a-log-line.md) | wrong | mended | `two lines of a log with one label both show` |
 | [A replaced laptop was listed as a protected folder's editor, and was refused](a-replaced-editor-is-listed-and-refused.md) | wrong | mended | `the_laptop_that_replaces_an_editor_is_an_editor` |
 | [A replacement brought back text that a colleague had deleted](a-replacement-undid-a-delete.md) | wrong | mended | `a_paste_is_refused_rather_than_type_over_a_delete_that_it_has_not_seen` |
+| [An `absent` report took its earlier verdict back during any later preview](a-report-returns-with-its-folder-unlooked.md) | wrong | mended | `only_the_markers_say_whether_a_write_off_has_taken_an_edit_that_a_preview_lacks` |
 | [A restore from the trash took the wrong attachment, a document's name, or the author's credit](a-restore-took-the-wrong-attachment-or-name.md) | wrong | mended | `a_restore_takes_the_last_deleted_keeps_its_author_and_takes_nobodys_name` |
 | [`import BACKUP --replace` put an archived attachment over the new one with its old name](a-restored-export-replaced-a-namesake.md) | wrong | mended | `a_restored_export_follows_a_rename_and_spares_what_has_the_old_name` |
 | [After a give-up and a restart, a sound peer doubted its disk](a-retired-peer-doubts-its-disk-after-a-crash.md) | wrong | mended | `a_disk_is_not_in_doubt_because_its_last_seal_went_with_a_document_that_was_given_up` |

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the fixes
 - Cases: `leftovers.py a_renamed_folder_of_attachments_loses_its_protection`
-- Test: `a_protection_follows_a_folder_of_attachments_and_a_rotation`
+- Test: `a_protection_follows_a_folder_of_attachments_and_a_rotation`, `a_protection_from_an_earlier_build_follows_no_rename_that_it_knows_by_name`
 
 **How it shows.** The office protects `manuals` while a ship is away, and the ship renames it. The manual says that both names are then protected.
 In these two cases only the empty old name is. A laptop that is no editor then deletes a manual, and neither `status` nor `collisions` says anything.

@@ -1,9 +1,9 @@
 //! Renames and the trash, made by peers that are apart.
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Collided, Filing, Outcome, Rejection};
+use driftline_protocol::api::{Collided, Filing, FolderMove, Outcome, Protection, Rejection, Request, Rewrite};
 use driftline_protocol::naming::{has_the_names, pinned};
 use driftline_protocol::wording_of;
 use std::time::Duration;
@@ -301,4 +301,21 @@ fn markers_go_while_only_hidden_documents_change() {
         fleet.run_for(Duration::from_secs(10));
     }
     assert_eq!(markers(&mut fleet), Some(0));
+}
+
+#[test]
+fn a_protection_from_an_earlier_build_follows_no_rename_that_it_knows_by_name() {
+    // Only this build adds a zero to the moves that it knows.
+    for (known_moves, protected) in [(vec![], &["rules"][..]), (vec![0], &["drafts", "rules"])] {
+        let mut fleet = Fleet::new(Plan::new(&[0], ""));
+        fleet.settle();
+        let rename = FolderMove { id: 7, from: "rules".into(), to: "drafts".into() };
+        let namesakes = vec!["drafts".into()];
+        let protection = Protection { folder: "rules".into(), namesakes, known_moves, ..Protection::default() };
+        let add = |table, line| Rewrite { table, remove: Vec::new(), add: vec![line], names: Vec::new() };
+        let rewrites = vec![add(FolderMove::TABLE, rename.line()), add(Protection::TABLE, protection.line())];
+        fleet.ask(0, &Request::RewriteTables { rewrites, needs_operator: false }).unwrap().unwrap();
+        let all = fleet.inspect(0, driftline_protocol::protections).unwrap();
+        assert_eq!(Vec::from_iter(all.iter().map(|(it, _)| &it.folder)), protected);
+    }
 }

@@ -2,3 +2,5 @@
 
 **The question.** [`three-days.toml` holds for the silent day, and falls apart when that peer is removed](three-days-again.md). What do the peers do in hours 24 to 27, and does the whole run pass once that is mended?
 One machine cannot say: its 600 peers take over a hundred cores. The runs have 30 hosts of eight cores, as before.
+
+**A later question.** The one run with the change to congestion control fell apart sooner than the one without. Was that the change, or a slow host? The same build runs again, up to hour 50.

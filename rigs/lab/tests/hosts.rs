@@ -1,4 +1,4 @@
-//! A real run on three hosts, all on loopback. It needs the `driftline` that `cargo test --workspace` builds.
+//! Real runs on loopback, one of them on three hosts. They need the `driftline` that `cargo test --workspace` builds.
 
 #![cfg(target_os = "linux")]
 
@@ -150,4 +150,34 @@ fn three_hosts_pass_though_one_is_cut_short_and_one_destroyed() {
     let record = fs::read(folder.join("2.record")).unwrap();
     fs::write(folder.join("half"), &record[..record.len() / 2]).unwrap();
     fails("0.record 1.record half --destroyed 2", "in doc-1");
+}
+
+/// Thirty documents change while a ship is away. The run ends when only some of their bases have crossed its link.
+const ENDS_TOO_SOON: &str = r#"
+seed = 1
+duration = "4m"
+settle = "30s"
+clock_scale = 20
+sites = [
+  { name = "hub", count = 3, peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms" },
+  { name = "ship", peers = 1, up_kbit = 16, down_kbit = 16 },
+]
+documents = { count = 30, median = 5000 }
+load = { rate = 0 }
+events = [
+  { at = "10s", do = "outage", who = ["ship"], for = "229s" },
+  { at = "20s", do = "burst", who = ["hub.0"], edits = 20000, for = "100s", docs = DOCS },
+]
+"#;
+
+#[test]
+#[ignore = "it waits for a quarter of a minute, so `make test` runs it beside the other real runs"]
+fn a_peer_that_is_still_catching_up_fails_the_run_but_has_no_wrong_text() {
+    let scratch = Scratch::new(&std::env::temp_dir(), "driftline-behind-").unwrap();
+    let scenario = scratch.path().join("scenario.toml");
+    fs::write(&scenario, ENDS_TOO_SOON.replace("DOCS", &format!("{:?}", Vec::from_iter(1..=30)))).unwrap();
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_driftline-lab"));
+    let Output { stdout, stderr, .. } = lab.arg("run").arg(scenario).args(["--mode", "real"]).output().unwrap();
+    let said = String::from_utf8([stdout, stderr].concat()).unwrap();
+    assert!(said.contains("ship.0.0 lacks") && !said.contains(", in doc-"), "{said}");
 }

@@ -46,7 +46,7 @@ pub struct Shown {
     pub markers: u64,
     /// If it is a preview: the edits that the peer says it shows. It does not hold them until their markers have come.
     pub previewed: Option<Version>,
-    /// The same, while any document is a preview. One that has caught up shows edits that the peer does not yet count as held.
+    /// The same, while any document is a preview, or a real peer is behind. One that has caught up shows edits that the peer does not yet count as held.
     pub beside_a_preview: Option<Version>,
 }
 

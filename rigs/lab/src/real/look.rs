@@ -25,8 +25,10 @@ use std::time::Duration;
 pub const PATIENCE: Duration = Duration::from_secs(15 * 60);
 /// A peer may also go on writing seals by itself, and those change no text.
 const MOST_READINGS: usize = 3;
-/// The ids that one document shows can take a megabyte. Further documents are held against those that the peer holds.
+/// The ids that one document shows can take a megabyte. Once so many documents have been asked for them, and have given so many
+/// spans, the rest are held against those that the peer holds.
 const MOST_ASKED_FOR_IDS: usize = 16;
+const MOST_SPANS: usize = 200_000;
 
 pub async fn status(client: &Client) -> Result<Status> {
     client.get("/v1/status?members=false").await
@@ -71,7 +73,7 @@ pub async fn last_look(
     } else if status.state != State::Joining {
         // No packets pass any more, but a peer that was behind goes on with those that it has.
         for _ in 0..MOST_READINGS {
-            documents = read_documents(client, held.2).await?;
+            documents = read_documents(client, held.2 || is_behind(client).await?).await?;
             let after = holdings_at(client, "/v1/holdings").await?;
             if std::mem::replace(&mut held, after) == held {
                 break;
@@ -108,13 +110,20 @@ pub async fn last_look(
     })
 }
 
-async fn read_documents(client: &Client, has_a_preview: bool) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {
-    let mut documents = BTreeMap::new();
+/// Only then can a base have come ahead of the rest.
+async fn is_behind(client: &Client) -> Result<bool> {
+    status(client).await.map(|status| status.held < status.checkpoint)
+}
+
+/// If it `may_show_more` than it holds, it is asked what each shows.
+async fn read_documents(client: &Client, may_show_more: bool) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {
+    let (mut documents, mut spans) = (BTreeMap::new(), 0);
     for Listed { name, .. } in client.get::<Vec<Listed>>("/v1/docs").await? {
         let Document { text, markers, .. } = client.get(&document_path(&name)).await?;
         let mut shown = Shown { text: Digest::of(&text), markers, previewed: None, beside_a_preview: None };
-        if has_a_preview && documents.len() < MOST_ASKED_FOR_IDS {
+        if may_show_more && (documents.len() < MOST_ASKED_FOR_IDS || spans < MOST_SPANS) {
             let (ids, _, is_preview) = holdings_at(client, &format!("/v1/holdings?doc={name}")).await?;
+            spans += ids.spans().count();
             (shown.previewed, shown.beside_a_preview) = (is_preview.then(|| ids.clone()), Some(ids));
         }
         documents.insert(name.into(), shown);

@@ -359,6 +359,8 @@ impl<'a> PeerRunner<'a> {
         while let Some(socket) = self.socket.as_mut().filter(|_| self.user.is_due_texts()) {
             let message = socket.next().await.context("closed its socket at the end")??;
             self.hear(message)?;
+            // An answer to an earlier edit can make the user ask for a text again.
+            self.flush().await;
         }
         self.read_testimony()?;
         let _turn = self.host.turns_to_look.acquire().await?;

@@ -21,6 +21,6 @@ That halved the share, at a different hour and on a different host, and did not 
 
 ## What is left
 
-- **The first push is not traced.** It comes with the removal, when cleanup can at last go on for a whole day's markers. Profile hours 24 to 26.
+- **The first push** [was traced later](the-push-at-the-removal.md). It comes with the removal, when cleanup can at last go on for a whole day's markers.
 - A third of the time then goes to `thin_copy`, which replays a journal for each look at a document that has no view. Reviews and seals for shipmates both do that, and no checkpoint shortens the journals while the fleet is apart.
 - On this clock nearly every edit is late, and so is sealed. At true speed the same peers have 150 times the processor.

@@ -1,10 +1,10 @@
 # On a fast clock, a fleet with many markers falls apart and stays so
 
 - Class: hang
-- State: open
+- State: partly mended
 - Found by: `three-days.toml` on 43 hosts at 5d386a62, at 25 edits a second on a clock 80 times as fast
 - Cases: none
-- Test: none
+- Test: `a_past_author_seldom_reviews_a_busy_document_for_seals_that_have_seen_its_edits`, `a_slow_peer_rests_between_the_compactions_that_a_removal_allows_and_finishes_them`. No test on one machine shows what is left
 
 **How it showed.** A silent peer held up cleanup, and markers grew. From about hour 9 every peer was catching up without end. At hour 24 a station had 3.6 million markers and reached 6 of 600 members. A hub ran at a whole core, and measured round trips of up to 75 s. Authors were slowed, which did not help. The run was stopped, so its texts were not checked.
 
@@ -22,3 +22,6 @@ Reviews took half of a base's time on the first day and four fifths on the secon
 **Left to try.** A review parses all the wordings that its peer has kept since the oldest seal, which took a fifth of that base's time, and asks for the authors of whole passages, which took a sixth.
 
 **Since then** [the full fleet holds for the silent day](../three-days-again.md), at 16 edits a second on a clock of 150, and falls apart at the removal. One cause is mended: `a_gateway_reads_a_documents_seals_once_for_all_its_shipmates`.
+
+**At 0.14.0** routine reviews are put off, compaction is paced, and [a starved hub keeps its links' rates](a-starved-hub-paces-its-links-at-2-kbit.md). One run then held until hour 65, and two of a later build until hours 26 and 28.
+**It still fails.** [The journal](../the-push-at-the-removal.md) has the runs, the costs, and what is left.

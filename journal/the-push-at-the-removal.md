@@ -30,7 +30,7 @@ Slow hubs make more edits late, those bring more seals, and so on.
 | **Put off only the routine ones** | Chosen. A change is routine unless it adds a seal whose author may not have seen this peer's last edit there. |
 
 A routine review waits twenty times the usual rest, up to four minutes, and a cheap one does not wait. On a slow processor they also get only a fiftieth of the time that really passes, and a pause can last a quarter of an hour.
-All work on seals fell from 50% of an ordinary peer's time to 10% at hour 6, and was 15% around the removal.
+Parsing a seal also allocates less. All work on seals fell from 50% of an ordinary peer's time to 10% at hour 6, and was 15% around the removal.
 
 **The cost.** While people edit, a third party's side of a conflict that already stands can come minutes later, and so can the removal of a seal that a settlement has freed.
 
@@ -63,4 +63,4 @@ Now a sender whose lag is 1.5 s or more takes that much off each wait, does not 
 - **A hub has no room.** It takes 60 to 85% of a core with nothing wrong. A third of that codes changes for each of 30 children, and the leader's signatures of rows take up to a quarter.
   Its links do not share a coder, since 16 edits a second seem few to it.
 - **Being behind still makes more work for a hub.** A turn of ten seconds gathers enough for changes to be deferred, and then owed. In run 3 paying that off took 44% of one hub's time.
-  Its children then called the other hubs, and within an hour all links stalled. No fleet came together again while we watched.
+  Its children then called the other hubs, and within an hour all links stalled. Run 2 came together again for four hours, and then parted for good. The others did not while we watched.

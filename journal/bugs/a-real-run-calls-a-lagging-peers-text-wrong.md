@@ -15,3 +15,4 @@
 **What is left.** In a fleet with hundreds of streams and thousands of documents, those beyond that limit are still held against the peer's holdings. Such a run has usually failed already, for being behind.
 
 **At dc5297b0** `flood-quick.toml` showed both forms when it was given three minutes to settle. One run of `starved-return.toml` with one minute showed neither, though it did not come to rest.
+The case was run once with the fix, on a crowded machine, and was stopped after four minutes of its last look. So it is still listed as open.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-958 mended, 71 partly mended, 52 open, and 8 that no program can mend.
+959 mended, 74 partly mended, 49 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,7 +12,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | `only_a_camp_lists_a_collision` |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
-| [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | open | `a_lagging_peer_is_said_to_lack_an_anchor` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [If a revoked laptop renamed a folder, `bring-back` can list its new files under the new name, apart from the documents](bring-back-lists-a-new-file-under-the-folders-new-name.md) | wrong | open | `known_issue_a_file_that_a_revoked_peer_added_to_a_renamed_folder_comes_back_under_the_new_name` |
@@ -25,7 +24,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Two inserts changed sides on a third peer, with only a notice](stranded-inserts-change-sides-on-a-third-peer.md) | wrong | open | `known_issue_no_author_is_told_that_two_inserts_have_changed_sides_on_a_third_peer` |
 | [A removed camp that goes on typing needs more than three exchanges of parcels](a-camp-that-types-needs-more-exchanges.md) | hang | open | `known_issue_a_removed_camp_whose_two_laptops_type_during_every_exchange_stays_rejoining` |
 | [A disk without sparse files is full before the peer expects it](a-disk-without-holes-fills-early.md) | hang | open | `a_volume_without_holes_is_full_too_soon` |
-| [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | open | see its file |
 | [While two copies of one folder run, cleanup waits](cleanup-waits-while-two-copies-run.md) | hang | open | `known_issue_cleanup_goes_on_while_two_copies_of_a_folder_run` |
 | [While its API was being filled, a peer gave no answer within 8 s](crowded-api-gave-no-answer-in-time.md) | hang | open | see its file |
 | [On a FUSE file system, each new mount makes the folder count as a copy](each-mount-of-fuse-makes-a-copy.md) | hang | open | `a_new_mount_of_fuse_makes_a_copy` |
@@ -37,7 +35,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [Three of seven runs with folders missed a time limit under load](runs-with-folders-fail-to-keep-time-under-load.md) | hang | open | see its file |
 | [At 2 kbit/s, a fleet with many crossed edits takes hours to catch up](seals-outrun-a-thin-link.md) | hang | open | `known_issue_a_fleet_with_many_seals_catches_up_in_ten_minutes_at_2_kbit` |
 | [Peers that could reach each other do not link, on some paths](some-paths-pass-nothing.md) | hang | open | `known_issue_shipmates_whose_network_drops_udp_make_no_tunnel` |
-| [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | hang | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A write-off waits for a holder that reaches only a shipmate without its folder](write-off-waits-for-a-cut-off-holder.md) | hang | open | `a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder` |
 | [A member with a changed program can write in anyone's name](text-is-not-signed.md) | security | open | `known_issue_a_member_with_a_changed_program_writes_in_anothers_name` |
@@ -68,6 +65,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed peer took its crew's stale order over its host's](a-guest-took-two-orders.md) | wrong | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [A line that is added under the last entry can land in a colleague's new one](a-line-landed-in-a-colleagues-entry.md) | wrong | partly mended | `a line that %s types under an old entry stays in that entry` |
 | [Under `mirror`, some of a lone writer's saves become conflicts](a-lone-writers-saves-become-conflicts.md) | wrong | partly mended | `an_editor_that_has_begun_a_file_corrects_it_with_no_conflict` |
+| [When a real run ends in mid-catch-up, the checker calls the lagging peers' texts wrong](a-real-run-calls-a-lagging-peers-text-wrong.md) | wrong | partly mended | `a_peer_that_is_still_catching_up_fails_the_run_but_has_no_wrong_text` |
 | [After "Bring back", a report offered to add the text again](a-report-offered-text-that-was-back.md) | wrong | partly mended | `the page tells the operator what a revocation took out, and brings it back` |
 | [A garbled word that is wiped and restored has lost its conflict](a-restore-unmarks-a-garbled-word.md) | wrong | partly mended | `a_restore_brings_a_mark_back_at_once_though_whoever_wiped_it_is_shut_down` |
 | [A retry can double its edit on a disk that has gone back](a-retry-doubles-after-an-unseen-rollback.md) | wrong | partly mended | `a_bare_retry_on_an_old_disk_waits_for_a_neighbour_that_is_bringing_its_first_try` |
@@ -83,6 +81,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | partly mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [A removed ship that had written tens of megabytes died at each start, as soon as it had contact](a-return-took-fifteen-times-its-text.md) | crash | partly mended | `a_removed_ship_comes_home_in_a_few_times_what_it_has_typed` |
 | [A removed camp that reaches only another camp returns, and holds up cleanup again](a-camp-behind-another-holds-up-cleanup.md) | hang | partly mended | `a_camp_that_reaches_only_another_camp_holds_up_no_cleanup_even_after_a_return` |
+| [On a fast clock, a fleet with many markers falls apart and stays so](a-fast-clock-and-many-markers-part-the-fleet.md) | hang | partly mended | `a_past_author_seldom_reviews_a_busy_document_for_seals_that_have_seen_its_edits` |
 | [Among over 10,000 mirrored files, one line of a long log takes minutes](a-long-log-is-slow-among-many-files.md) | hang | partly mended | `a_line_that_is_added_to_a_long_log_is_no_editors_save_among_any_number_of_files` |
 | [A vessel's return with 20,000 edits took six hours on a fast clock](a-long-return-stalls-on-a-fast-clock.md) | hang | partly mended | `only_a_starved_peer_gives_a_backlog_more_than_the_rest_of_its_turn` |
 | [By parcel, a lone voter that restarts often is never confirmed](a-restarting-voter-is-never-confirmed-by-parcel.md) | hang | partly mended | `a_lone_voter_is_confirmed_by_one_exchange_whichever_laptops_make_it` |
@@ -97,6 +96,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | hang | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | hang | partly mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
+| [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | partly mended | see its file |
 | [Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time](the-peak-fails-since-the-fixes-of-0-11.md) | hang | partly mended | `scenarios/peak-short.toml` |
 | [A returning fleet spent its processors on building views again](views-were-built-again-for-each-late-edit.md) | hang | partly mended | `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` |
 | [A ship's backup brought back a document that was deleted for good](a-backup-published-an-emptied-document.md) | security | partly mended | `a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document` |
@@ -707,6 +707,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A replace-all in a large paste, soon after it, stopped the peer for 18 s](a-replace-all-in-a-new-paste-stopped-the-peer.md) | hang | mended | `so_does_a_replace_all_in_what_was_just_pasted` |
 | [A request for a file does not pass from one camp to another](a-request-for-a-file-stops-between-camps.md) | hang | mended | `a_request_passes_from_a_shipmate_through_the_base_to_another_camp_and_the_file_goes_only_once` |
 | [One slow write before a power cut made a sound disk count as a copy](a-slow-write-made-a-disk-a-copy.md) | hang | mended | `a_slow_drive_and_then_a_power_cut_make_no_copy` |
+| [A starved hub takes its own delays for slow links, and paces them at 2 kbit/s](a-starved-hub-paces-its-links-at-2-kbit.md) | hang | mended | `a_starved_hub_does_not_take_its_own_delays_for_slow_links` |
 | [Each append of a logger that never paused cost more than the last](a-steady-logger-slowed-without-bound.md) | hang | mended | `a_logger_that_never_pauses_keeps_its_seals_short` |
 | [A typist who was ahead of a slow peer had conflicts with their own keys](a-typist-had-conflicts-with-their-own-keys.md) | hang | mended | `a_typist_who_is_ahead_of_a_slow_peer_has_no_conflict_with_their_own_keys` |
 | [A voter's removal took over half an hour in a fleet that had been slow](a-voters-removal-waited-for-old-lag.md) | hang | mended | `a_fleet_that_was_slow_hands_its_seats_over_at_its_present_pace` |

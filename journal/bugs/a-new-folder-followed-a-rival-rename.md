@@ -10,3 +10,5 @@
 **Cause.** A file follows each rename of its folder that its author had not seen. It had not seen the other site's, but that was of the old folder.
 
 **Fix.** A file follows no rename of a folder that its author had seen another rename take away, if those two were made apart.
+
+**What failed.** At first a rename counted though it had been undone, so that folder's files stayed behind. A second independent test found that: `one_that_was_renamed_and_renamed_back_is_still_the_old_one`.

@@ -10,3 +10,6 @@
 **Cause.** Only a file that had changed since its export was looked for under another name, and only if its old path was free.
 
 **Fix.** With `--replace` each exported file is, whenever its old path no longer has its bytes, and they were not deleted there.
+
+**What failed.** At first a changed file followed too, though its old path was taken. A second independent test emptied the trash, after which a kept copy passed for the rename, and was overwritten.
+Where the path is taken, nothing follows now: an unchanged file is passed over with a warning, and a changed one is kept beside.

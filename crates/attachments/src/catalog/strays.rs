@@ -23,14 +23,24 @@ impl Catalog {
         let around = self.moves_around(path);
         // Its author had renamed that folder too, so this is another under the same name.
         let is_begun_anew = |it: &Move| {
-            let took_it = |other: &&Move| other.family.is_none() && other.apply(&it.from).is_some();
-            around.iter().copied().filter(took_it).any(|other| seen.has(other) && !it.seen.has(other))
+            around.iter().any(|other| seen.has(other) && !it.seen.has(other) && self.has_taken_away(other, &it.from))
         };
         let is_meant = |it: &&Move| !seen.has(it) && it.family.map_or_else(|| !is_begun_anew(it), |it| it == family);
         let crossed = around.iter().copied().filter(is_meant);
         let crossed = Vec::from_iter(crossed.filter_map(|it| Some((it, it.apply(path)?))));
         let is_first = |it: &Move| !crossed.iter().any(|(other, _)| it.seen.has(other));
         crossed.iter().filter(|(it, to)| is_first(it) && check_name(to).is_ok()).cloned().collect()
+    }
+
+    /// Whether the `first` rename has moved this `folder`, and those that followed have not brought it back.
+    fn has_taken_away<'a>(&'a self, first: &'a Move, folder: &str) -> bool {
+        let Some(to) = first.apply(folder).filter(|_| first.family.is_none()) else { return false };
+        let next = |(last, at): &(&'a Move, String)| {
+            let follows = |it: &&Move| it.family.is_none() && it.number > last.number && it.seen.has(last);
+            let later = self.moves_around(at).into_iter().filter(follows);
+            later.filter_map(|it| Some((it, it.apply(at)?))).min_by_key(|(it, _)| it.number)
+        };
+        std::iter::successors(Some((first, to)), next).all(|(_, at)| at != folder)
     }
 
     /// What its next step writes, for each rename that it follows.

@@ -70,6 +70,20 @@ fn a_folder_that_is_begun_anew_follows_no_rival_rename_of_the_old_one() {
 }
 
 #[test]
+fn one_that_was_renamed_and_renamed_back_is_still_the_old_one() {
+    let mut fleet = two_sites();
+    fleet.add(0, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();
+    fleet.share_all_tables();
+    fleet.change(0, |changes| changes.refile_folder("ice", Some("old"))).unwrap();
+    for (from, to) in [("ice", "crew"), ("crew", "ice")] {
+        fleet.change(1, |changes| changes.refile_folder(from, Some(to))).unwrap();
+    }
+    fleet.add(1, "ice/b", &[&bytes(2)], IfTaken::Refuse, false).unwrap();
+    fleet.settle_strays(0, &[]);
+    assert_eq!(sizes(&fleet), [("old/a", 1), ("old/b", 2)]);
+}
+
+#[test]
 fn the_last_to_be_deleted_is_the_first_in_the_trash_though_its_deleters_clock_is_behind() {
     let mut fleet = Fleet::new(0, &[0, 1, 1, 1], vec![FREE; 2]);
     fleet.add(3, "ice/a", &[&bytes(1)], IfTaken::Refuse, false).unwrap();

@@ -145,11 +145,15 @@ async fn a_restored_export_follows_a_rename_and_spares_what_has_the_old_name() {
     ada.says("mv map.pdf map-2026.pdf");
     put_file(&ada, "second/plan.pdf", "plan 2027");
     ada.says("import second");
-    ada.says("import backup --replace");
+    assert!(warnings(&ada, "import backup --replace").contains("is listed as plan-2026.pdf"));
     for (path, bytes) in [("plan.pdf", "plan 2027"), ("plan-2026.pdf", "plan 2026"), ("map-2026.pdf", "map 2026")] {
         comes_to_hold(&ada, path, bytes).await;
     }
     assert_eq!(entries(&ada, "/v1/files").await.len(), 3);
+    // The other may be only a copy, so a change does not go there.
+    put_file(&ada, "backup/plan.pdf", "plan, corrected");
+    assert!(warnings(&ada, "import backup").contains("so yours is kept as"));
+    comes_to_hold(&ada, "plan-2026.pdf", "plan 2026").await;
 }
 
 #[tokio::test]

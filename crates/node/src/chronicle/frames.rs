@@ -94,15 +94,28 @@ pub fn scan(file: &dyn File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8
     Ok(())
 }
 
-/// Whether more of it is unsound than the end of a write that a crash has torn.
+/// Whether more of it is unsound than the ends of writes that crashes have torn.
 pub fn is_damaged(file: &dyn File) -> io::Result<bool> {
     let (len, mut end, mut has_a_hole) = (file.bytes()?, 0, false);
     scan(file, len, |_, place, _| {
-        has_a_hole |= place.offset != end;
+        has_a_hole |= place.offset != end && !is_torn(file, end, place.offset - end);
         end = place.offset + u64::from(place.len);
     })?;
     let mut next = [0; MAGIC.len()];
     Ok(has_a_hole || file.read(end, &mut next).is_ok() && next != MAGIC && (end == 0 || next != [0; MAGIC.len()]))
+}
+
+/// Whether these bytes are the start of a frame, behind which a later run has gone on. Not so a whole one with a spoilt length.
+fn is_torn(file: &dyn File, offset: u64, len: u64) -> bool {
+    let Some(mut piece) = u32::try_from(len).ok().and_then(|len| read(file, Place { offset, len }).ok()) else {
+        return false;
+    };
+    if piece.len() < HEADER_BYTES {
+        return piece.iter().zip(MAGIC).all(|(&byte, due)| byte == due);
+    }
+    let is_short = piece[..4] == MAGIC && whole_len(&piece) > len;
+    piece[8..12].copy_from_slice(&(len as u32 - HEADER_BYTES as u32).to_le_bytes());
+    is_short && parse(&piece).is_none()
 }
 
 /// Gives zeros for each page that cannot be read, so that a bad sector is like any other damage.
@@ -132,5 +145,25 @@ impl Seek for Forgiving<'_> {
             SeekFrom::End(by) => self.len.saturating_add_signed(by),
         };
         Ok(self.at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_damaged_after(spoil: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let (mut bytes, file) = (Vec::new(), tempfile::tempfile().unwrap());
+        (0..2).for_each(|key| push(&mut bytes, key, &[7; 30]));
+        spoil(&mut bytes);
+        push(&mut bytes, 2, &[7; 300]);
+        File::write(&file, 0, &bytes).unwrap();
+        is_damaged(&file).unwrap()
+    }
+
+    #[test]
+    fn a_torn_write_is_no_damage_once_more_has_been_written_but_any_flipped_bit_is() {
+        assert!((50..=100).all(|len| !is_damaged_after(|bytes| bytes.truncate(len))));
+        assert!((0..800).all(|bit| is_damaged_after(|bytes| bytes[bit / 8] ^= 1 << (bit % 8))));
     }
 }

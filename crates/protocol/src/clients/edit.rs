@@ -7,7 +7,7 @@ use super::crossed;
 use super::lines::on_a_new_line;
 use super::rebase::{Rebased, ids_at, rebase, without_the_unchanged};
 use super::retry::{Attempt, answer_retry, deny, refuse};
-use crate::api::{Passage, Rejection, Reply, Revision};
+use crate::api::{Passage, Rejection, Reply, Revision, RunId};
 use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
@@ -36,6 +36,14 @@ pub enum Draft {
 }
 
 impl Draft {
+    /// A retry names the same `run`. A script whose counter has gone back with its disk names another, and means a new edit.
+    pub fn hash(&self, doc: &str, id: &str, run: Option<RunId>) -> RequestHash {
+        match run.filter(|_| self.base().is_none()) {
+            Some(run) => RequestHash::of(doc, id, &(self, run.0)),
+            None => RequestHash::of(doc, id, self),
+        }
+    }
+
     /// Whether it names no base, and its `attempt` no run. It could then take effect in any run.
     pub fn is_bare(&self, attempt: &Attempt) -> bool {
         attempt.run.is_none() && self.base().is_none()
@@ -79,7 +87,7 @@ pub fn save<'a>(
         return Err(Rejection::BadId);
     }
     let name = documents.identity(doc).clone();
-    let hash = || RequestHash::of(&name, &id, &draft);
+    let hash = || draft.hash(&name, &id, run);
     if let Some(answer) = answer_retry(env, documents, reports, doc, &id, || Some(hash())) {
         return answer;
     } else if draft.base().is_some_and(|base| !documents.catalog[doc].is_of_this_run(base)) {

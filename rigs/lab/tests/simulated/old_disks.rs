@@ -448,6 +448,28 @@ fn another_edit_under_an_id_that_went_with_the_disk_is_saved() {
     assert!(first != second && fleet.losses(ship).is_empty());
 }
 
+#[test]
+fn so_is_the_same_line_under_that_id_if_it_names_the_present_run() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    let enter = |fleet: &mut Fleet, run| {
+        let entry = Request::Append { doc: Fleet::LOG.into(), id: "reading-1".into(), text: "200 l drawn.\n".into() };
+        assert!(matches!(fleet.ask(ship, &entry.in_run(run)), Some(Ok(Reply::Saved { .. }))));
+        fleet.settle();
+        fleet.text(base).matches("drawn").count()
+    };
+    let backup = fleet.backup(ship);
+    fleet.start(ship);
+    fleet.settle();
+    let first_run = fleet.inspect(ship, |it| it.run());
+    assert_eq!(enter(&mut fleet, first_run), 1);
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(enter(&mut fleet, first_run), 1, "that is its retry");
+    let second_run = fleet.inspect(ship, |it| it.run());
+    assert_eq!(enter(&mut fleet, second_run), 2);
+}
+
 /// The script means a second entry. Its request is the very one that a retry would be, and meets the same disks.
 #[test]
 fn known_issue_a_new_bare_edit_with_the_id_and_text_of_a_lost_one_passes_for_its_retry() {

@@ -22,6 +22,15 @@ impl Attached<'_> {
         let changed = exported.filter(|it| !it.hashes.contains(&hash));
         let renamed =
             if self.manner == Manner::Replace { exported } else { changed }.and_then(|it| self.new_name_of(it));
+        // Once the trash is emptied, a rename cannot be told from a copy and a replacement. So nothing is overwritten.
+        let is_taken = exported.is_some_and(|it| self.listed.contains_key(&it.name));
+        if let Some(now) = renamed.filter(|_| is_taken && changed.is_none()) {
+            return Ok(Outcome::Warning(format!(
+                "{} is listed as {now}, so what has its old name stays; to overwrite that, import a copy with --replace",
+                file.display()
+            )));
+        }
+        let renamed = renamed.filter(|_| !is_taken);
         let name = renamed.or(record.as_ref().map(|it| &it.name)).map_or(name, |it| it);
         let bases = record.as_ref().map_or(&[][..], |it| &it.hashes);
         let there = self.listed.get(name);

@@ -35,7 +35,6 @@ Git also calls neighbouring changes a conflict. Where both sides had changed the
 - **That a whole line can always be typed with its end.** A late word in the old line lands behind the new one. At the end of a document that looks like an appended entry,
   and the story `imports` found it unflagged in two runs of three. Now the last line end stays. The price is the 43 above: two imports of the last line, apart, share one end.
   Before, there were none. To type the line end *before* the last line might give both, and was not tried.
-  Seals have since learnt to tell such a word from an entry, and [the line end goes with its line again](bugs/an-imported-last-row-ran-into-the-next.md).
 - **That steps of 8 MB are cheap enough.** Each read the document and stored the base again, so new files of 6, 24 and 96 MB took 0.18, 1.0 and 12.4 s of processor. The rest of a long
   end is now appended under one record, in 0.19, 0.56 and 1.9 s, or 0.22, 0.71 and 3.8 on a busier machine. Large changes in the middle still take steps.
 

@@ -1,14 +1,13 @@
-# A last row that `import` had corrected ran into a colleague's new one
+# A last row that `import` has corrected can run into a colleague's new one, under a conflict
 
 - Class: wrong
-- State: mended
+- State: open
 - Found by: an independent test of the clients
-- Test: `a_corrected_last_row_keeps_its_line_end_when_a_colleague_appends_one_and_deletes_it`, `so_is_one_in_the_last_line`
+- Test: `known_issue_a_corrected_last_row_loses_its_line_end_when_a_colleague_appends_one_and_deletes_it`
 
-**How it showed.** While apart, one person corrected the last row of a table by a file. Another appended a row, and deleted the one before. It read `11:00,18,SW12:00,20,S`, under a conflict.
+**How it shows.** While apart, one person corrects the last row of a table by a file. Another appends a row, and deletes the one before. It reads `11:00,18,SW12:00,20,S`, under a conflict.
 
-**Cause.** An import left the document's last line end in place, and typed none. The other's delete took that one. [It had been kept](../import-by-lines.md#wrong-guesses) because a late word behind the new line passed for a log's entry.
+**Cause.** An import [leaves the document's last line end in place](../import-by-lines.md#wrong-guesses), and types none. The other's delete takes that one.
 
-**Fix.** That rule is deleted, so each line is typed with its own end. Seals no longer need it: on three real peers, 42 late edits met an import of the last line, with either author at sea, and 39 were marked.
-
-**Cost.** The other three had begun a new line at the end of the old one. That line now stands whole below an empty one, with no conflict. All 42 were marked before.
+**Tried, and undone.** To type each line with its own end. That mends this case. On three real peers 42 late edits then met an import of the last line, and 39 were marked, where all had been. The other three were whole new lines, which seemed harmless.
+But the late words then stand behind the last line end. A second independent test appended an entry, which ran into them and ended their conflict, in 10 of 12 runs. Garbled text with no mark is worse, so `so_is_one_in_the_last_line` now demands that line end.

@@ -18,6 +18,8 @@ struct Splice {
     typed: Range<usize>,
     /// How many characters it inserts before those, to end an open line.
     lead: usize,
+    /// The last of those lines takes over the document's last line end.
+    keeps_the_end: bool,
 }
 
 /// Each region has its change. `origins` are those of the base, and of the document.
@@ -31,9 +33,9 @@ pub(super) fn of(
     let splices = splices(texts, regions, changes);
     let (document, file) = (texts.document.text.len(), texts.file.count());
     Merged {
-        is_at_the_end: splices
-            .last()
-            .is_some_and(|it| !it.typed.is_empty() && it.typed.end == file && it.bytes.end == document),
+        is_at_the_end: splices.last().is_some_and(|it| {
+            !it.typed.is_empty() && it.typed.end == file && (it.keeps_the_end || it.bytes.end == document)
+        }),
         patches: patches(&splices),
         passages: passages(texts, origins.1, changes, &splices, offers),
         origins: next_origins(texts, origins, regions, changes, &splices),
@@ -48,6 +50,7 @@ fn splices(Texts { base, document, file }: &Texts, regions: &[Region], changes: 
         inserted: file.all[typed.clone()].iter().flat_map(|line| [line.words, line.end]).collect(),
         typed: typed.clone(),
         lead: 0,
+        keeps_the_end: false,
     };
     let changes = changes.iter().filter(|change| !change.deleted.is_empty() || !change.typed.is_empty());
     let mut splices = Vec::from_iter(changes.clone().map(|change| splice(&change.deleted, &change.typed)));
@@ -75,6 +78,18 @@ fn splices(Texts { base, document, file }: &Texts, regions: &[Region], changes: 
             (splice.bytes.start, splice.characters.start) =
                 (splice.bytes.start - end.len(), splice.characters.start - end.len());
         }
+    }
+    // A late word in the old lines lands behind the new ones. At the very end, only an old line end behind it tells it
+    // from an entry that was appended.
+    if let Some((splice, last)) = splices.last_mut().zip(document.closed().last())
+        && splice.bytes.end == document.text.len()
+        && !document.is_open()
+        && splice.bytes.len().min(splice.inserted.len()) > last.end.len()
+        && file.closed().get(splice.typed.end - 1).is_some_and(|line| line.end == last.end)
+    {
+        splice.inserted.truncate(splice.inserted.len() - last.end.len());
+        [&mut splice.bytes, &mut splice.characters].into_iter().for_each(|range| range.end -= last.end.len());
+        splice.keeps_the_end = true;
     }
     splices
 }
@@ -205,6 +220,10 @@ fn next_origins(
         {
             next.push(file.position(typed.start), Origin::Typed((inserted + splice.lead) as u64));
             inserted += splice.inserted.chars().count();
+            if splice.keeps_the_end {
+                let end = file.all[typed.end - 1].end.len();
+                next.push(file.position(typed.end) - end, of_document.at(document.position(document.count()) - end));
+            }
         }
         done = (typed.end, deleted.end);
     }

@@ -253,9 +253,9 @@ fn a_line_that_one_moved_and_the_other_deleted_is_named() {
 }
 
 #[test]
-fn the_last_line_is_typed_with_its_own_end() {
+fn the_last_line_end_stays_so_that_a_late_word_does_not_pass_for_an_entry() {
     let patches = Export::of("Set 45\n").import("Set 55\n").patches;
-    assert_eq!(patches, [Patch(0, 7, "".into()), Patch(0, 0, "Set 55\n".into())]);
+    assert_eq!(patches, [Patch(0, 6, "".into()), Patch(0, 0, "Set 55".into())]);
 }
 
 #[test]

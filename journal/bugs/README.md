@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-959 mended, 74 partly mended, 49 open, and 8 that no program can mend.
+960 mended, 74 partly mended, 50 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -13,6 +13,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
+| [A last row that `import` has corrected can run into a colleague's new one, under a conflict](an-imported-last-row-ran-into-the-next.md) | wrong | open | `known_issue_a_corrected_last_row_loses_its_line_end_when_a_colleague_appends_one_and_deletes_it` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
 | [If a revoked laptop renamed a folder, `bring-back` can list its new files under the new name, apart from the documents](bring-back-lists-a-new-file-under-the-folders-new-name.md) | wrong | open | `known_issue_a_file_that_a_revoked_peer_added_to_a_renamed_folder_comes_back_under_the_new_name` |
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
@@ -152,6 +153,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A moved line has a false side that deletes it](a-moved-line-has-a-false-side.md) | lost | mended | `one_who_corrects_beside_a_moved_line_has_no_whole_side_that_deletes_it` |
 | [Under `mirror`, a colleague's line that had been moved could go with only a report](a-moved-line-went-to-a-report.md) | lost | mended | `days_that_once_went_wrong_go_well` |
 | [A short outage turns an append to a new document into a conflict over all of it](a-new-document-becomes-one-conflict.md) | lost | mended | `a_colleague_may_go_on_with_a_document_that_was_made_in_a_short_outage` |
+| [After a lost disk, a line that named the present run passed for a retry](a-new-line-in-a-new-run-passed-for-a-retry.md) | lost | mended | `so_is_the_same_line_under_that_id_if_it_names_the_present_run` |
 | [A parcel's edits never reached a shipmate that was asleep when it was unpacked](a-parcels-edits-missed-a-shipmate.md) | lost | mended | `a_shipmate_that_slept_while_a_parcel_was_unpacked_gets_its_edits` |
 | [A peer deleted a colleague's typing, which read like its own restore](a-peer-took-typing-for-a-second-copy.md) | lost | mended | `a_restore_deletes_no_typing_that_reads_like_its_own` |
 | [A dialog acted on what had changed while it was open, or came back by itself](a-question-outlived-its-subject.md) | lost | mended | `%s spares what was written while it was asking` |
@@ -372,7 +374,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [The advice of `import` erased colleagues' work](advice-to-replace-erased-other-work.md) | wrong | mended | `the_advice_for_a_file_that_no_peer_has_concerns_only_that_file` |
 | [While no checkpoint had any text, an emptied disk passed for a sound one](an-emptied-disk-passed-for-sound-in-a-young-fleet.md) | wrong | mended | `an_emptied_disk_knows_that_it_is_one_though_no_checkpoint_has_any_text` |
-| [A last row that `import` had corrected ran into a colleague's new one](an-imported-last-row-ran-into-the-next.md) | wrong | mended | `a_corrected_last_row_keeps_its_line_end_when_a_colleague_appends_one_and_deletes_it` |
 | [An old copy that was behind imposed a guess on a shipmate's order](an-old-copy-that-was-behind-imposed-a-guess.md) | wrong | mended | `an_old_copy_that_is_behind_takes_a_shipmates_order_among_text_that_it_lacks` |
 | [An edit with an older base made "58 psi" of 48 and 55, with no conflict](an-older-base-garbled-a-number.md) | wrong | mended | `two_changes_to_one_sentence_are_a_conflict_in_which_each_can_be_chosen` |
 | [A wording that its author had replaced was offered as a side](an-outdated-wording-was-offered-as-a-side.md) | wrong | mended | `a_wording_that_an_import_has_outdated_is_no_side_though_no_checkpoint_has_the_import` |
@@ -902,6 +903,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | mended | `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` |
 | [The demo now and then did not start, because a port was taken](demo-loses-its-port.md) | promise | mended | `no_port_is_one_that_another_program_could_be_handed` |
 | [Laptops on different dates made the daily contact every quarter of an hour](different-dates-defeated-the-daily-contact.md) | promise | mended | `laptops_on_different_dates_share_one_contact_a_day` |
+| [After two plain power cuts, `doctor` called the history damaged](doctor-called-a-torn-history-damaged.md) | promise | mended | `a_torn_write_is_no_damage_once_more_has_been_written_but_any_flipped_bit_is` |
 | [After a plain power cut, `doctor` can say that the disk may be wearing out](doctor-calls-a-torn-page-damage.md) | promise | mended | `a_page_that_a_power_cut_has_torn_in_one_file_is_no_damage` |
 | [After a kill between the renames of a new table, `doctor` reported damage](doctor-took-a-renewal-for-damage.md) | promise | mended | `a_stop_between_the_renames_of_a_new_table_is_no_damage` |
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |

@@ -20,7 +20,7 @@ each byte was in the slot, in the log's frame, in the two buffers of the log's t
 
 - A commit of over 20 MiB skips the log and is a flush, as a large base is. A long slot grows by an eighth at a time, and gets its block headers in place.
 - Recovery moves or borrows the changes, and reads them one at a time where it needs only their ids.
-- After such a commit, the reports are made in the next turn. A look writes the cases again only if they have changed.
+- After such a commit, the reports are made in the next turn. Such a look writes the cases again only if they have changed.
 
 **That was not enough.** Under a cap of 256 MiB the table still died, even at 60 MB, and the log died once. The heap's peak had hidden a fourth copy: the allocator keeps the freed changes, while the slots that take their place are mapped apart.
 So a document with over 16 MiB of stranded text is now issued in about eight parts, one in each turn. What is issued stays on the stranded list, as it does when another peer has carried it, and the old copy goes in a turn of its own.

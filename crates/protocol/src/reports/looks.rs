@@ -14,7 +14,7 @@ use crate::documents::{Documents, Metadata, fleet_copy_keeping, journal, strande
 use crate::env::Env;
 use crate::first::First;
 use crate::ledger::{Ledger, Member};
-use crate::store::Store;
+use crate::store::{Store, is_overgrown};
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
 
@@ -242,7 +242,8 @@ impl Reports {
         self.log.settle(store, First::from_iter(settled), &First::from_iter(exact));
         env.counts.add("case kept for a lost edit", missing as u64);
         let due = if missing == open.len() { Due::OnAReturn } else { Due::OnACut };
-        if is_changed || open.len() < count || open.is_empty() {
+        // After a large return, the same cases again would be a third copy of its text in memory.
+        if is_changed || open.len() < count || open.is_empty() || !is_overgrown(store) {
             self.cases.rewrite(store, doc, &open);
         }
         self.cases.keep_only(doc, &open, level.index, due);

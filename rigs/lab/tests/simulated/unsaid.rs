@@ -209,3 +209,10 @@ fn a_provisional_exact_is_taken_back_as_soon_as_damage_takes_its_case() {
     come_home(&mut fleet, ship);
     fleet.assert_promises_kept();
 }
+
+#[test]
+#[should_panic(expected = "has gone with no delete, report or loss")]
+fn known_issue_damage_takes_a_stranded_edit_and_its_receipt_and_no_loss_has_its_text() {
+    let tally = driftline_lab::fuzz::run_bad_disks::<false>(9_170_203, false);
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-960 mended, 74 partly mended, 50 open, and 8 that no program can mend.
+960 mended, 74 partly mended, 51 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,6 +9,7 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
+| [Damage took a stranded edit and its receipt, and no loss had its text](a-stranded-edit-went-with-its-receipt-unnamed.md) | lost | open | `known_issue_damage_takes_a_stranded_edit_and_its_receipt_and_no_loss_has_its_text` |
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | `only_a_camp_lists_a_collision` |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |

@@ -41,6 +41,26 @@ The fourth question only counted, so [any sentence could pay for one that went](
 | Two sentences that share no id are versions only in one place, and if no other there is as much like either | Rows and steps that look alike |
 | No word passes one that was there before | A line that is put elsewhere |
 
+The oracle is `conflicts/whole_lines.rs` in the simulator's tests: two to five edits of a text of five lines, in five forms, by patch or import, some with lines that differ in one word.
+
+| | Before | After |
+|---|--:|--:|
+| Its histories with a faulty choice | 41 of 400 | [7 of 5,000](bugs/a-rare-choice-still-touches-an-undisputed-line.md) |
+| Its sides that can be chosen | 48% | 35% |
+| Real peers, 1,600 documents with four edits each: faults found in choices | 25 | 0 |
+| Sides that can be chosen in 500 of those, edited by files | 48% | 32% |
+| And in 500, edited by the API | 56% | 43% |
+| `fuzz --crossings`, 400 seeds from 910000: conflicts with two choices | 52% | 45% |
+| Those that were edited since, with any choice | 48% | 46% |
+| The same in `fuzz --corrections`, 200 seeds | 33% | 33% |
+
+The real peers and the corrections ran just before the last two rules were added, which concern the seeds below. Other fixes of seals lie between the columns too.
+
+**What failed.** A gap in a sentence's ids was first taken as proof that its author had deleted there. Old corrections leave gaps too, as does the delete of the line above. It now counts only if nothing else explains that author's seal.
+Half of the words in common was too strict for lines of three words, and one word too loose, since "the" is one. They may now differ in two.
+If one side deletes the first of two words and the other replaces the second, their wordings share no letter, and a good choice was withheld (seed 910098). The ids of what is gone show that they were neighbours.
+Two wordings that both begin at the passage's edge need not go on with one sentence: one may be a new line (seed 910074).
+
 ## Text that was just typed
 
 The false sides had another root. A pending seal grows while its author edits in it, until a checkpoint has the last key. In an outage it is then published whole, though the rival had had nearly all of it.

@@ -255,3 +255,9 @@ fn two_changes_that_leave_no_word_of_a_line_are_rivals_and_two_lines_in_mid_typi
         assert!(tally.failures.is_empty(), "{tally}");
     }
 }
+
+#[test]
+#[should_panic(expected = "brings back what nobody disputes")]
+fn known_issue_a_gap_that_an_old_correction_left_passes_for_a_delete() {
+    judge([50931]);
+}

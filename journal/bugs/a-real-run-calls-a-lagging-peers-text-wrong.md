@@ -3,7 +3,7 @@
 - Class: wrong
 - State: partly mended
 - Found by: `scenarios/starved-return.toml`, in both runs that did not come to rest, of which one had the protocol of 29b24160
-- Cases: `a_lagging_peer_is_said_to_lack_an_anchor`
+- Cases: none
 - Test: `a_peer_that_is_still_catching_up_fails_the_run_but_has_no_wrong_text` in `rigs/lab/tests/hosts.rs`
 
 **How it showed.** Beside the failures to settle, as "holds the insert, but not its anchor", and as texts with another hash than the replica's. Only peers that were still behind had them. Two such peers often showed the very same text, where the checker expected two different ones.
@@ -15,4 +15,4 @@
 **What is left.** In a fleet with hundreds of streams and thousands of documents, those beyond that limit are still held against the peer's holdings. Such a run has usually failed already, for being behind.
 
 **At dc5297b0** `flood-quick.toml` showed both forms when it was given three minutes to settle. One run of `starved-return.toml` with one minute showed neither, though it did not come to rest.
-The case was run once with the fix, on a crowded machine, and was stopped after four minutes of its last look. So it is still listed as open.
+A second flood, at e63e2eff and so before the fix, had no missing anchor. That is too unsure for a case. One with the fix was stopped after four minutes of its last look, on a crowded machine.

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent reading of the project's record
 - Cases: `a_wait_for_a_quorum_outlasts_its_advice`
-- Test: that case, which is expected to fail. It is the first seed of the list
+- Test: that case, which is expected to fail. It replays the first seed of the list, shrunk: the whole seed has since got a history that passes
 
 **How it shows.** Two fuzz seeds spun in a save, and two soaks in `mirror`. In six seeds, trees never met or a council could not be restored. [The list](../untraced-seeds.md) has them.
 

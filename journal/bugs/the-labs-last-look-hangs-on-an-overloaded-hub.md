@@ -13,3 +13,5 @@ The peer answered HTTP at once. In the first run the lab gave up after a quarter
 
 **One way to it is mended, found by reading.** An append that is answered `run_ended` makes the user watch its document again. That raises the count, but the last look never sent what was added to its outbox while it waited.
 It now does. That fits a peer that still had edits to answer, but we did not reproduce the hang, and have no test of it.
+
+**Seen again** at e63e2eff, before that change, in one of three runs of `flood-quick.toml` on one core with three minutes to settle. The lab and `site.0.0` were both idle when it was stopped, eight minutes into the last look.

@@ -27,12 +27,6 @@ def play(fault: str, *words: object) -> None:
         raise RuntimeError(ran.stdout[-500:])
 
 
-def flood(fault: str) -> None:
-    """With the time to settle that `overload-quick.toml` has. It takes five minutes."""
-    scenario, program = ROOT / "scenarios/flood-quick.toml", ROOT / "rigs/on-one-core"
-    play(fault, "run", scenario, "--mode", "real", "--settle", "3m", "--program", program)
-
-
 @case
 def a_shipmate_turns_two_passages() -> None:
     play("PASSING ORDER", "fuzz", "--voyages", "--seeds", 1, "--first", 8_500_018)
@@ -40,17 +34,14 @@ def a_shipmate_turns_two_passages() -> None:
 
 @case
 def a_wait_for_a_quorum_outlasts_its_advice() -> None:
-    play("cause: NoQuorum", "fuzz", "--seeds", 1, "--first", 1_710_000_846)
+    play("cause: NoQuorum", "replay", CASES_FOLDER / "a-wait-for-a-quorum.txt")
 
 
 @case
 def a_flood_is_not_over_three_minutes_after_its_load() -> None:
-    flood("at the end, with all in contact")
-
-
-@case
-def a_lagging_peer_is_said_to_lack_an_anchor() -> None:
-    flood("but not its anchor")
+    """That is what `overload-quick.toml` has. It takes five to ten minutes."""
+    scenario, program = ROOT / "scenarios/flood-quick.toml", ROOT / "rigs/on-one-core"
+    play("at the end, with all in contact", "run", scenario, "--mode", "real", "--settle", "3m", "--program", program)
 
 
 if __name__ == "__main__":

@@ -192,16 +192,16 @@ def a_laptop_that_was_off_sends_from_a_paused_site() -> None:
 
 @case
 def a_volume_without_holes_is_full_too_soon() -> None:
-    """75 MB are pasted on exFAT, where room is made so that 30 MiB stay free. Control: ext4."""
+    """Up to 150 MB are pasted on exFAT, where room is made so that 30 MiB stay free. Control: ext4."""
     with Fleet() as fleet:
         image = fleet.root / "image"
-        subprocess.run(["truncate", "--size=256M", image], check=True)
+        subprocess.run(["truncate", "--size=512M", image], check=True)
         subprocess.run(["mkfs.exfat" if TRIGGER else "mkfs.ext4", image], check=True, capture_output=True)
         kind = "exfat-fuse" if TRIGGER else "ext4"
         with mounted(disk := fleet.root / "disk", "mount", "-t", kind, "-o", "loop", image):
             ada, rng = found_on(fleet, disk), random.Random(1)
             (ballast := disk / "ballast").write_bytes(bytes(shutil.disk_usage(disk).free - 30 * MIB))
-            for number in range(150):
+            for number in range(300):
                 if "cannot save anything" in ada.log():
                     break
                 lacking = max(0, 30 * MIB - shutil.disk_usage(disk).free)

@@ -16,7 +16,7 @@ So a colleague's change of any age passed for live typing.
 **Fix.** Such a key is first held against the colleagues' changes that are over three seconds old, word by word. Only newer ones are live typing.
 The same garbled a word if the colleague was another client of that peer, on the same base, since its key passed for the typist's own. A key that meets nothing after a pause of ten seconds, or six in a busy document, now ends that claim for all before it.
 
-**Wrong guess.** At first whole sentences were compared, and any key after a pause ended the claim. A client that is far behind a starved peer then published a seal for each key.
+**Wrong guess.** At first whole sentences were compared, and any key after a pause ended the claim. A client that is far behind a starved peer then published a seal for each key: 12,114 bytes for the 30 keys of its test, against under 300 now.
 Runs of `three-days` with that build published twice the seals and fell early, though this was not proved to be the cause. They have not been repeated.
 
 **Cost.** A client that is over three seconds behind its own peer gets a conflict where it types in a word that a colleague has changed. Two clients of one peer that send keys on one base, with no such pause, still pass for one typist.

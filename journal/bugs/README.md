@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-960 mended, 75 partly mended, 51 open, and 8 that no program can mend.
+960 mended, 75 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -20,6 +20,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | `only_a_camp_lists_a_collision` |
+| [Three fresh seeds leave a needless conflict](rare-needless-conflicts-of-fresh-seeds.md) | wrong | open | `known_issue_three_fresh_seeds_leave_a_needless_conflict` |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | `a_shipmate_turns_two_passages` |
 | [Smaller misses that have no file of their own](smaller-misses.md) | wrong | open | `known_issue_a_time_can_go_unanswered_though_an_answer_is_owed` |

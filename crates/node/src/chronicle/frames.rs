@@ -8,6 +8,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 const MAGIC: [u8; 4] = *b"\xffDH1";
 const PAGE_BYTES: usize = 4096;
+const SECTOR_BYTES: u64 = 512;
 const HEADER_BYTES: usize = 20;
 
 /// Where a frame is.
@@ -110,7 +111,11 @@ fn is_torn(file: &dyn File, offset: u64, len: u64) -> bool {
     let Some(mut piece) = u32::try_from(len).ok().and_then(|len| read(file, Place { offset, len }).ok()) else {
         return false;
     };
-    if piece.len() < HEADER_BYTES {
+    // A file may have got its length and not its last sectors. A sector that is zeroed later seldom ends just where a frame does.
+    let last_sector = ((offset + len - 1) % SECTOR_BYTES + 1).max(HEADER_BYTES as u64);
+    if piece.iter().rev().take(last_sector as usize).all(|&byte| byte == 0) {
+        return true;
+    } else if piece.len() < HEADER_BYTES {
         return piece.iter().zip(MAGIC).all(|(&byte, due)| byte == due);
     }
     let is_short = piece[..4] == MAGIC && whole_len(&piece) > len;
@@ -164,6 +169,8 @@ mod tests {
     #[test]
     fn a_torn_write_is_no_damage_once_more_has_been_written_but_any_flipped_bit_is() {
         assert!((50..=100).all(|len| !is_damaged_after(|bytes| bytes.truncate(len))));
+        assert!(!is_damaged_after(|bytes| bytes[50..].fill(0)) && !is_damaged_after(|bytes| bytes.resize(3000, 0)));
+        assert!(is_damaged_after(|bytes| bytes[40..90].fill(0)));
         assert!((0..800).all(|bit| is_damaged_after(|bytes| bytes[bit / 8] ^= 1 << (bit % 8))));
     }
 }

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-960 mended, 75 partly mended, 52 open, and 8 that no program can mend.
+958 mended, 76 partly mended, 52 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -9,14 +9,14 @@ Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [Damage took a stranded edit and its receipt, and no loss had its text](a-stranded-edit-went-with-its-receipt-unnamed.md) | lost | open | `known_issue_damage_takes_a_stranded_edit_and_its_receipt_and_no_loss_has_its_text` |
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | `only_a_camp_lists_a_collision` |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A last row that `import` has corrected can run into a colleague's new one, under a conflict](an-imported-last-row-ran-into-the-next.md) | wrong | open | `known_issue_a_corrected_last_row_loses_its_line_end_when_a_colleague_appends_one_and_deletes_it` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
-| [If a revoked laptop renamed a folder, `bring-back` can list its new files under the new name, apart from the documents](bring-back-lists-a-new-file-under-the-folders-new-name.md) | wrong | open | `known_issue_a_file_that_a_revoked_peer_added_to_a_renamed_folder_comes_back_under_the_new_name` |
+| [`bring-back` moves or deletes a folder's attachments, and leaves its documents](bring-back-parted-attachments-from-their-documents.md) | wrong | open | `known_issue_a_revoked_peers_rename_of_a_folder_comes_back_only_for_its_attachments` |
+| [`bring-home` moves or deletes the attachments of a document that stays](bring-home-parted-attachments-from-their-documents.md) | wrong | open | `known_issue_a_document_that_stays_in_a_folder_loses_its_attachments_when_the_other_side_comes_home` |
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | `only_a_camp_lists_a_collision` |
@@ -81,6 +81,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `a_copy_at_sea_cannot_tell_whether_it_is_old_and_vouches_for_nothing` |
 | [Rarely, a conflict in text that was just typed has a false side, and an entry conflicts](rare-false-sides-in-text-that-was-just-typed.md) | wrong | partly mended | `known_issue_a_guard_stays_after_a_correction_right_below_lines_that_its_author_added_later` |
+| [Rows that end in a carriage return alone conflicted, and each choice dropped the other site's](rows-with-carriage-returns-conflicted.md) | wrong | partly mended | `nor_do_rows_that_end_in_a_carriage_return_alone` |
 | [Some edits that cross get no conflict](some-crossings-get-no-mark.md) | wrong | partly mended | `a_line_that_one_moves_and_another_deletes_is_a_conflict` |
 | [A thief's deletes in a ship's new text come home](thiefs-deletes-in-new-text-come-home.md) | wrong | partly mended | `the_crews_words_come_home_once_and_in_order_whatever_the_thief_has_done` |
 | [A removed ship that had written tens of megabytes died at each start, as soon as it had contact](a-return-took-fifteen-times-its-text.md) | crash | partly mended | `a_removed_ship_comes_home_in_a_few_times_what_it_has_typed` |
@@ -176,6 +177,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Choosing a side deleted the rest of a manual](a-side-stood-for-more-than-its-author-had.md) | lost | mended | `a_side_that_knows_only_its_own_line_of_a_restored_manual_is_partial` |
 | [A whole side read "Never Open the fuel cap"](a-side-took-a-rivals-cut-for-a-correction.md) | lost | mended | `a_side_keeps_a_line_that_its_author_had_just_pasted_and_the_rival_has_changed` |
 | [A side left its conflict after a correction by hand, or a dropped folder](a-side-was-forgotten.md) | lost | mended | `a_word_in_conflict_that_is_corrected_by_hand_keeps_both_sides` |
+| [Damage took a stranded edit and its receipt, and no loss had its text](a-stranded-edit-went-with-its-receipt-unnamed.md) | lost | mended | `a_loss_is_told_if_damage_takes_a_stranded_edit_and_its_receipt` |
 | [An author that had dropped the folder never listed its lost attachment again](an-author-without-the-folder-never-listed-its-file-again.md) | lost | mended | `a_lost_line_is_listed_again_though_its_author_has_dropped_the_folder` |
 | [An update locked another user's logger out of its file](an-update-locked-another-users-logger-out.md) | lost | mended | `an_update_locks_no_other_users_logger_out` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
@@ -387,12 +389,10 @@ Tests that are expected to fail have "known issue" in their names.
 | [`driftline_blocked_seconds` stood still while markers piled up](blocked-seconds-stood-still.md) | wrong | mended | `the_time_that_cleanup_has_waited_goes_on_rising_without_a_council` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [Bringing back a revoked peer's edits garbled text, with no conflict](bring-back-garbled-text-unmarked.md) | wrong | mended | `a_sentence_that_both_sides_have_changed_comes_back_as_a_conflict` |
-| [`bring-back` moved or deleted a folder's attachments, and left its documents](bring-back-parted-attachments-from-their-documents.md) | wrong | mended | `a_folders_attachments_stay_with_its_documents_when_revoked_edits_are_brought_back` |
 | [`bring-home` doubled edits that an absent member carried](bring-home-doubled-what-a-member-carried.md) | wrong | mended | `text_that_was_brought_home_stands_once_when_a_member_carries_it_in_too` |
 | [`bring-home` of an older folder after a newer one brought deleted text back](bring-home-in-the-wrong-order.md) | wrong | mended | `an_older_folder_after_a_newer_one_brings_no_deleted_text_back` |
 | [`bring-home` of a folder's rename leaves this side's attachments behind](bring-home-leaves-files-behind-a-rename.md) | wrong | mended | `this_sides_attachments_follow_a_folders_rename_that_is_brought_home` |
 | [After `bring-home`, a carrier or an older folder brought deleted or doubled text](bring-home-let-old-text-come-back.md) | wrong | mended | `a_carrier_brings_back_nothing_old_though_the_bringer_is_gone` |
-| [`bring-home` moved or deleted the attachments of a document that stayed](bring-home-parted-attachments-from-their-documents.md) | wrong | mended | `a_document_that_stays_in_a_folder_keeps_its_attachments_when_the_other_side_comes_home` |
 | [After a write-off, `bring-home` brought back what people had deleted since](bring-home-undid-deletes-after-a-write-off.md) | wrong | mended | `text_that_a_write_off_kept_and_a_person_deleted_does_not_come_home` |
 | [A captured crew's laptops made their edits again at the same moment](captured-crew-did-not-take-turns.md) | wrong | mended | `a_correction_waits_for_the_shipmates_text_however_long` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
@@ -608,7 +608,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
 | [The rows of a rotated log came back into the new file](rotated-log-came-back.md) | wrong | mended | `a_rotated_log_begins_anew` |
 | [A rotated log got its old lines back, or stopped crossing](rotated-logs-came-back.md) | wrong | mended | `a_log_has_only_its_new_rows_after_each_kind_of_rotation` |
-| [Rows that end in a carriage return alone conflicted, and each choice dropped the other site's](rows-with-carriage-returns-conflicted.md) | wrong | mended | `nor_do_rows_that_end_in_a_carriage_return_alone` |
 | [Importing a salvage published documents again that had been deleted or renamed](salvage-brought-back-deleted-documents.md) | wrong | mended | `a_salvage_brings_back_no_document_that_was_deleted_or_renamed` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |

@@ -8,8 +8,7 @@ use super::{Catalog, Changes, Entry, Line, Row, State};
 use driftline_protocol::api::Firmness;
 use driftline_protocol::naming::BROUGHT_BACK;
 use driftline_protocol::selection::folder_of;
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 /// What has become of one line of the other side.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,16 +19,6 @@ pub enum Homecoming {
     Refiled,
     /// The sides disagree, and it stays at this path, or else out of the list.
     Differs(Option<String>),
-}
-
-/// The files of this side that stay listed where they are, whatever the other side has done with them.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Spared {
-    /// None goes to the trash.
-    pub from_the_trash: bool,
-    /// Each ends with a slash, and has a document that has stayed, though that side had moved or deleted it. If the folder's
-    /// rename comes home, its files [follow](Changes::follow_moves), and are listed under both names.
-    pub folders: BTreeSet<String>,
 }
 
 impl Catalog {
@@ -66,9 +55,9 @@ impl Changes<'_> {
         }
     }
 
-    /// Returns the entries of those `lines` that are news here.
+    /// Returns the entries of those `lines` that are news here. If it `keeps_files`, none of this side goes to the trash.
     /// An emptying there only ever deletes a file here to the trash.
-    pub fn bring_home(&mut self, lines: &[String], spared: &Spared) -> Vec<(Entry, Homecoming)> {
+    pub fn bring_home(&mut self, lines: &[String], keeps_files: bool) -> Vec<(Entry, Homecoming)> {
         let catalog = self.catalog;
         let all = catalog.tables.values().flatten();
         let had = HashSet::<u64>::from_iter(all.flat_map(|it| it.lineage.steps().chain([it.number])));
@@ -84,12 +73,10 @@ impl Changes<'_> {
             let mut listed = ours.iter().map(|it| &it.entry).filter(|it| it.state == State::Live).map(|it| &it.path);
             let agrees = if is_live { listed.clone().any(|it| it == path) } else { listed.clone().next().is_none() };
             let follows_ours = !ours.is_empty() && ours.iter().all(|it| theirs.lineage.past_steps.contains(&it.number));
-            let is_spared = !is_live && spared.from_the_trash
-                || listed.clone().any(|here| spared.folders.iter().any(|it| here.starts_with(it)));
             let homecoming = match catalog.has_a_trace_of(&theirs.entry) {
                 false if *state != State::Emptied => Homecoming::Added,
                 _ if agrees || had.contains(&theirs.number) => return None,
-                _ if follows_ours && !is_spared => Homecoming::Refiled,
+                _ if follows_ours && (is_live || !keeps_files) => Homecoming::Refiled,
                 _ => return Some((theirs.entry, Homecoming::Differs(listed.next().cloned()))),
             };
             for line in ours {

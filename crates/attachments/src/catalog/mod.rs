@@ -17,7 +17,7 @@ mod strays;
 mod tidying;
 mod two_names;
 
-pub use abandoned::{Homecoming, Spared};
+pub use abandoned::Homecoming;
 pub use changes::{Addition, Changes, IfTaken, Refusal};
 pub use emptyings::Order;
 pub use entry::{Contents, Entry, Stamp, State};

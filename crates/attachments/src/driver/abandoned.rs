@@ -2,7 +2,7 @@
 
 use super::{Attachments, Files, State, blocking, disk_problem};
 use crate::Blob;
-use crate::catalog::{self, Catalog, Changes, Entry, Homecoming, Row, Spared, TABLE};
+use crate::catalog::{self, Catalog, Changes, Entry, Homecoming, Row, TABLE};
 use crate::store::{Disk, Note};
 use driftline_node::Folder;
 use driftline_node::disk::{BadPages, ScratchDisk};
@@ -194,12 +194,17 @@ impl Attachments {
     }
 
     /// Adds the lines that are news here, and then takes the [lacking](Attachments::lacking) bytes from the uploads that are
-    /// [held](Attachments::hold).
-    pub async fn bring_home(&self, list: OldList, revoked: Vec<Key>, spared: Spared) -> Result<BroughtFiles, Problem> {
+    /// [held](Attachments::hold). If it `keeps_files`, none of this side goes to the trash.
+    pub async fn bring_home(
+        &self,
+        list: OldList,
+        revoked: Vec<Key>,
+        keeps_files: bool,
+    ) -> Result<BroughtFiles, Problem> {
         let is_admitted = move |author: Option<Key>| author.is_some_and(|it| !revoked.contains(&it));
         let moves = list.moves(&is_admitted);
         let lines = self.admitted(list, is_admitted).await?;
-        let brought = self.bring_lines(&lines, moves, spared).await;
+        let brought = self.bring_lines(&lines, moves, keeps_files).await;
         let (ids, uploads) = (HashSet::<u64>::from_iter(lines.iter().map(|it| it.0.id)), self.held_uploads().clone());
         let drafts = BTreeMap::from_iter(uploads.iter().map(|it| (it.blob(), it.draft.clone())));
         let take_in = self.step(move |State { keeper, .. }| {
@@ -222,14 +227,13 @@ impl Attachments {
     }
 
     /// One folder at a time, so that one which is protected or not held stops no other.
-    async fn bring_lines(&self, lines: &[(Entry, String)], moves: Moves, spared: Spared) -> BroughtFiles {
+    async fn bring_lines(&self, lines: &[(Entry, String)], moves: Moves, keeps_files: bool) -> BroughtFiles {
         let (mut by_folder, mut brought) = (BTreeMap::<String, Vec<String>>::new(), BroughtFiles::default());
         for (entry, line) in lines {
             by_folder.entry(folder_of(&entry.path).into()).or_default().push(line.clone());
         }
         for (folder, lines) in by_folder {
-            let spared = spared.clone();
-            match self.change(false, move |changes, _| Ok(changes.bring_home(&lines, &spared))).await {
+            match self.change(false, move |changes, _| Ok(changes.bring_home(&lines, keeps_files))).await {
                 Ok(news) => brought.news.extend(news),
                 Err(problem) => brought.refused.push((folder, problem)),
             }
@@ -267,7 +271,7 @@ impl Attachments {
         let list = read.map(|it| it.list).unwrap_or_default().without_additions();
         let moves = list.moves(|author| author == Some(me));
         let lines = self.admitted(list, move |author| author == Some(me)).await?;
-        for (folder, problem) in self.bring_lines(&lines, moves, Spared::default()).await.refused {
+        for (folder, problem) in self.bring_lines(&lines, moves, false).await.refused {
             if problem.status >= 500 {
                 return Err(problem);
             }

@@ -9,7 +9,6 @@ use crate::http::forks::{Abandoned, BroughtEdit, BroughtHome, RestBroughtHome, T
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftline_attachments::Blob;
-use driftline_attachments::catalog::Spared;
 use driftline_attachments::driver::OldFiles;
 use driftline_node::Folder;
 use driftline_node::disk::{self, BadPages};
@@ -17,7 +16,6 @@ use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Examination;
 use driftline_protocol::api::{AbandonedCopy, Protection};
 use serde::de::DeserializeOwned;
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -42,7 +40,6 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
     ensure!(examination.has_a_ledger(), "nothing in {shown} says which history it has; {advice}");
     let owner = folder.secret().ok().map(|secret| secret.key());
     let (mut edits, mut faults) = (0, 0);
-    let (mut live_there, mut stayed) = (Vec::new(), Vec::new());
     let copies: Box<dyn Iterator<Item = _>> = match no_deletes {
         true => Box::new(examination.copies_without_deletes(owner)),
         false => Box::new(examination.abandoned_copies()),
@@ -52,14 +49,11 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
             Err(name) => format!("{name} has not come home: it is damaged there."),
             Ok(mut copy) => {
                 copy.owner = owner;
-                live_there.extend((!copy.is_trashed).then(|| copy.name.clone()));
                 match send::<BroughtHome>(peer, "/v1/bring-home", Abandoned::of(&copy)).await {
                     Ok(home) => {
                         edits += home.edits.iter().filter(|it| !it.held_back).count();
                         faults += usize::from(home.edits.iter().any(|it| it.held_back));
                         in_words(&copy, &home).try_for_each(|line| say(harmless(&line)))?;
-                        let has_stayed = !home.trashed && (copy.is_trashed || home.name != copy.name);
-                        stayed.extend(has_stayed.then_some((home.name, copy.is_trashed)));
                         continue;
                     }
                     Err(error) if is_of_one_document(&error) => format!("{} has not come home: {error}.", copy.name),
@@ -70,8 +64,7 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
         faults += 1;
         say(harmless(&fault))?;
     }
-    let spared = Spared { from_the_trash: no_deletes, folders: folders_of(&stayed, &live_there) };
-    let rest = bring_the_rest(peer, &mut examination, &folder, spared).await;
+    let rest = bring_the_rest(peer, &mut examination, &folder, no_deletes).await;
     let rest = rest.context("not all has come home, and it is safe to run this again")?;
     rest.brought.iter().chain(&rest.differing).chain(&rest.faults).try_for_each(|line| say(harmless(line)))?;
     say(match rest.brought.len() {
@@ -92,24 +85,12 @@ pub async fn bring_home(peer: &Client, BringHome { folder, no_deletes }: BringHo
     Ok(())
 }
 
-/// Those whose attachments the documents that have `stayed` may link to. Each comes with whether that side had deleted it.
-/// That is the widest folder around it which that side has cleared of documents, or else a deleted one's own.
-fn folders_of(stayed: &[(String, bool)], live_there: &[String]) -> BTreeSet<String> {
-    let around = |name: &str| Vec::from_iter(name.match_indices('/').map(|(slash, _)| name[..=slash].to_owned()));
-    let in_use = BTreeSet::from_iter(live_there.iter().flat_map(|it| around(it)));
-    let widest = |(name, was_deleted): &(String, bool)| {
-        let all = around(name);
-        all.iter().find(|it| !in_use.contains(*it)).or(all.last().filter(|_| *was_deleted)).cloned()
-    };
-    stayed.iter().filter_map(widest).collect()
-}
-
 /// The attachments, and the operators' orders.
 async fn bring_the_rest(
     peer: &Client,
     examination: &mut Examination,
     folder: &Folder,
-    spared: Spared,
+    keeps_files: bool,
 ) -> Result<RestBroughtHome> {
     const PATH: &str = "/v1/bring-home/rest";
     let old = OldFiles::read(Some(examination), folder).context("cannot list its attachments")?;
@@ -123,7 +104,7 @@ async fn bring_the_rest(
         });
     let mut side = examination.side().context("it has no ledger")?;
     side.owner = folder.secret().ok().map(|secret| secret.key());
-    let mut rest = TheRest { side, files: old.list.clone(), erasures, protections, spared, apply: false };
+    let mut rest = TheRest { side, files: old.list.clone(), erasures, protections, keeps_files, apply: false };
     let bytes_of = |blob: &str| old.bytes_of(Blob::parse(blob)?);
     let RestBroughtHome { lacking, .. } = send(peer, PATH, Abandoned::of(&rest)).await?;
     for file in lacking.iter().filter_map(|it| bytes_of(&it.0)) {

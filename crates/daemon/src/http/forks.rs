@@ -4,7 +4,7 @@ use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::State;
 use data_encoding::BASE64;
-use driftline_attachments::catalog::{self, Homecoming, Spared};
+use driftline_attachments::catalog::{self, Homecoming};
 use driftline_attachments::driver::{BroughtFiles, OldList};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::{AbandonedCopy, Brought, Protection, Reply, Request};
@@ -86,7 +86,8 @@ pub struct TheRest {
     pub files: OldList,
     pub erasures: Vec<OldLine>,
     pub protections: Vec<OldLine>,
-    pub spared: Spared,
+    /// No attachment of this side goes to the trash.
+    pub keeps_files: bool,
     /// Without it, the answer only says what is `lacking`.
     pub apply: bool,
 }
@@ -106,7 +107,7 @@ pub struct RestBroughtHome {
 /// Bring home the attachments of a fork's abandoned side, and name the orders that only that side has had
 #[utoipa::path(post, path = "/v1/bring-home/rest", request_body = Abandoned, responses((status = OK, body = RestBroughtHome)))]
 pub(super) async fn bring_home_the_rest(State(app): State<App>, Body(it): Body<Abandoned>) -> Answer<RestBroughtHome> {
-    let TheRest { side, files, erasures, protections: protected, spared, apply } = it.open()?;
+    let TheRest { side, files, erasures, protections: protected, keeps_files, apply } = it.open()?;
     let owner = side.owner;
     let look = app.engine.inspect(move |node| {
         side.obstacle(node.ledger()?).map_or(Ok(()), |why| Err(Code::Denied.because(why)))?;
@@ -131,7 +132,8 @@ pub(super) async fn bring_home_the_rest(State(app): State<App>, Body(it): Body<A
     let files = if may_be_revoked { files.without_additions() } else { files };
     let mut home = RestBroughtHome { faults, ..RestBroughtHome::default() };
     if apply {
-        let BroughtFiles { news, refused } = app.attachments.bring_home(files.clone(), revoked.clone(), spared).await?;
+        let BroughtFiles { news, refused } =
+            app.attachments.bring_home(files.clone(), revoked.clone(), keeps_files).await?;
         for (catalog::Entry { path, state, .. }, homecoming) in news {
             let (list, what) = match (homecoming, state == catalog::State::Live) {
                 (Homecoming::Added, true) => (&mut home.brought, "attached".into()),

@@ -196,7 +196,7 @@ impl Replica {
         }
         if let Some(me) = me.filter(|me| me.is_member() && !me.is_reader()) {
             let notes = self.names.closings().current(FORKS);
-            self.revoked.advance(env, documents, recovery, &mut self.homecoming, &self.names, me.id);
+            self.revoked.advance(env, documents, recovery, &mut self.homecoming, notes, me.id);
             if let Some(notes) = documents.catalog.find(notes) {
                 self.awaited.answer(env, documents, recovery, notes, me.id);
             }

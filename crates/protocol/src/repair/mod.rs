@@ -14,7 +14,6 @@ mod piece_together;
 mod revoked;
 mod salvage;
 mod startup;
-mod staying;
 mod survivor;
 pub mod write_off;
 

@@ -10,20 +10,18 @@
 //! ```
 
 use super::homecoming::{Homecoming, is_ready};
-use super::staying::Staying;
 use crate::api::{Rejection, Revision, RevokedEdits};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden;
 use crate::identity::PeerId;
-use crate::names::Names;
-use crate::naming::{BROUGHT_BACK, FORKS, Identity, attachments_of, hash_of, is_hidden};
+use crate::naming::{BROUGHT_BACK, Identity, attachments_of, hash_of, is_hidden};
 use crate::recovery::Recovery;
 use crate::reports::{DroppedEdits, DroppedList};
 use crate::retyped::{Retyped, Typist};
 use crate::seals::{Editor, Original, mark_crossings};
-use crate::selection::{Selection, folder_of};
+use crate::selection::Selection;
 use crate::store;
 use crate::time::Time;
 use driftline_text::Version;
@@ -133,10 +131,9 @@ impl Revoked {
         documents: &mut Documents,
         recovery: &mut Recovery,
         homecoming: &mut Homecoming,
-        names: &Names,
+        notes: &str,
         me: PeerId,
     ) {
-        let notes = names.closings().current(FORKS);
         if let Some(notes) = documents.catalog.find(notes) {
             self.read(env, documents, notes);
         }
@@ -152,22 +149,11 @@ impl Revoked {
         }
         let (notes, mut unlisted) = (documents.intern(env, &Identity::recorded(notes)), BTreeSet::new());
         let (mut needed, last) = (Vec::new(), &mut None);
-        let tables = held.iter().filter(|it| is_hidden(&it.doc) && self.lines.wanted.contains(&key_of(it, me)));
-        let mut back = BTreeSet::new();
-        for author in BTreeSet::from_iter(tables.clone().map(|it| it.author)) {
-            let wanted = tables.clone().filter(|it| it.author == author);
-            let its_edits = Vec::from_iter(held.iter().filter(|it| it.author == author));
-            let done = bring_back_tables(env, documents, recovery, names, notes, wanted.collect(), &its_edits);
-            back.extend(done.into_iter().map(|it| key_of(it, me)));
-        }
         for edits in &held {
             let key = key_of(edits, me);
             let is_over = if self.lines.wanted.contains(&key) {
                 self.next_look = env.now + LOOK_AGAIN_AFTER;
-                let is_back = match is_hidden(&edits.doc) {
-                    true => back.contains(&key),
-                    false => bring_back(env, documents, recovery, homecoming, notes, last, edits) == Ok(true),
-                };
+                let is_back = bring_back(env, documents, recovery, homecoming, notes, last, edits) == Ok(true);
                 needed.extend((!is_back).then_some(&*edits.doc));
                 is_back
             } else {
@@ -201,6 +187,8 @@ fn bring_back(
 ) -> Result<bool, Rejection> {
     if documents.presence_of(&edits.doc).require_come().is_err() {
         return Ok(false);
+    } else if is_hidden(&edits.doc) {
+        return bring_back_lines(env, documents, recovery, notes, edits);
     }
     if !is_ready(documents, &edits.doc) || !edits.inserted.is_empty() && !homecoming.bring_back(env, edits) {
         return Ok(false);
@@ -247,54 +235,27 @@ fn are_back(
             .is_ok_and(|it| it.settled().includes(&edits.ids.clone().into()))
 }
 
-/// Returns those of the `wanted` tables of attachments that are back. `all` are their author's edits, in documents too.
-fn bring_back_tables<'a>(
-    env: &mut Env,
-    documents: &mut Documents,
-    recovery: &mut Recovery,
-    names: &Names,
-    notes: DocId,
-    mut wanted: Vec<&'a DroppedEdits>,
-    all: &[&DroppedEdits],
-) -> Vec<&'a DroppedEdits> {
-    // A rename between folders is judged with both their tables at hand.
-    if !wanted.iter().all(|it| documents.presence_of(&it.doc).require_come().is_ok() && is_ready(documents, &it.doc)) {
-        return Vec::new();
-    }
-    let live = names.live(&documents.catalog).map(|doc| &**documents.identity(doc));
-    let coming = all.iter().map(|it| &*it.doc).filter(|it| !is_hidden(it) && !documents.catalog.has(it));
-    let with_documents = BTreeSet::from_iter(live.chain(coming).map(|it| folder_of(names.name_of(it)).into_owned()));
-    let tables = Vec::from_iter(documents.catalog.docs_where(|it| attachments_of(&it.identity).is_some()));
-    let here = Vec::from_iter(tables.into_iter().flat_map(|it| hidden::lines(env, documents, it).unwrap_or_default()));
-    let here = Vec::from_iter(here.iter().map(|it| &*it.text));
-    let inserted = all.iter().filter(|it| attachments_of(&it.doc).is_some()).flat_map(|it| &it.inserted);
-    let dropped = String::from_iter(inserted.map(|(_, text)| &**text));
-    let dropped = Vec::from_iter(dropped.lines());
-    let staying = Staying::new(&here, &dropped, &with_documents);
-    wanted.retain(|edits| bring_back_lines(env, documents, recovery, notes, edits, &staying).is_ok());
-    wanted
-}
-
-/// A line that two holders add counts once in a table of attachments, so this needs no claim.
+/// The same for a table of attachments. A line that two holders add counts once there, so this needs no claim.
 fn bring_back_lines(
     env: &mut Env,
     documents: &mut Documents,
     recovery: &mut Recovery,
     notes: DocId,
     edits: &DroppedEdits,
-    staying: &Staying,
-) -> Result<(), Rejection> {
+) -> Result<bool, Rejection> {
+    if !is_ready(documents, &edits.doc) {
+        return Ok(false);
+    }
     let doc = documents.intern(env, &Identity::recorded(&*edits.doc));
     let mut retyped = Retyped::read(env, documents, notes, &edits.doc)?;
     let settled = retyped.settled();
     let characters = edits.inserted.iter().flat_map(|(ids, text)| (0..).map(|at| ids.start.plus(at)).zip(text.chars()));
     let text = String::from_iter(characters.filter(|&(id, _)| !settled.contains(id)).map(|(_, it)| it));
-    let admitted = text.lines().filter(|line| staying.admits(line, attachments_of(&edits.doc).unwrap_or_default()));
-    let mut lines = BTreeSet::from_iter(admitted.map(|line| format!("{line}{BROUGHT_BACK}")));
+    let mut lines = BTreeSet::from_iter(text.lines().map(|line| format!("{line}{BROUGHT_BACK}")));
     let deleted = Version::from(edits.deleted.clone());
     let mut doomed = hidden::lines(env, documents, doc)?;
     doomed.iter().for_each(|line| _ = lines.remove(&line.text));
-    doomed.retain(|line| deleted.contains(line.id) && !staying.keeps(&line.text));
+    doomed.retain(|line| deleted.contains(line.id));
     for line in lines {
         hidden::replace(env, documents, recovery, doc, &BTreeSet::new(), &[line])?;
     }
@@ -302,5 +263,5 @@ fn bring_back_lines(
         hidden::replace(env, documents, recovery, doc, &[line.id].into(), &[])?;
     }
     retyped.note_done(&edits.ids.clone().into());
-    retyped.save(env, documents, recovery)
+    retyped.save(env, documents, recovery).map(|()| true)
 }

@@ -60,11 +60,12 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         reports.losses.report(env, None, Lost::Unknown);
         documents.note_guessed_order(env, None);
     }
-    let mut to_strand = Vec::new();
+    let (mut to_strand, mut holed) = (Vec::new(), Vec::new());
     for doc in listed {
         let is_in_doubt = documents.load_preview(&mut env.store, doc).is_err() || is_all_in_doubt;
         let trust = if is_in_doubt { Credence::Nothing } else { Credence::UpToAHole };
-        let loose = load_changes(env, documents, &mut reports.losses, doc, trust, &orphans, &leftovers);
+        let (loose, has_a_hole) = load_changes(env, documents, &mut reports.losses, doc, trust, &orphans, &leftovers);
+        holed.extend(has_a_hole.then_some(doc));
         to_strand.extend(loose.map(|it| (doc, it)));
     }
     // Only now, because an old copy notes all that the peer has.
@@ -89,6 +90,12 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         reports.note_lost_receipts(env);
         reports.note_lost_cases(&mut env.store, documents);
     }
+    for doc in holed {
+        // Only its receipt would name an edit that was made since the old copy was saved.
+        if reports.may_lack_receipts(env) {
+            reports.losses.report(env, Some(documents.identity(doc)), Lost::Unknown);
+        }
+    }
     let unlisted = Unlisted::find(&mut env.store);
     if let Some(text) = unlisted.orphaned_text(&mut env.store) {
         env.counts.bump("damage: segments without a list");
@@ -98,7 +105,7 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
 }
 
 /// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded, and
-/// which of that was in the journal.
+/// which of that was in the journal. Also returns whether an old copy's text has been reported for missing stranded changes.
 fn load_changes(
     env: &mut Env,
     documents: &mut Loading,
@@ -107,7 +114,7 @@ fn load_changes(
     trust: Credence,
     orphans: &Orphans,
     leftovers: &Leftovers,
-) -> Option<(Vec<Change>, Version)> {
+) -> (Option<(Vec<Change>, Version)>, bool) {
     let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
     let is_broken = trust == Credence::Nothing || documents.load_journal(env, doc).is_err();
     if is_broken {
@@ -134,7 +141,8 @@ fn load_changes(
     let is_intact = documents.load_stranded(env, doc, &stranded).is_ok();
     // A list that has vanished has no hole. Only its old copy, which counts them, shows that changes are missing.
     let text = (!is_intact).then(|| stranded::saved_old_copy(&mut env.store, doc)).flatten().map(|copy| copy.text());
-    if text.is_some() || stranded.iter().any(Result::is_err) {
+    let has_a_hole = text.is_some();
+    if has_a_hole || stranded.iter().any(Result::is_err) {
         env.counts.bump("damage: hole among stranded changes");
         losses.report(env, Some(documents.identity(doc)), text.map_or(Lost::Unknown, Lost::Text));
     }
@@ -147,8 +155,8 @@ fn load_changes(
     later.retain(|change| !documents.holds(doc, change.span()));
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
     let journalled = loose.iter().map(Change::span).collect();
-    needs_stranding
-        .then(|| (loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect(), journalled))
+    let all = || (loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect(), journalled);
+    (needs_stranding.then(all), has_a_hole)
 }
 
 /// Receipts and reports. Each stands by itself, so a hole costs only what was in it.

@@ -211,8 +211,7 @@ fn a_provisional_exact_is_taken_back_as_soon_as_damage_takes_its_case() {
 }
 
 #[test]
-#[should_panic(expected = "has gone with no delete, report or loss")]
-fn known_issue_damage_takes_a_stranded_edit_and_its_receipt_and_no_loss_has_its_text() {
+fn a_loss_is_told_if_damage_takes_a_stranded_edit_and_its_receipt() {
     let tally = driftline_lab::fuzz::run_bad_disks::<false>(9_170_203, false);
     assert!(tally.failures.is_empty(), "{tally}");
 }

@@ -27,6 +27,18 @@ fn nor_do_rows_that_end_in_a_carriage_return_alone() {
     assert_eq!(fleet.text(READER).split_terminator('\r').count(), 5);
 }
 
+#[test]
+#[should_panic(expected = "it is back with no conflict")]
+fn known_issue_such_a_row_that_one_moves_and_another_deletes_is_back_with_no_conflict() {
+    const ROW: &str = "Drain the fuel filter.\r";
+    let mut fleet =
+        super::crossings::apart(&format!("Check the oil.\r{ROW}Grease the winch.\rStow the hose.\r"), |fleet| {
+            [SHIP, SHORE].into_iter().for_each(|peer| _ = fleet.delete(peer, ROW));
+            fleet.insert_after(SHIP, "Stow the hose.\r", ROW);
+        });
+    assert!(!fleet.text(READER).contains(ROW) || !shown(&mut fleet, READER).is_empty(), "it is back with no conflict");
+}
+
 fn make(fleet: &mut Fleet, peer: usize, text: &str) {
     fleet.create(peer, "day");
     let now = fleet.read(peer, "day").unwrap();

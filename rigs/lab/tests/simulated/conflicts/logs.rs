@@ -33,7 +33,7 @@ fn known_issue_such_a_row_that_one_moves_and_another_deletes_is_back_with_no_con
     const ROW: &str = "Drain the fuel filter.\r";
     let mut fleet =
         super::crossings::apart(&format!("Check the oil.\r{ROW}Grease the winch.\rStow the hose.\r"), |fleet| {
-            [SHIP, SHORE].into_iter().for_each(|peer| _ = fleet.delete(peer, ROW));
+            [SHIP, SHORE].into_iter().for_each(|peer| fleet.delete(peer, ROW));
             fleet.insert_after(SHIP, "Stow the hose.\r", ROW);
         });
     assert!(!fleet.text(READER).contains(ROW) || !shown(&mut fleet, READER).is_empty(), "it is back with no conflict");

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-958 mended, 76 partly mended, 52 open, and 8 that no program can mend.
+957 mended, 77 partly mended, 53 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -59,6 +59,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | `known issue: the mark in %j is drawn` |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
+| [After a log is trimmed, two people's new entries conflict if they share a stock phrase](two-entries-with-a-stock-phrase-conflict.md) | promise | open | `known_issue_two_entries_with_a_line_that_one_has_trimmed_from_the_log_conflict` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [After several edits of lines in one place, a rare choice still touches a line that nobody disputes](a-rare-choice-still-touches-an-undisputed-line.md) | lost | partly mended | `no_choice_touches_a_line_that_nobody_disputes` |
@@ -103,6 +104,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | partly mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
 | [After a real run that overloaded a hub, the lab waits for good for a text from it](the-labs-last-look-hangs-on-an-overloaded-hub.md) | hang | partly mended | see its file |
 | [Real `peak-short` took twice the bytes after the fixes of 0.11.0, and did not catch up in time](the-peak-fails-since-the-fixes-of-0-11.md) | hang | partly mended | `scenarios/peak-short.toml` |
+| [Two kills during a return kept a ship's saved edits aboard](two-kills-stopped-all-syncing.md) | hang | partly mended | `no_number_of_kills_puts_off_catching_up` |
 | [A returning fleet spent its processors on building views again](views-were-built-again-for-each-late-edit.md) | hang | partly mended | `a_fleet_that_returns_at_once_builds_each_view_again_only_a_few_times` |
 | [A ship's backup brought back a document that was deleted for good](a-backup-published-an-emptied-document.md) | security | partly mended | `a_backup_whose_rename_had_come_home_does_not_publish_an_emptied_document` |
 | [Those whom a stolen key had invited outlasted its revocation, unmentioned](a-thief-s-guests-outlast-it.md) | security | partly mended | `a_revocation_names_a_thief_s_guests_and_can_take_them_too` |
@@ -793,7 +795,6 @@ Tests that are expected to fail have "known issue" in their names.
 | [A removed peer left each parent before its ledger had come, for good](strained-peer-left-each-parent-before-its-ledger-came.md) | hang | mended | `a_parent_that_owes_a_roster_is_not_left_for_the_plan_of_the_old_one` |
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
-| [Two kills during a return kept a ship's saved edits aboard](two-kills-stopped-all-syncing.md) | hang | mended | `no_number_of_kills_puts_off_catching_up` |
 | [A member can wait without end if it and the voter are both put back](two-old-disks-wait-beside-a-camp.md) | hang | mended | `a_member_answers_though_it_and_the_only_voter_are_put_back_and_only_a_camp_knows_the_cut` |
 | [Two removals waited for each other, since together they left only a camp](two-removals-leave-only-a-camp.md) | hang | mended | `of_two_removals_that_together_leave_only_a_camp_one_goes_first` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |

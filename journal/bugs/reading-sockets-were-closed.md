@@ -3,7 +3,7 @@
 - Class: promise
 - State: mended
 - Found by: an independent test of the day's fixes
-- Cases: `slow_tablets_are_closed`
+- Cases: none
 - Test: `of_many_that_open_a_large_text_only_those_that_stall_are_closed`
 
 **How it showed.** 20 sockets opened a text of 7.5 MB at once, and each read 2 MB a second. Twelve were closed. No release had this.

@@ -163,7 +163,7 @@ mod tests {
         let (mut subscribers, mut inboxes) = watchers(200);
         let start = Instant::now();
         for count in 0..5000 {
-            tell(&mut subscribers, 10, start + count * STALL / 1000);
+            tell(&mut subscribers, 10, start + count * Duration::from_millis(10));
             assert!(inboxes[0].messages.try_recv().is_ok());
         }
         let waiting: usize = inboxes.iter().filter(|it| !it.messages.is_closed()).map(|it| it.messages.len()).sum();

@@ -231,6 +231,9 @@ fn history_leaves_a_tight_disk_the_room_that_an_erasure_needs() {
         desk.compact(1);
     }
     assert!((8 << 20..=(40 << 20) / 3).contains(&written()), "{}", written());
+    let before = written();
+    desk.recorder.write(true);
+    assert!(written() > before, "a clean stop writes what has waited");
 }
 
 #[test]

@@ -39,6 +39,20 @@ fn known_issue_such_a_row_that_one_moves_and_another_deletes_is_back_with_no_con
     assert!(!fleet.text(READER).contains(ROW) || !shown(&mut fleet, READER).is_empty(), "it is back with no conflict");
 }
 
+#[test]
+#[should_panic(expected = "the entries conflict")]
+fn known_issue_two_entries_with_a_line_that_one_has_trimmed_from_the_log_conflict() {
+    const MONDAY: &str = "Monday\nNo ice in sight today.\n\n";
+    let text = format!("{MONDAY}Tuesday\nFuel checked and fine.\n\nWednesday\nSnow in the evening.\n");
+    let mut fleet = super::crossings::apart(&text, |fleet| {
+        fleet.delete(SHORE, MONDAY);
+        for (peer, day) in [(SHORE, "Thursday"), (SHIP, "Friday")] {
+            fleet.insert_after(peer, "evening.\n", &format!("\n{day}\nNo ice in sight today.\n"));
+        }
+    });
+    assert!(shown(&mut fleet, READER).is_empty(), "the entries conflict");
+}
+
 fn make(fleet: &mut Fleet, peer: usize, text: &str) {
     fleet.create(peer, "day");
     let now = fleet.read(peer, "day").unwrap();

@@ -190,17 +190,19 @@ damage: toolchain
 damage-short: programs
 	$(TIMED) $(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
 
-# Every bug that an audit has reproduced, in about half an hour. It needs what `test-drive` does, and Python's `cryptography`.
+# Every bug that an audit has reproduced, in about half an hour. It needs what `test-drive` does.
 # Those of rigs/cases/open.txt are expected to fail. ONLY names groups or cases, and ONLY=open just those.
 .PHONY: cases
-cases: toolchain page chromium liar
+cases: toolchain page chromium liar $(PYTHON)/installed
+	$(PYTHON)/pip install --quiet --disable-pip-version-check cryptography==48.0.0
+	@rigs/install-if-missing poppler-utils pdftotext -v
 	@rigs/install-if-missing rsync rsync --version
 	@rigs/install-if-missing bindfs test -x /usr/bin/bindfs
 	@rigs/install-if-missing exfatprogs test -x /usr/sbin/mkfs.exfat
 	@rigs/install-if-missing exfat-fuse test -x /usr/sbin/mount.exfat-fuse
 	cargo build --release --locked --workspace
 	$$([ $$(id -u) = 0 ] || echo sudo) env DRIFTLINE=$(TARGET)/release/driftline LAB=$(TARGET)/release/driftline-lab \
-		LIAR=$(TARGET)/liar/release/driftline rigs/cases/run $(ONLY)
+		LIAR=$(TARGET)/liar/release/driftline $(PYTHON)/python -B rigs/cases/run $(ONLY)
 
 # A peer that lies on request, for the cases of a changed program: LIAR=target/liar/release/driftline rigs/cases/run doors liars
 .PHONY: liar

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-957 mended, 77 partly mended, 53 open, and 8 that no program can mend.
+957 mended, 77 partly mended, 57 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -12,6 +12,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [A laptop with some folders can list a collision that the others do not](a-camp-lists-a-collision-that-full-peers-do-not.md) | wrong | open | `only_a_camp_lists_a_collision` |
 | [A change that both sides made stands twice](a-change-that-both-made-is-doubled.md) | wrong | open | `known_issue_a_change_that_both_made_is_doubled` |
 | [Under `mirror`, a correction after a stale save stands beside the old line](a-correction-after-a-stale-save-is-doubled.md) | wrong | open | `known_issue_the_correction_of_a_line_that_has_outlasted_a_stale_save_stands_beside_it` |
+| [For a while, a returning ship lists moved attachments nowhere, and calls its list complete](a-returning-ship-lists-moved-files-nowhere.md) | wrong | open | see its file |
 | [A ship's edit lands at the end of a text that was wiped and restored](an-edit-lands-after-a-restored-text.md) | wrong | open | `known_issue_a_ships_words_land_at_the_end_of_a_text_that_was_wiped_and_restored` |
 | [A last row that `import` has corrected can run into a colleague's new one, under a conflict](an-imported-last-row-ran-into-the-next.md) | wrong | open | `known_issue_a_corrected_last_row_loses_its_line_end_when_a_colleague_appends_one_and_deletes_it` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
@@ -20,6 +21,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Some leads from testing the fixes of 0.13.0 were not traced](leads-of-the-fixes-of-0-13.md) | wrong | open | see its file |
 | [A ship's new document joins one that once had its name](new-document-joins-a-renamed-one.md) | wrong | open | `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile` |
 | [Some old runs gave wrong results, and were never traced](old-runs-with-wrong-results.md) | wrong | open | `only_a_camp_lists_a_collision` |
+| [Peers at rest can give one conflict two ids](peers-at-rest-give-a-conflict-two-ids.md) | wrong | open | see its file |
 | [Three fresh seeds leave a needless conflict](rare-needless-conflicts-of-fresh-seeds.md) | wrong | open | `known_issue_three_fresh_seeds_leave_a_needless_conflict` |
 | [`restore` could not tell the text in a peer's first second](restore-could-not-tell-a-peers-first-second.md) | wrong | open | `the_time_that_history_prints_undoes_all_of_a_scripts_work` |
 | [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | wrong | open | `a_shipmate_turns_two_passages` |
@@ -57,9 +59,11 @@ Tests that are expected to fail have "known issue" in their names.
 | [In two voyages, a report was still provisional at rest](report-stays-provisional-at-rest.md) | promise | open | see its file |
 | [Some habits cost seals more than their size](seals-grow-faster-than-some-habits.md) | promise | open | `known_issue_seals_cost_more_than_the_size_of_some_habits` |
 | [On macOS an export to an SMB share may fail, and a Windows shutdown kills the peer](shares-on-macos-and-shutdowns-on-windows.md) | promise | open | see its file |
+| [Thirteen old cases and one test of upgrades fail, and prove nothing](some-checks-outside-ci-are-stale.md) | promise | open | `paused_tab_saves_typing_twice` |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | `known issue: the mark in %j is drawn` |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
 | [After a log is trimmed, two people's new entries conflict if they share a stock phrase](two-entries-with-a-stock-phrase-conflict.md) | promise | open | `known_issue_two_entries_with_a_line_that_one_has_trimmed_from_the_log_conflict` |
+| [Two simulated fleets on thin links miss bounds that 0.10.0 kept](two-thin-fleets-miss-bounds-that-they-kept.md) | promise | open | `memory-behind` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
 | [A site's `usage` was 3.2% over what its link had carried](usage-counts-three-percent-too-much.md) | promise | open | see its file |
 | [After several edits of lines in one place, a rare choice still touches a line that nobody disputes](a-rare-choice-still-touches-an-undisputed-line.md) | lost | partly mended | `no_choice_touches_a_line_that_nobody_disputes` |

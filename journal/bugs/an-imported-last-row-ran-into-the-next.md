@@ -11,3 +11,5 @@
 
 **Tried, and undone.** To type each line with its own end. That mends this case. On three real peers 42 late edits then met an import of the last line, and 39 were marked, where all had been. The other three were whole new lines, which seemed harmless.
 But the late words then stand behind the last line end. A second independent test appended an entry, which ran into them and ended their conflict, in 10 of 12 runs. Garbled text with no mark is worse, so `so_is_one_in_the_last_line` now demands that line end.
+
+**The choice** in that conflict deleted the appended row. It is withheld now, since it would bring back a line end where the passage has one behind it. Only the case `choice_deletes_an_appended_row` shows that, on real peers.

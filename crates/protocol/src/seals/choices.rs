@@ -308,8 +308,11 @@ impl<'a> Merged<'a> {
     fn fits_its_lines(&self, result: &[Placed], text: &str) -> bool {
         let has = |word: Option<&Placed>, at: usize| word.is_some_and(|it| it.word.places().any(|it| it == at));
         let last = result.last().filter(|it| it.source != Source::Chosen);
+        // A rival's line that has run into the chosen side's, whose end was deleted, would go with that choice.
+        let has_lost_its_end = |it: &Placed| it.word.after.last().is_some_and(|it| it.c == '\n' && it.at().is_none());
+        let has_run_on = result.last().is_some_and(has_lost_its_end) && !self.text.is_line_start(self.extent.end);
         let is_ended_twice = text.ends_with('\n')
-            && has(last, self.letters.len().saturating_sub(1))
+            && (has_run_on || has(last, self.letters.len().saturating_sub(1)))
             && self.neighbours[1].is_some()
             && self.text.is_line_end(self.extent.end);
         let mut edges = self.cut_at.into_iter().zip([result.first(), result.last()]);

@@ -20,6 +20,15 @@ One run each. No edit was lost or refused, and no text was wrong. The target's `
 
 The target's slowest edits are still those of returns: 12.9 s after a receiver's outage, and 1.9 s with no trouble. We did not measure what the hosts lost to other guests, so one run cannot say whether the code has got slower.
 
+## The peak, in turns
+
+Real `peak-short` on an idle machine of 32 cores. All six runs passed every gate.
+
+| | `delay_p99`, s | `save_p99`, ms | Bytes an edit | Largest peer, MiB | Processor, s |
+|---|--:|--:|--:|--:|--:|
+| 03fe1e42 | 3.6, 3.2, 3.3 | 355, 332, 292 | 5.57, 5.47, 5.54 | 102, 103, 102 | 6,249, 6,058, 5,923 |
+| e8f381f4 | 3.0, 3.4, 3.2 | 273, 179, 118 | 5.49, 5.34, 5.39 | 101, 97, 95 | 5,854, 5,759, 5,687 |
+
 ## One machine
 
 Its load was between 40 and 320 on 32 cores.

@@ -42,6 +42,7 @@ Its load was between 40 and 320 on 32 cores.
 | Eight fleets upgraded from the first release, and the tests of every kept format | The fleets pass, and [36 of 37 tests](bugs/some-checks-outside-ci-are-stale.md) |
 | 480 cases: all but the groups `doors` and `liars` | 446 hold, and 14 are open as listed. Three missed a time limit, and held on a quieter machine. One was a choice, and is mended. One is a known bug that was not listed. [Two have got worse](bugs/two-thin-fleets-miss-bounds-that-they-kept.md), and [13 are stale](bugs/some-checks-outside-ci-are-stale.md) |
 | `cargo install` from a local git address, and `make demo` on a clean clone | Both work |
+| The Debian package, unpacked | Its program works, but it is [over 10 MB](bugs/the-downloads-are-over-10-mb.md) |
 
 The cases had not been run whole on 0.13.0. They found [a loss](bugs/a-new-line-in-a-new-run-passed-for-a-retry.md) that a fix of 0.13.0 had brought.
 

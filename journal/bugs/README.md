@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been found since 0d7b917:
-957 mended, 77 partly mended, 57 open, and 8 that no program can mend.
+957 mended, 77 partly mended, 58 open, and 8 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases.
 `make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
 Tests that are expected to fail have "known issue" in their names.
@@ -62,6 +62,7 @@ Tests that are expected to fail have "known issue" in their names.
 | [Thirteen old cases and one test of upgrades fail, and prove nothing](some-checks-outside-ci-are-stale.md) | promise | open | `paused_tab_saves_typing_twice` |
 | [Some marks of handbooks stay as their source](some-marks-of-handbooks-stay-as-text.md) | promise | open | `known issue: the mark in %j is drawn` |
 | [The bytes of an emptied attachment can stay for good, with no line](spared-bytes-can-stay-with-no-line.md) | promise | open | `known_issue_bytes_that_were_spared_can_stay_though_no_line_has_them` |
+| [The downloads for Linux are over 10 MB, so `make release` fails at its end](the-downloads-are-over-10-mb.md) | promise | open | `make release` |
 | [After a log is trimmed, two people's new entries conflict if they share a stock phrase](two-entries-with-a-stock-phrase-conflict.md) | promise | open | `known_issue_two_entries_with_a_line_that_one_has_trimmed_from_the_log_conflict` |
 | [Two simulated fleets on thin links miss bounds that 0.10.0 kept](two-thin-fleets-miss-bounds-that-they-kept.md) | promise | open | `memory-behind` |
 | [Typing in an open document can wait behind a large transfer](typing-waits-behind-bulk.md) | promise | open | `known_issue_typing_waits_behind_a_paste_after_a_revocation` |
